@@ -1,6 +1,5 @@
 package dev.hindsight.cli.admin;
 
-import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
@@ -77,10 +76,8 @@ final class Changer implements AutoCloseable {
 
   /** Has every gateway follow this policy. */
   void publish(Policy policy) {
-    Change.Setting setting = policy.asSetting();
-    if (!setting.value().equals(Policy.textIn(Fiber.await(operator.ledger().snapshot())))) {
-      Fiber.await(operator.ledger().amend(setting));
-    }
+    // Even if it is in force, since an earlier try may have found no store to note it.
+    Fiber.await(operator.ledger().amend(policy.asSetting()));
     AccessNews.tell(operator.network(), cluster.config().namesWith(Role.GATEWAY));
   }
 

@@ -21,8 +21,11 @@ import dev.hindsight.replica.LedgerRebuild;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Service;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -55,6 +58,23 @@ final class LedgerCommands {
     return admin;
   }
 
+  /** These take turns, since each gives the members a history of its own, one after another. */
+  abstract static class Restart extends ChangeCommand {
+    abstract void restart(Changer changer) throws IOException;
+
+    @Override
+    final void change(Changer changer) throws IOException {
+      try (FileChannel turn =
+              FileChannel.open(
+                  changer.cluster().folder().resolve("ledger.lock"),
+                  StandardOpenOption.CREATE,
+                  StandardOpenOption.WRITE);
+          FileLock _ = turn.lock()) {
+        restart(changer);
+      }
+    }
+  }
+
   @Command(name = "ledger-status", description = "Show what each ledger member says of itself.")
   static final class Status extends ChangeCommand {
     @Override
@@ -85,9 +105,9 @@ final class LedgerCommands {
         "Have the running ledger members resume without waiting for the others.",
         "If the replicas know of commits that these members lack, it then waits for a rebuild."
       })
-  static final class Resume extends ChangeCommand {
+  static final class Resume extends Restart {
     @Override
-    void change(Changer changer) {
+    void restart(Changer changer) {
       String state = awaitMembers(changer).override(Set.of());
       System.out.println(
           state.isEmpty()
@@ -137,12 +157,12 @@ final class LedgerCommands {
         "Have a ledger that has started again go on without hearing from stores that are gone.",
         "Requests that may need them fail, until they are back and confirm the ledger, or are dropped."
       })
-  static final class Waive extends ChangeCommand {
+  static final class Waive extends Restart {
     @Parameters(arity = "1..*", paramLabel = "STORE", description = "The stores not to wait for.")
     List<String> stores = List.of();
 
     @Override
-    void change(Changer changer) throws IOException {
+    void restart(Changer changer) throws IOException {
       awaitMembers(changer).override(known(stores, changer));
       System.out.println("The ledger has resumed without " + String.join(", ", stores) + ".");
     }
@@ -156,7 +176,7 @@ final class LedgerCommands {
         "Revocations may have been lost, so this ends every token, and prints a new one.",
         "Until then, that is the last line of " + TOKEN_FILE + " in the cluster's folder."
       })
-  static final class Rebuild extends ChangeCommand {
+  static final class Rebuild extends Restart {
     @Option(
         names = "--without",
         split = ",",
@@ -172,7 +192,7 @@ final class LedgerCommands {
     List<String> waived = List.of();
 
     @Override
-    void change(Changer changer) throws IOException {
+    void restart(Changer changer) throws IOException {
       ClusterConfig config = changer.cluster().config();
       without.forEach(config::node);
       AdminClient operator = changer.operator();
@@ -198,7 +218,9 @@ final class LedgerCommands {
                 new LedgerRebuild.Absent(Set.copyOf(without), known(waived, changer)),
                 settings);
       } catch (HindsightException failure) {
-        if (failure.code() == ErrorCode.CONFLICT && !earlier.isEmpty()) {
+        if (failure.code() == ErrorCode.CONFLICT && earlier.isEmpty()) {
+          Files.deleteIfExists(kept);
+        } else if (failure.code() == ErrorCode.CONFLICT) {
           TextFiles.writePrivate(kept, earlier);
         }
         throw failure;

@@ -11,6 +11,7 @@ import java.util.Map;
 import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.RDFParser;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The steps of the W3C's prose tests of the Graph Store Protocol, with data of our own. */
 class GraphStoreTest extends OnSmallCluster {
@@ -33,6 +34,14 @@ class GraphStoreTest extends OnSmallCluster {
     client.send("POST", "/sparql", "application/trig", "<urn:h> { <urn:s> <urn:p> <urn:o> }").ok();
     assertEquals(List.of("s,p,o,g", "s,p,o,h"), client.quads());
     assertEquals(415, client.send("POST", "/sparql", TURTLE, FIRST).status());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aKeyedRepeatOfAPutHasTheFirstOnesStatus() {
+    Client keyed = client.with("Idempotency-Key", "makes the graph");
+    keyed.send("PUT", GRAPH, TURTLE, FIRST).ok();
+    assertEquals(201, keyed.send("PUT", GRAPH, TURTLE, FIRST).status());
   }
 
   @Test

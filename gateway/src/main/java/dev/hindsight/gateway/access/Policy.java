@@ -37,7 +37,7 @@ public record Policy(
   }
 
   /** The value of the catalog's setting, if it has one. */
-  public static @Nullable String textIn(Catalog catalog) {
+  static @Nullable String textIn(Catalog catalog) {
     return catalog.settings().get(KEY);
   }
 }

@@ -39,6 +39,8 @@ public record Restoration(
   private static final int MOST_KEYS = 100_000;
 
   /**
+   * With every commit that some replica applied.
+   *
    * @param contents the graphs and, by {@code load}, the predicates and namespaces that replicas
    *     hold or have staged. It may hold more than the ledger lost, never less, and names no shard
    * @param settings they take the place of all that survive; none keeps those
