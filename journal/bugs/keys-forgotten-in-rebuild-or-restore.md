@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** A rebuild took at most 50,000 keys from the replicas' logs, and none of writes with no shard. A backup had none.
 - **Fix.** The nodes of four shards keep the ledger's whole table of keys, and the logs give the newest. Keys come only with proofs of their writes, so no key outlives its write. A backup of all stores has its writes' keys, and a restore posts them after the data.
 - **Test.** `LostHistoryTest.everyKeyOutlivesARebuild`, `BackupTest.aWriteInTheBackupIsNotAppliedAgainAfterARestore`. Both failed before the fix.
-- **Notes.** Not run with more than 50,000 keys. Keys are not known by store, so `restore --store` restores none. A restore that dies between the data and the keys fails, and has none. A key belongs to a token, and backups keep no tokens. Cost: backup format 3, and 32 bytes a key.
+- **Notes.** It held on a real cluster with 70,000 keys. Three gaps were closed later: [one store](store-restore-forgets-keys.md), [a restore that was cut off](restore-fails-with-data-but-no-keys.md) and [new tokens](keys-end-with-tokens.md). Cost: backup format 3, and 32 bytes a key.

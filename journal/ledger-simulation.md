@@ -1,0 +1,37 @@
+# Simulating lost ledgers
+
+`RandomFaultsTest` runs `LossStorm`: three stores on ten nodes, with the real state machine, roll call, notary, rebuild, committer and replicas, in virtual time.
+A seed empties the ledger or puts it back about ten times, often twice in a row, just after commits that only some replicas heard of. Gateways run on.
+Around that come claims and settings, splits and drains, wiped and absent nodes, overrides, waivers and rebuilds.
+
+Raft is left out, so a member that returns late is in `LedgerFaultsTest`. Hosting and the dossier's files are stand-ins, and there are no loads.
+
+## With a rule taken out
+
+The test requires a seed that fails without the rule and passes with it. These counts are from runs made while the workload was still being sharpened.
+
+| Rule | Seeds that failed | With |
+|---|---|---|
+| The roll call after a cold start | 4 of 50 | An acknowledged write lost; a version given twice |
+| An empty replica vouches for nothing | 2 of 90 | An acknowledged write lost |
+| Stores note facts before they are acknowledged | 38 of 50 | A claim or a revocation lost |
+| Eras | 32 of 50 | A claim lost |
+| Dossiers keep proofs | 2 of 60 | A seen write lost |
+| Logs are kept for other shards | 2 of 50 | A torn write |
+| Queries wait for confirmation | 1 of 50 | A seen write lost |
+| Holds | 4 of 45 | A torn write |
+| A confirmation names its write | 2 of 90 | An acknowledged write lost |
+
+No seed of 90 failed without a shard's gaps, or without the mark that a rebuild has nodes note. `LedgerRebuildTest` and `LostHistoryTest` have a case of each.
+
+## What it found
+
+[A write acknowledged by a later commit](bugs/ack-by-a-later-commit.md), [a query that outlived a rebuild](bugs/waiting-query-outlives-rebuild.md), [a waived shard ended at one copy](bugs/rebuild-ends-waived-shard.md),
+three mistakes in [the holds](bugs/waived-store-tears-write.md), and [facts that only a waived store noted](bugs/waived-store-alone-noted-a-claim.md), which is open.
+
+## On real clusters
+
+- 70,000 keyed writes, a lost ledger and a rebuild: of 7,450 repeats each got its first version, and none applied again.
+- Four of five members wiped, the fifth back before the rebuild, then each member killed in turn under a write: nothing lost.
+- A store moved to new nodes, an old ledger, and a waiver: the ledger asked for a rebuild, and no data was deleted. A member that had missed an override then returned and counted.
+- The default store lost for good, and brought back empty as the manual says: the other store kept its data.
