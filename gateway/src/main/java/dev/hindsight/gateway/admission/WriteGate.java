@@ -39,6 +39,8 @@ public final class WriteGate {
   /** Time for a few commits of a cold cluster under load, which take three or four seconds. */
   private static final long COLD_RIVALRY_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+  private static final long BRISK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private static final int MOST_HEARD = 256;
 
   private record Heard(CommitRecord record, long nanos) {}
@@ -47,9 +49,11 @@ public final class WriteGate {
   private final Map<Object, Set<ReadSet.Entry>> admitted = new ConcurrentHashMap<>();
   private final ArrayDeque<Heard> heard = new ArrayDeque<>();
   private volatile long lostNanos;
+  private volatile long busySinceNanos;
 
   WriteGate(long now) {
     lostNanos = now - TROUBLE_NANOS;
+    busySinceNanos = now;
   }
 
   public CommitDelay delay() {
@@ -89,10 +93,13 @@ public final class WriteGate {
     if (reads.isEmpty()) {
       return;
     }
+    if (admitted.isEmpty()) {
+      busySinceNanos = now;
+    }
     boolean troubled = strained || now - lostNanos < TROUBLE_NANOS;
     if ((spare < (long) COMMITS_PER_RIVAL * admitted.size()
             && spare < COMMITS_PER_RIVAL * rivals(reads))
-        || (timeoutNanos < COLD_RIVALRY_NANOS && delay.isCold(now) && rivals(reads) > 0)
+        || (timeoutNanos < COLD_RIVALRY_NANOS && isSlowAndCold(now) && rivals(reads) > 0)
         || (troubled
             && spare < COMMITS_FOR_A_CROWD
             && hasChanged(reads, now - COMMITS_PER_ROUND * commitNanos))) {
@@ -108,6 +115,11 @@ public final class WriteGate {
 
   public void withdraw(Object update) {
     admitted.remove(update);
+  }
+
+  /** Whether updates have been in hand for a while, and a new process has committed none. */
+  private boolean isSlowAndCold(long now) {
+    return now - busySinceNanos > BRISK_NANOS && delay.isCold(now);
   }
 
   private long rivals(Set<ReadSet.Entry> reads) {

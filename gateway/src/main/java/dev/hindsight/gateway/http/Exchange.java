@@ -51,7 +51,7 @@ public final class Exchange {
   private static final int EXPECTED_PER_TEXT_BYTE = 16;
 
   private static final int SHORT_TEXT_BYTES = 16 << 10;
-  private static final int MOST_ARRIVAL_SECONDS = 30;
+  private static final int MOST_ARRIVAL_SECONDS = 4;
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MOST_PAUSES = 600;
 
@@ -347,7 +347,9 @@ public final class Exchange {
     }
   }
 
-  /** A client keeps room for a text that it has only announced while that comes at a fair pace. */
+  /**
+   * A client keeps room for a text that it has only announced only if that is about to be whole.
+   */
   private void lapseIfSlow(long declared, long heldBefore) {
     loop()
         .schedule(

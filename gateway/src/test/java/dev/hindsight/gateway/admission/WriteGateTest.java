@@ -89,7 +89,10 @@ class WriteGateTest {
   @Test
   void aGatewayThatHasTimedNoCommitTakesOnlyPatientRivals() {
     gate.admit("first", READS);
+    now += 30 * MILLI;
+    assertTrue(admits(gate, READS, false, TIMEOUT));
 
+    now += 400 * MILLI;
     assertFalse(admits(gate, READS, false, TIMEOUT));
     assertTrue(admits(gate, OTHER, false, TIMEOUT));
     assertTrue(admits(gate, READS, false, 30 * TIMEOUT));

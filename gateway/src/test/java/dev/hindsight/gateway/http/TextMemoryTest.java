@@ -70,10 +70,11 @@ class TextMemoryTest {
   }
 
   @Test
-  void oneThatDoesNotComeLosesItsRoom() throws Exception {
-    try (Socket _ = server.open(HEAD)) {
-      for (int look = 0; begun.join().memory().chargedBytes() > BYTES; look++) {
-        assertTrue(look < 600, "it keeps its room");
+  void oneThatComesSlowlyLosesItsRoom() throws Exception {
+    try (Socket socket = server.open(HEAD)) {
+      for (int look = 0; begun.join().memory().chargedBytes() > 3L * BYTES; look++) {
+        assertTrue(look < 90, "it keeps its room");
+        socket.getOutputStream().write(new byte[BYTES / 100]);
         Thread.sleep(100);
       }
     }
