@@ -203,12 +203,12 @@ final class Guard {
   }
 
   /** Whether another gateway's trial stands for one here. */
-  private static boolean trusts(Cell cell, Decision decision, boolean isNews) {
+  private boolean trusts(Cell cell, Decision decision, boolean isNews) {
     PreparedPlan guarded = guarded(cell.selected());
     boolean isRenewal = !isNews && guarded != null && guarded.id().equals(decision.plan());
     return !cell.mixed
         && (!isRenewal
-            || (cell.study.lease.mayTrustOthers()
+            || (cell.study.lease.mayTrustOthers(peers.areFew())
                 && (cell.selected().isLearned() || !cell.study.contested)));
   }
 

@@ -47,11 +47,14 @@ final class Lease {
     renewOnTrust(nowNanos);
   }
 
-  /** Whether nothing that has run here calls for a trial of this gateway's own. */
-  boolean mayTrustOthers() {
+  /**
+   * Whether nothing that has run here calls for a trial of this gateway's own. Among few, any run
+   * does. Many would each spend more on trials of rare classes than on their queries.
+   */
+  boolean mayTrustOthers(boolean amongFew) {
     return !doubted
         && (work.weight() == 0 || !hasDrifted())
-        && runsSinceOwnTrial < MOST_RUNS_ON_TRUST;
+        && runsSinceOwnTrial < (amongFew ? 1 : MOST_RUNS_ON_TRUST);
   }
 
   /** The plan has passed a trial on another gateway. */

@@ -63,6 +63,10 @@ final class PeerNews {
             .toList();
   }
 
+  boolean areFew() {
+    return count <= MOST_IN_ONE_ROW;
+  }
+
   /** How many gateways stand before this one in a line that starts at a hash. */
   int place(int hash) {
     return Math.floorMod(self - hash, count);

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What may change a plan, and what may not. The test is the learning thread. One plan starts from
@@ -55,6 +56,7 @@ class DecidingTest {
   private TestFederation stores;
   private QueryEngine engine;
   private TrialRunner laboratory;
+  private LogClient log;
   private Selector selector;
   private Guard guard;
   private Explorer explorer;
@@ -71,7 +73,7 @@ class DecidingTest {
     stores.insert(
         1, IntStream.range(0, 20_000).mapToObj(it -> quad(1, "m" + it, "a", "x" + it)).toList());
     engine = new QueryEngine(stores, Endpoints.NONE);
-    LogClient log = new LogClient(List.of("p0"), stores, tasks::add, _ -> {});
+    log = new LogClient(List.of("p0"), stores, tasks::add, _ -> {});
     selector = new Selector(decisions, log::fanOuts, Runnable::run);
     laboratory =
         new TrialRunner(
@@ -80,17 +82,15 @@ class DecidingTest {
             () -> CompletableFuture.completedFuture(stores.catalog()),
             tasks::add,
             log);
-    guard =
-        new Guard(
-            new PeerNews(stores, List.of()),
-            shapes::get,
-            decisions,
-            selector,
-            laboratory,
-            log,
-            () -> now);
+    guardAmong(20);
     explorer =
         new Explorer(laboratory, selector, guard, new SearchOrder(new PeerNews(stores, List.of())));
+  }
+
+  private void guardAmong(int gateways) {
+    PeerNews peers =
+        new PeerNews(stores, IntStream.range(1, gateways).mapToObj(it -> "g" + it).toList());
+    guard = new Guard(peers, shapes::get, decisions, selector, laboratory, log, () -> now);
   }
 
   @AfterEach
@@ -299,6 +299,30 @@ class DecidingTest {
     guard.hearFromGateway(renewal);
 
     assertEquals(Lease.TERM_NANOS - SECOND, cell.study.lease.remainingNanos(now));
+  }
+
+  @Test
+  void amongFewGatewaysEachTimesItsOwnQueriesHoweverRare() {
+    guardAmong(2);
+
+    assertTrue(checksARareClassInAMinute());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void amongManyGatewaysEachTimesItsOwnQueriesHoweverRare() {
+    assertTrue(checksARareClassInAMinute());
+  }
+
+  /** It has a query of the usual work every ten seconds, and another gateway keeps renewing. */
+  private boolean checksARareClassInAMinute() {
+    Decision renewal = leasedWithWork(100);
+    for (; now < 50 * SECOND; now += 10 * SECOND) {
+      cell.study.lease.count(Moments.of(Math.log(100), 1));
+      guard.hearFromGateway(renewal);
+      guard.onTraffic(cell, now);
+    }
+    return cell.study.lease.isDue();
   }
 
   @Test
