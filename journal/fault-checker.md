@@ -509,3 +509,44 @@ Time is not among those. While the zone was cut off, the driver's p99 was 1 to 2
 
 **9906 broke P1's check, and is open.** Two answers at version 349, both from a copy and 40 ms before every process was killed, had balances that the checker could not explain.
 They probably saw a transfer that had committed, was never acknowledged, and was then dropped by the rebuild. That is a known gap of rebuilds, and unstaged writes may have widened it. It was not traced.
+
+## The checker at the manual's limits
+
+[What changed](bugs/checker-weaker-than-manual.md) was written by the one who made these runs. All had four cores of a full machine (9403 three), and each ran once.
+
+The old seeds ran on d509d085, with its checker, which allows a 429 three seconds. The last column holds their histories to one second. 9705 first had six cores. The full options of 6004, 9902 and 9906 had not been kept:
+6004 had `--relays 4 --loop-disks --faketime` and drew from today's kinds, and the other two had `--duration` 3m and 4m. Another cluster shared the cores of 9906.
+
+| Seed | Episodes | Answers | Result | 429s after over 1 s |
+|---|---|---|---|---|
+| 9603 | 6 | 115,347 | Passed; its third round learned no plan | 0 of 625 |
+| 9906 | 2 | 37,559 | Passed | **70** of 16,701, up to 1.4 s |
+| 9403 | 13 | 59,256 | Passed | **14** of 1,724, up to 1.2 s |
+| 9705 | 6 | 224,800 | Passed | **68** of 49,273, up to 1.4 s |
+| 6004 | 6 | 118,198 | Passed | **40** of 77,716, up to 1.3 s |
+
+So four of them break the manual's second, mostly on a gateway that has just started. A lane may refuse a request until it is a whole second old, counted from its reading, which leaves nothing for the socket or the reply.
+
+Seed 2169638, the three mishaps of `LedgerMishapsTest`, kept every promise.
+
+### The ledger's rules, taken out
+
+Each was one line, in a run of one episode (the last of three), two or three runs at a time.
+
+| Taken out | Draw | Result |
+|---|---|---|
+| Commits to no shard are noted before they are acknowledged | Seed 68: only such commits, an old ledger, all stopped | Caught: a claim was lost |
+| A rebuild takes homes from the dossiers | 471, with `homes` | Caught: 49 of 102 writes went elsewhere |
+| Nodes compare eras | 56: an old ledger under running gateways | Caught: the ledger worked, refused a rebuild, and no gateway answered |
+| An empty voter does not vouch | `old-ledger-and-empty-voter`, one store | Caught: 90 acknowledged writes lost |
+| Logs have names | 471: a late member | **Passed.** The mishap now waits for that member and then kills the leader, and the repeat was caught: the member never became ready. That is in the wait, so the first run may only have been lucky. |
+| A rebuild skips past the nodes' marks | 23: two rebuilds, no write between | **Passed.** No version came twice, so something else also makes it skip. |
+| A gateway refuses to read a waived store | 289 | **Not caught.** Both gateways were among the late nodes. One now always stays; not repeated. |
+| A query waits for a commit to be synced | 9906 on three nodes | **Not caught** in three rebuilds. The window is milliseconds. |
+| The guard revokes (it always renewed, and the search stopped) | `misleading`, 9009 | Caught: 90 ms against 42 |
+
+Not planted: the dossiers' proofs and keys, and the roll call of nodes outside the layout.
+
+Those runs were starved, and most also broke the second for a 429. Three more ran beside the last, with nothing taken out, four clusters on four cores. **All three failed** on limits of time, among them scans and writes that ran into their deadline on a cold cluster.
+With that, 471 and the empty voter lost nothing and recovered, and two rounds of `misleading` each learned a plan and kept P4. The empty voter's run showed the checker's own fault with backups of one store.
+One earlier trial, seed 207, was stopped in its second episode to free the cores.
