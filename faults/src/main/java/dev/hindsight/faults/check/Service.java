@@ -138,7 +138,7 @@ record Service(History history, Verdict verdict) {
     }
     check(exchange, false, Exchange.DEADLINE_SECONDS);
     Supplier<String> evidence = evidence(request.verb() + " " + request.subject(), exchange);
-    if (!request.verb().isUpload()) {
+    if (request.verb() != RuleRequest.Verb.FORBIDDEN_LOAD) {
       checkRefusal(exchange, evidence);
     }
     checkServed(Promise.WRITABLE, exchange, evidence);

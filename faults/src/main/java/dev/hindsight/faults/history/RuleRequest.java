@@ -15,11 +15,7 @@ public record RuleRequest(Verb verb, String subject, Exchange exchange) {
     /** Writes, among others, to a store that its token may only read. */
     FORBIDDEN,
     /** The same by a load. */
-    FORBIDDEN_LOAD;
-
-    public boolean isUpload() {
-      return this == CLAIM || this == FORBIDDEN_LOAD;
-    }
+    FORBIDDEN_LOAD
   }
 
   /** Whether it was told that it breaks the rule, as it does. */

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -82,7 +83,14 @@ final class Injection {
       case RELAYS_DOWN -> {
         // If there are two tiers, the first relays are the upper one.
         List<String> first = status.withRole("relay").subList(0, Nemesis.RELAYS_OF_A_NODE);
-        List<String> relays = shuffled(first).subList(1, first.size());
+        // An outage would excuse every failure, so those that the cluster needs are left alone.
+        List<String> relays = new ArrayList<>();
+        for (String relay : shuffled(first)) {
+          relays.add(relay);
+          if (relays.size() == first.size() || !status.canSpare(relays)) {
+            relays.removeLast();
+          }
+        }
         if (random.nextBoolean()) {
           kill(fault, relays);
         } else {
