@@ -196,6 +196,14 @@ class CallTest {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aLongTextTakesNoLookUpsPlaceWhileItIsParsed() throws Exception {
+    String text = " ".repeat(Call.LONG_TEXT_CHARACTERS);
+
+    assertEquals("0", ask(call -> call.parse(text, () -> lane(Admission.Kind.LIGHT).running())));
+  }
+
+  @Test
   void aWriteDoesNotQueueWithQueries() throws Exception {
     fill(lane(Admission.Kind.LIGHT));
     kind = Admission.Kind.WRITE;
