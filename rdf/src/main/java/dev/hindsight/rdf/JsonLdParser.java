@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Parses JSON-LD with Titanium, and refuses the statements that it would drop without a word. */
@@ -89,7 +90,7 @@ final class JsonLdParser implements RdfQuadConsumer {
     }
     try (InputStream text = contexts.apply(URI.create(IriMasks.unmask(address.toString())))) {
       JsonValue context = IriMasks.mask(JsonDocument.of(text).getJsonContent().orElseThrow());
-      typeMaps.learn(context);
+      typeMaps.learnRemote(context);
       return context;
     } catch (IOException unreadable) {
       throw new JsonLdError(JsonLdErrorCode.LOADING_DOCUMENT_FAILED, unreadable);
@@ -130,10 +131,10 @@ final class JsonLdParser implements RdfQuadConsumer {
     Set<String> dropped = new LinkedHashSet<>();
     JsonArray expanded = expand(masked, options, dropped);
     // Only now are the remote contexts known.
-    Set<String> types = typeMaps.typesIn(masked);
-    if (!types.isEmpty()) {
+    TypeMaps.Uses uses = typeMaps.usesIn(masked);
+    if (!uses.types().isEmpty()) {
       dropped.clear();
-      expanded = expand(TypeMaps.confined(masked, types), options(types), dropped);
+      expanded = expandConfined(masked, uses, dropped);
     }
     if (!hasKeywords && dropped.contains("value")) {
       throw bad(0, "it has no @context and a key \"value\", as in RDF/JSON, which is not read");
@@ -141,6 +142,34 @@ final class JsonLdParser implements RdfQuadConsumer {
     hasUndefinedKeys |= !dropped.isEmpty();
     dropped.forEach(key -> undefinedKeys.accept(IriMasks.unmask(key)));
     return expanded;
+  }
+
+  private JsonArray expandConfined(JsonValue json, TypeMaps.Uses uses, Set<String> dropped)
+      throws JsonLdError {
+    Set<String> types = uses.types();
+    for (String type : types) {
+      if (typeMaps.clears(type)) {
+        throw unconfined(type, "holds null");
+      }
+    }
+    JsonArray expanded = expand(TypeMaps.confined(json, types), options(types), dropped);
+    // The context of a property must propagate, and the library has one context for both uses.
+    Set<String> onlyTypes = new HashSet<>(types);
+    if (onlyTypes.removeAll(uses.properties())
+        && !expanded.equals(
+            expand(TypeMaps.confined(json, onlyTypes), options(onlyTypes), new HashSet<>()))) {
+      throw unconfined(
+          types.stream().filter(uses.properties()::contains).collect(Collectors.joining("\", \"")),
+          "is also that of a property");
+    }
+    return expanded;
+  }
+
+  private HindsightException unconfined(String type, String reason) {
+    return bad(
+        0,
+        "the context of \"%s\", a key of a type map, %s, and so cannot be kept out of inner nodes; state the type with \"@type\""
+            .formatted(IriMasks.unmask(type), reason));
   }
 
   private static JsonArray expand(JsonValue json, JsonLdOptions options, Set<String> dropped)

@@ -2,7 +2,11 @@ package dev.hindsight.rdf;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -20,6 +24,7 @@ class JsonLdContextsTest {
       Map.of(
           "http://c/scoped", "{'@context': %s}".formatted(SCOPED),
           "http://c/all", "{'@context': {%s, 'Drug': {'@context': 'scoped'}}}".formatted(MAP),
+          "http://c/clear", "{'@context': [null, {'@vocab': 'urn:other:'}]}",
           "http://c/odd", "{'@context': {'@vocab': 'urn:', 'dose': '@unknown'}}");
 
   private static Reading read(String json) {
@@ -76,6 +81,46 @@ class JsonLdContextsTest {
     assertEquals(
         List.of(TYPE, "urn:brand", "urn:maker", "urn:map", "urn:name"),
         predicates("{'@context': %s, 'map': {'Drug': %s}}".formatted(context, DRUG)));
+  }
+
+  @Test
+  void evenIfTheTermIsAlsoAProperty() {
+    assertEquals(
+        List.of(TYPE, "urn:Drug", "urn:brand", "urn:brand", "urn:maker", "urn:map", "urn:name"),
+        predicates(
+            "{'@context': 'http://c/all', 'map': {'Drug': %s}, 'Drug': {'name': 'c'}}"
+                .formatted(DRUG)));
+    assertEquals(
+        List.of(TYPE, "urn:Drug", "urn:brand", "urn:brand", "urn:brand", "urn:maker", "urn:map"),
+        predicates(
+            "{'@context': 'http://c/all', 'map': {'Drug': {'name': 'c'}}, 'Drug': %s}"
+                .formatted(DRUG)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'http://c/all', 'Drug': " + DRUG,
+        "{" + MAP + ", 'Drug': {'@context': null}}",
+        "{" + MAP + ", 'Drug': {'@context': [null, {'@vocab': 'urn:other:'}]}}",
+        "{" + MAP + ", 'Drug': {'@context': 'http://c/clear'}}"
+      })
+  void aContextThatCannotBeKeptInItsNodeIsRefusedByName(String start) {
+    HindsightException refusal =
+        assertThrows(
+            HindsightException.class,
+            () -> read("{'@context': %s, 'map': {'Drug': %s}}".formatted(start, DRUG)));
+    assertEquals(ErrorCode.BAD_DATA, refusal.code());
+    assertTrue(refusal.getMessage().contains("\"Drug\""), refusal.getMessage());
+  }
+
+  @Test
+  void aNullContextIsReadWhereNoNodeLiesInsideItsOwn() {
+    assertEquals(
+        List.of(TYPE, "urn:map", "urn:p", "urn:q"),
+        predicates(
+            "{'@context': {%s, 'Drug': {'@context': null}}, 'map': {'Drug': {'name': 1, 'urn:p': {'@id': 'urn:a'}, 'urn:q': {'@value': 1}}}}"
+                .formatted(MAP)));
   }
 
   @Test
