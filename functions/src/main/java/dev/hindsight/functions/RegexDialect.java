@@ -20,6 +20,10 @@ final class RegexDialect {
       Pattern.compile("\\(\\?([a-zA-Z]*+)(?:-([a-zA-Z]*+))?([:)])");
   private static final Pattern POSIX_CLASS = Pattern.compile("\\[:(\\^?)([a-z]++):]");
   private static final Pattern LARGE_COUNT = Pattern.compile("\\{(\\d{3,}+)(?:,\\d*+)?}[?+]?");
+
+  /** Among the flags where Perl's {@code (?x)} allows comments. XPath's flag x does not. */
+  private static final String COMMENTS = "#";
+
   private static final int MAX_CLASS_DEPTH = 64;
   private static final int MAX_COUNT_DIGITS = 5;
 
@@ -71,9 +75,6 @@ final class RegexDialect {
 
   private int groups;
 
-  /** Perl's {@code (?x)} allows them. XPath's flag x does not. */
-  private boolean hasComments;
-
   private String flags;
   private int at;
 
@@ -120,7 +121,7 @@ final class RegexDialect {
         case '$' -> java.append(flags.contains("m") ? "(?![^\\n])" : "\\z");
         case ' ', '\t', '\n', '\r' -> java.append(flags.contains("x") ? "" : String.valueOf(next));
         case '#' -> {
-          if (flags.contains("x") && hasComments) {
+          if (flags.contains(COMMENTS)) {
             at = past("\n");
           } else {
             java.append(next);
@@ -160,12 +161,12 @@ final class RegexDialect {
       open.push(new OpenGroup(flags, ")"));
     }
     String off = inline.group(2) == null ? "" : inline.group(2);
-    hasComments |= inline.group(1).contains("x");
-    String all = flags + inline.group(1);
+    String all = flags + inline.group(1).replace("x", "x" + COMMENTS);
     flags = "";
     for (String flag : List.of("s", "m", "x", "i")) {
       flags += all.contains(flag) && !off.contains(flag) ? flag : "";
     }
+    flags += flags.contains("x") && all.contains(COMMENTS) ? COMMENTS : "";
     // Java would take spaces out of classes too.
     java.append(inline.group().replace("x", ""));
     at = inline.end();

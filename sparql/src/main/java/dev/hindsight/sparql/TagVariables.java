@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,10 @@ final class TagVariables {
 
   /** A pattern that binds a variable: to tags if there is a witness, and else to other values. */
   private record Binder(@Nullable Expression witness) {}
+
+  /** These give one of their values. */
+  private static final Set<Aggregate.Kind> PICKING =
+      Set.of(Aggregate.Kind.SAMPLE, Aggregate.Kind.MIN, Aggregate.Kind.MAX);
 
   private final Map<Integer, Witness> witnesses = new HashMap<>();
   private final IntSupplier freshSlots;
@@ -80,7 +85,7 @@ final class TagVariables {
     return witnessed(pattern, slot, call(LanguageTags.MARK, new Operand.Variable(slot), condition));
   }
 
-  /** A grouping. A key is a tag if it is one in any row of its group. */
+  /** A grouping. A key or a picked value is a tag if it is one in any row of its group. */
   Algebra grouped(Algebra input, List<Integer> keys, List<Aggregate> aggregates) {
     List<Aggregate> all = new ArrayList<>(aggregates);
     Map<Integer, Expression> values = new LinkedHashMap<>();
@@ -96,11 +101,40 @@ final class TagVariables {
       }
       values.put(key, value);
     }
+    for (Aggregate aggregate : aggregates) {
+      if (PICKING.contains(aggregate.kind())) {
+        values.put(aggregate.slot(), picked(aggregate, input, all));
+      }
+    }
     Algebra result = new Algebra.Group(input, keys, all);
     for (Map.Entry<Integer, Expression> key : values.entrySet()) {
       result = witnessed(result, key.getKey(), key.getValue());
     }
     return result;
+  }
+
+  /** An aggregate's result, marked if it is a tag. It may add an aggregate that tells. */
+  private Expression picked(Aggregate aggregate, Algebra input, List<Aggregate> all) {
+    Expression result = new Operand.Variable(aggregate.slot());
+    Expression argument = aggregate.arguments().getFirst();
+    Expression value =
+        argument instanceof Operand.Variable(int slot) ? marked(slot, List.of(input)) : argument;
+    if (!LanguageTags.isTagInSomeRows(value)) {
+      return LanguageTags.isTag(value) ? call(LanguageTags.MARK, result) : result;
+    }
+    // The group's tags as a list with spaces, which no tag holds.
+    Expression space = new Operand.Constant(Term.string(" "));
+    Expression tag =
+        call("coalesce", call("if", LanguageTags.whenTag(List.of(value)), argument, space), space);
+    int tags = freshSlots.getAsInt();
+    all.add(new Aggregate(tags, Aggregate.Kind.GROUP_CONCAT, true, false, List.of(tag), " "));
+    Expression isListed =
+        call(
+            "contains",
+            call("concat", space, new Operand.Variable(tags), space),
+            call("concat", space, result, space));
+    return call(
+        LanguageTags.MARK, result, call("&&", isListed, call("!", call("contains", result, space))));
   }
 
   private static Expression call(String function, Expression... arguments) {
