@@ -77,7 +77,9 @@ final class TypeMaps {
   }
 
   private static Stream<JsonValue> items(JsonValue json) {
-    return json instanceof JsonArray array ? array.stream().flatMap(TypeMaps::items) : Stream.of(json);
+    return json instanceof JsonArray array
+        ? array.stream().flatMap(TypeMaps::items)
+        : Stream.of(json);
   }
 
   /** Whether a term's context may hold {@code null}, which also clears the one to go back to. */

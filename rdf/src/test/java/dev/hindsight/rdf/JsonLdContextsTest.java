@@ -22,10 +22,14 @@ class JsonLdContextsTest {
 
   private static final Map<String, String> REMOTE =
       Map.of(
-          "http://c/scoped", "{'@context': %s}".formatted(SCOPED),
-          "http://c/all", "{'@context': {%s, 'Drug': {'@context': 'scoped'}}}".formatted(MAP),
-          "http://c/clear", "{'@context': [null, {'@vocab': 'urn:other:'}]}",
-          "http://c/odd", "{'@context': {'@vocab': 'urn:', 'dose': '@unknown'}}");
+          "http://c/scoped",
+          "{'@context': %s}".formatted(SCOPED),
+          "http://c/all",
+          "{'@context': {%s, 'Drug': {'@context': 'scoped'}}}".formatted(MAP),
+          "http://c/clear",
+          "{'@context': [null, {'@vocab': 'urn:other:'}]}",
+          "http://c/odd",
+          "{'@context': {'@vocab': 'urn:', 'dose': '@unknown'}}");
 
   private static Reading read(String json) {
     return Reading.of(

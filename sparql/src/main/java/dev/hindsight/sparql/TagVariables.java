@@ -134,7 +134,9 @@ final class TagVariables {
             call("concat", space, new Operand.Variable(tags), space),
             call("concat", space, result, space));
     return call(
-        LanguageTags.MARK, result, call("&&", isListed, call("!", call("contains", result, space))));
+        LanguageTags.MARK,
+        result,
+        call("&&", isListed, call("!", call("contains", result, space))));
   }
 
   private static Expression call(String function, Expression... arguments) {

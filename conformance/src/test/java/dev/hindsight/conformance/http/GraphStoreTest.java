@@ -221,4 +221,24 @@ class GraphStoreTest extends OnSmallCluster {
     assertEquals(
         201, client.send("POST", "/data?format=nt", "application/n-quads", numbered(1)).status());
   }
+
+  @Test
+  void norDoesAFileOfQuadsInAForm() {
+    String type = "multipart/form-data; boundary=cut";
+    String part =
+        "--cut\r\nContent-Disposition: form-data; name=\"f\"; filename=\"%s\"\r\n\r\n%s\r\n";
+    String quads =
+        part.formatted("all.nq", "<urn:x> <urn:p> <urn:y> <urn:g> .\n<urn:x> <urn:p> <urn:z> .\n");
+    Client.Reply reply = client.send("POST", "/data", type, quads + "--cut--\r\n");
+    assertEquals(200, reply.status());
+    assertNull(reply.header("Location"));
+    assertEquals(List.of("x,p,y,g", "x,p,z,store:a"), client.quads());
+
+    String triples = part.formatted("one.ttl", FIRST);
+    for (String both : List.of(quads + triples, triples + quads)) {
+      reply = client.send("POST", "/data", type, both + "--cut--\r\n");
+      assertEquals(201, reply.status());
+      assertHolds(URI.create(reply.header("Location")).getPath(), FIRST);
+    }
+  }
 }

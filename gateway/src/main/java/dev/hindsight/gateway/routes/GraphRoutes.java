@@ -262,6 +262,7 @@ final class GraphRoutes {
     Commits commits = beginUpload(call, replacing ? WriteKind.REPLACE_GRAPH : WriteKind.ADD_FILES);
     Term graph = replacing ? requiredGraph(call) : graphOf(call);
     boolean deleting = call.parameters().flag("delete");
+    UploadedFiles.Mode mode = replacing ? UploadedFiles.Mode.PUT : UploadedFiles.Mode.ADD;
     if (graph == null && UploadedFiles.statesQuads(call)) {
       graph = commits.store().graph();
     } else if (graph == null && deleting) {
@@ -270,11 +271,17 @@ final class GraphRoutes {
           "delete=true needs a graph; name one with ?graph=IRI, ?store=NAME or ?default");
     } else if (graph == null) {
       graph = TermRules.iri(graphBase + "/data/" + commits.newName());
-      exchange.response().header(HttpHeaderNames.LOCATION, graph.text());
+      if (UploadedFiles.isForm(call)) {
+        mode = UploadedFiles.Mode.ADD_FORM;
+      } else {
+        exchange.response().header(HttpHeaderNames.LOCATION, graph.text());
+      }
     }
     String base = graph.text().startsWith("http") ? graph.text() : null;
-    UploadedFiles.Mode mode = replacing ? UploadedFiles.Mode.PUT : UploadedFiles.Mode.ADD;
     UploadedFiles.Result result = UploadedFiles.run(call, commits, graph, mode, base, !deleting);
+    if (mode == UploadedFiles.Mode.ADD_FORM && result.meantForGraph()) {
+      exchange.response().header(HttpHeaderNames.LOCATION, graph.text());
+    }
     exchange.response().json(result.created() ? 201 : 200, result.report());
   }
 

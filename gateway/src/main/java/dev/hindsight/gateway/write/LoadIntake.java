@@ -58,7 +58,8 @@ final class LoadIntake {
     rights = call.rights();
     catalog = call.catalog();
     // A request that names no graph may have no statement for the store's own.
-    if (mode != UploadedFiles.Mode.ADD || !usualGraph.equals(commits.store().graph())) {
+    if (mode != UploadedFiles.Mode.ADD_FORM
+        && (mode != UploadedFiles.Mode.ADD || !usualGraph.equals(commits.store().graph()))) {
       checkGraph(usualGraph);
     }
     for (int i = 0; i < threads; i++) {
@@ -68,6 +69,11 @@ final class LoadIntake {
 
   List<? extends QuadSink> sinks() {
     return sinks;
+  }
+
+  /** Says where the next file's statements go if they name no graph. */
+  void fill(Term graph) {
+    sinks.forEach(sink -> sink.usual.set(graph));
   }
 
   long count() {

@@ -53,6 +53,8 @@ public final class UploadedFiles {
   /** What the files take the place of. */
   public enum Mode {
     ADD,
+    /** The files of a form that names no graph. Only those of triples go to the new one. */
+    ADD_FORM,
     /** One graph. A few statements are an ordinary small write. */
     PUT,
     REPLACE_GRAPH,
@@ -63,30 +65,48 @@ public final class UploadedFiles {
    * How an upload has ended.
    *
    * @param report what was loaded, for the client
+   * @param meantForGraph whether any file was meant for the graph
    * @param created whether the write made its graph, if that was asked
    */
-  public record Result(Map<String, Object> report, boolean created) {}
+  public record Result(Map<String, Object> report, boolean meantForGraph, boolean created) {}
 
   private final Call call;
   private final LoadIntake intake;
   private final @Nullable String format;
+  private final @Nullable String givenBase;
   private final @Nullable String base;
+  private final Term graph;
+
+  /** Takes the place of the graph for a form's files of quads, if the request has named none. */
+  private final @Nullable Term ownGraph;
+
   private final boolean skipping;
   private final boolean keepsLabels;
   private final List<String> rejects = new ArrayList<>();
   private final Omissions omissions = new Omissions();
+  private boolean meantForGraph;
   private boolean created;
 
   /** Of every file's syntax and bytes, if the request has an idempotency key. */
   private final @Nullable MessageDigest content;
 
-  private UploadedFiles(Call call, LoadIntake intake, @Nullable String usualBase, boolean keyed) {
-    content = keyed ? TokenSecrets.newDigest() : null;
+  private UploadedFiles(
+      Call call,
+      Commits commits,
+      LoadIntake intake,
+      Term graph,
+      Mode mode,
+      @Nullable String usualBase) {
+    content = commits.hasKey() ? TokenSecrets.newDigest() : null;
+    this.graph = graph;
+    ownGraph = mode == Mode.ADD_FORM ? commits.store().graph() : null;
+    meantForGraph = ownGraph == null;
     this.call = call;
     this.intake = intake;
     format = call.parameters().one("format");
     String given = call.parameters().one("base");
-    base = given == null ? usualBase : TermRules.iri(given).text();
+    givenBase = given == null ? null : TermRules.iri(given).text();
+    base = givenBase == null ? usualBase : givenBase;
     skipping = call.parameters().flag("skip-bad");
     keepsLabels = keepsLabels(call);
   }
@@ -120,16 +140,17 @@ public final class UploadedFiles {
       Call call, Commits commits, Term graph, Mode mode, @Nullable String base, boolean mayCreate) {
     Exchange exchange = call.exchange();
     boolean deleting = call.parameters().flag("delete");
-    Write rest = Write.of(mode == Mode.ADD ? List.of() : List.of(graph), List.of(), List.of());
+    boolean adding = mode == Mode.ADD || mode == Mode.ADD_FORM;
+    Write rest = Write.of(adding ? List.of() : List.of(graph), List.of(), List.of());
     if (call.parameters().one("store") != null && !deleting) {
       rest = rest.withHomes(Map.of(graph, commits.store().name()));
     }
     LoadIntake intake = new LoadIntake(call, commits, rest, graph, mode, deleting, THREADS);
-    UploadedFiles upload = new UploadedFiles(call, intake, base, commits.hasKey());
+    UploadedFiles upload = new UploadedFiles(call, commits, intake, graph, mode, base);
     String name = nameOf(call);
     String type = exchange.mediaType();
     String typeHeader = exchange.headerList(HttpHeaderNames.CONTENT_TYPE);
-    Syntax syntax = type.startsWith("multipart/") ? null : syntaxOf(upload.format, type, name);
+    Syntax syntax = isForm(call) ? null : syntaxOf(upload.format, type, name);
     Delivery delivery =
         Delivery.of(
             true, type, exchange.headerList(HttpHeaderNames.CONTENT_ENCODING), exchange.charset());
@@ -141,7 +162,7 @@ public final class UploadedFiles {
                 if (syntax == null) {
                   upload.readParts(body, typeHeader);
                 } else {
-                  upload.read(body, name, syntax, delivery);
+                  upload.read(body, upload.document(name, syntax, upload.base, delivery));
                 }
                 intake.close();
               },
@@ -160,7 +181,10 @@ public final class UploadedFiles {
                       call,
                       commits,
                       pending -> {
-                        upload.created = mayCreate && !new Reads(call, pending).existed(graph);
+                        upload.created =
+                            mayCreate
+                                && upload.meantForGraph
+                                && !new Reads(call, pending).existed(graph);
                         return intake.commit(pending);
                       }));
       return new Result(
@@ -174,10 +198,15 @@ public final class UploadedFiles {
                   upload.rejects.size(),
                   "rejects",
                   upload.rejects)),
+          upload.meantForGraph,
           upload.created);
     } finally {
       intake.abort();
     }
+  }
+
+  public static boolean isForm(Call call) {
+    return call.exchange().mediaType().startsWith("multipart/");
   }
 
   private static String nameOf(Call call) {
@@ -238,9 +267,13 @@ public final class UploadedFiles {
         omissions);
   }
 
-  private void read(InputStream file, String name, Syntax syntax, Delivery delivery) {
+  private Document document(String name, Syntax syntax, @Nullable String base, Delivery delivery) {
+    return new Document(name, syntax, base, skipping ? this::reject : null, keepsLabels, delivery);
+  }
+
+  private void read(InputStream file, Document document) {
     if (content == null) {
-      parse(file, name, syntax, delivery);
+      parse(file, document);
       return;
     }
     MessageDigest digest = TokenSecrets.newDigest();
@@ -251,22 +284,18 @@ public final class UploadedFiles {
             // A parser may stop, and close its input, before the end.
           }
         };
-    parse(digested, name, syntax, delivery);
+    parse(digested, document);
     try {
       digested.transferTo(OutputStream.nullOutputStream());
     } catch (IOException broken) {
       throw new HindsightException(
-          ErrorCode.BAD_REQUEST, name + " breaks off: " + broken.getMessage());
+          ErrorCode.BAD_REQUEST, document.name() + " breaks off: " + broken.getMessage());
     }
-    content.update(digest.digest(syntax.mediaType().getBytes(UTF_8)));
+    content.update(digest.digest(document.syntax().mediaType().getBytes(UTF_8)));
   }
 
-  private void parse(InputStream file, String name, Syntax syntax, Delivery delivery) {
-    readerFor(call, omissions)
-        .read(
-            file,
-            new Document(name, syntax, base, skipping ? this::reject : null, keepsLabels, delivery),
-            intake.sinks());
+  private void parse(InputStream file, Document document) {
+    readerFor(call, omissions).read(file, document, intake.sinks());
   }
 
   private void reject(String problem) {
@@ -326,7 +355,14 @@ public final class UploadedFiles {
     }
     String name = Objects.requireNonNullElse(fileName, "a part");
     String type = head.getMimeType();
-    read(body, name, syntaxOf(format, type, name), Delivery.of(true, type, "", head.getCharset()));
+    Syntax stated = stated(format, type, name);
+    Term other = stated != null && stated.namesGraphs() ? ownGraph : null;
+    meantForGraph |= other == null;
+    intake.fill(other == null ? graph : other);
+    Delivery delivery = Delivery.of(true, type, "", head.getCharset());
+    read(
+        body,
+        document(name, syntaxOf(format, type, name), other == null ? base : givenBase, delivery));
     return true;
   }
 
