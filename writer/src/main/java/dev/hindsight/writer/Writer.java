@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Writes to a cluster. One writer serves a whole process and all its threads. */
 public final class Writer implements AutoCloseable {
@@ -57,17 +58,31 @@ public final class Writer implements AutoCloseable {
    * graph lives elsewhere, and {@code OVERLOADED} and {@code UNKNOWN_STORE} mean what they say.
    */
   public CompletableFuture<Long> write(Write write) {
+    return write(write, committer::commit);
+  }
+
+  /** The same, and however small it is, it waits for its stores as a load does, within a limit. */
+  public CompletableFuture<Long> writeAsLoad(Write write, long limitMillis) {
+    long millis = Math.min(BulkLoad.PATIENCE_MILLIS, limitMillis);
+    return write(write, small -> committer.commit(small, _ -> {}, millis, millis, Runnable::run));
+  }
+
+  private CompletableFuture<Long> write(
+      Write write, Function<Write, CompletableFuture<Long>> commitSmall) {
     if (write.clearedGraphs().size() + write.deletes().size() + write.inserts().size()
             <= SMALL_QUADS
         && write.quadBytes() <= SMALL_BYTES) {
-      return committer.commit(write).exceptionallyCompose(failure -> againWithRoom(write, failure));
+      return commitSmall
+          .apply(write)
+          .exceptionallyCompose(
+              failure -> makeRoom(write, failure).thenCompose(_ -> commitSmall.apply(write)));
     }
     return beginLoad(write.withoutQuads())
         .thenComposeAsync(load -> feed(load, write), workshop.waiters());
   }
 
   /** The ledger refuses a write for whose names it has no room as a bad request. */
-  private CompletableFuture<Long> againWithRoom(Write write, Throwable failure) {
+  private CompletableFuture<Void> makeRoom(Write write, Throwable failure) {
     if (HindsightException.of(failure).code() != ErrorCode.BAD_REQUEST) {
       return CompletableFuture.failedFuture(failure);
     }
@@ -84,8 +99,7 @@ public final class Writer implements AutoCloseable {
         .exceptionally(
             cause -> {
               throw Committer.notApplied(cause);
-            })
-        .thenCompose(_ -> committer.commit(write));
+            });
   }
 
   /** Makes a store the home of all new graphs under a prefix. It fails like {@link #write}. */

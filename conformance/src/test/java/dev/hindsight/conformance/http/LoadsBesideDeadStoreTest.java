@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A dead store fails only the uploads that need it. */
 @Timeout(180)
@@ -35,21 +36,38 @@ class LoadsBesideDeadStoreTest {
     }
   }
 
+  private static Client withFourQuadLoadsWaitingForB(SmallCluster cluster) {
+    Client gateway = cluster.gateway();
+    put(gateway).ok();
+    cluster.networks.stop("b");
+    byte[] file = "<urn:s> <urn:p> <urn:o> <urn:store:b> .\n".repeat(15_000).getBytes(UTF_8);
+    for (int i = 0; i < 4; i++) {
+      Client.HTTP.sendAsync(
+          gateway.with("Content-Type", "application/n-quads").request("POST", "/load", file),
+          HttpResponse.BodyHandlers.discarding());
+    }
+    SmallCluster.await(() -> FOUR_RUNNING.matcher(gateway.get("/metrics").body()).find());
+    return gateway;
+  }
+
   @Test
   void neitherDoQuadsThatWaitForItAndNameNoStore(@TempDir Path folder) throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      Client gateway = cluster.gateway();
-      put(gateway).ok();
-      cluster.networks.stop("b");
-      byte[] file = "<urn:s> <urn:p> <urn:o> <urn:store:b> .\n".repeat(15_000).getBytes(UTF_8);
-      for (int i = 0; i < 4; i++) {
-        Client.HTTP.sendAsync(
-            gateway.with("Content-Type", "application/n-quads").request("POST", "/load", file),
-            HttpResponse.BodyHandlers.discarding());
-      }
-      SmallCluster.await(() -> FOUR_RUNNING.matcher(gateway.get("/metrics").body()).find());
+      put(withFourQuadLoadsWaitingForB(cluster)).ok();
+    }
+  }
 
-      put(gateway).ok();
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void notEvenOtherQuadsThatNameNone(@TempDir Path folder) throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      withFourQuadLoadsWaitingForB(cluster)
+          .send(
+              "POST",
+              "/load?timeout=5",
+              "application/n-quads",
+              "<urn:s> <urn:p> <urn:o> <urn:store:a> .")
+          .ok();
     }
   }
 

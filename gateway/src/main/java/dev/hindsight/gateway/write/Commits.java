@@ -261,6 +261,10 @@ public final class Commits {
             pending);
     RequestEvents.note(write, call.exchange());
     rightOfWay.give(whole);
+    if (StorePatience.isLoad(call)) {
+      return decide(
+          () -> call.backend().writer().writeAsLoad(whole, call.deadline().remainingMillis()));
+    }
     CommitDelay delay = call.backend().admission().writes().delay();
     delay.began(call, System.nanoTime());
     try {

@@ -8,29 +8,27 @@ import dev.hindsight.writer.BulkLoad;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
-/**
- * Gives a load's store its minute in the steps that would wait only seconds: the reads before its
- * commit, and the commit of a few statements, which travel as an ordinary write.
- */
+/** Gives a load's store its minute in the reads before the commit, which wait only seconds. */
 final class StorePatience {
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /**
-   * The longest that an ordinary write waits. With less time left, its outcome could be unknown.
-   */
+  /** The longest that a try takes. With less time left, it could run past the deadline. */
   private static final long TRY_MILLIS = 10_000;
 
   private StorePatience() {}
 
+  /** Whether a request is a load at any size. In the Graph Store Protocol only a large one is. */
+  static boolean isLoad(Call call) {
+    return call.exchange().path().startsWith("/load");
+  }
+
   /**
-   * Tries a commit again while it fails, unapplied, for want of a store. Gives its version.
+   * Begins an upload's commit again while its reads fail for want of a store. Gives its version.
    *
-   * @param bulk whether it is a {@link BulkLoad}, whose own commit waits, and can be tried only
-   *     once
+   * @param bulk whether it is a {@link BulkLoad}
    */
   static long commit(Call call, boolean bulk, LongSupplier commit) {
-    // In the Graph Store Protocol, a few statements are an ordinary write.
-    if (!bulk && !call.exchange().path().startsWith("/load")) {
+    if (!bulk && !isLoad(call)) {
       return commit.getAsLong();
     }
     long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(BulkLoad.PATIENCE_MILLIS);
@@ -38,7 +36,7 @@ final class StorePatience {
       try {
         return commit.getAsLong();
       } catch (HindsightException failure) {
-        if (!(bulk ? failure.code() == ErrorCode.STORE_UNREACHABLE : lacksStore(failure))
+        if (failure.code() != ErrorCode.STORE_UNREACHABLE
             || System.nanoTime() - endNanos > 0
             || call.deadline().remainingMillis() < TRY_MILLIS) {
           throw failure;
@@ -48,12 +46,5 @@ final class StorePatience {
       call.exchange().check();
       call.renewCatalog();
     }
-  }
-
-  private static boolean lacksStore(HindsightException failure) {
-    return failure.code() == ErrorCode.STORE_UNREACHABLE
-        || (failure.code() == ErrorCode.WRITE_NOT_APPLIED
-            && failure.getCause() instanceof HindsightException cause
-            && lacksStore(cause));
   }
 }
