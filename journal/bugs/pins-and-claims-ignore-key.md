@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** Neither route read the key.
 - **Fix.** Both go through the step that revocations use.
 - **Test.** `QueriesTest.aPinThatIsRepeatedUnderItsKeyDoesNotUndoALaterUnpin`, `GraphHomesTest.aClaimThatIsRepeatedUnderItsKeyDoesNotBringBackAReleasedPrefix`
-- **Notes.** The key is recorded before the answer, but not in the same step as the change.
+- **Notes.** The key is recorded before the answer, but not in the same step as the change. At first a repeat described the shape, and so got 404 from a gateway that had not run it.

@@ -249,6 +249,16 @@ class GraphHomesTest {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void otherStoresAreServedWhileOneCannotBeSearched() {
+    claim();
+    insert(client, "", "urn:doc:1").ok();
+    losePrefixesOfB();
+    cluster.networks.stop("b");
+    cluster.unreadyGateway(null, List.of(), List.of()).get("/data?store=a").ok();
+  }
+
+  @Test
   void aGatewayThatWaitsForAStoreToSearchSaysWhich() throws Exception {
     claim();
     insert(client, "", "urn:doc:1").ok();

@@ -99,6 +99,7 @@ class QueriesTest extends OnSmallCluster {
         keyed.send("POST", path + "/pin?plan=baseline").ok().json().get("pinned").asBoolean());
     client.send("POST", path + "/unpin").ok();
     keyed.send("POST", path + "/pin?plan=baseline").ok();
+    cluster.gateway().with("Idempotency-Key", "pin").send("POST", path + "/pin?plan=baseline").ok();
     assertEquals(false, client.get(path).json().get("pinned").asBoolean());
   }
 

@@ -63,7 +63,7 @@ record AdminRoutes(Learner learner, Runnable tellGateways) {
     List<Object> answers = new ArrayList<>();
     new Commits(call, () -> order + " " + shape + " " + call.parameters().all("plan"))
         .once(() -> answers.add(change.get()));
-    return answers.isEmpty() ? learner.shape(shape) : answers.getFirst();
+    return answers.isEmpty() ? Map.of("id", shape) : answers.getFirst();
   }
 
   static void queries(Call call) {
