@@ -23,6 +23,7 @@ import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
@@ -318,6 +319,43 @@ class OperatorCommandsTest {
       String host = "--host=127.0.0.1:" + TestCluster.freePorts();
       succeeds("cluster", "add-gateway", "--dir", out, host);
       assertNotEquals(operator.rootToken(), operator.issuedTo("gateway-2").rootToken());
+    }
+  }
+
+  @Test
+  void revokingRootEndsTheTokenOfAGatewayThatHasNeverRun(@TempDir Path folder) throws IOException {
+    Path out = init(folder, 1, "--replicas=1", "--shards=1");
+    Secrets operator = new Secrets(out);
+    Path present = operator.issuedTo("node-1").adminToken();
+    Files.writeString(present, "the-present-token");
+    try (Machines machines = Machines.running(folder, out)) {
+      int port = TestCluster.freePorts();
+      succeeds(
+          "cluster", "add-gateway", "--dir", out, "--host=127.0.0.1:" + port, "--port", port + 1);
+      List<URI> gateways = LocalCluster.open(out).config().gateways();
+      String first = "--url=" + gateways.getFirst();
+      String trust = "--authority=" + operator.authority();
+      String made =
+          succeeds("token", "create", "heir", "--admin=*", first, trust, "--token-file=" + present);
+      Path heir =
+          Files.writeString(folder.resolve("heir"), made.replaceFirst("(?s).*(hs_\\w+).*", "$1"));
+      succeeds("token", "revoke", "root", first, trust, "--token-file=" + heir);
+      machines.startOnItsOwnFiles("gateway-1");
+      machines.awaitReady();
+      String own = "--token-file=" + operator.issuedTo("gateway-1").adminToken();
+      failsWith("UNAUTHENTICATED", "query", "--url=" + gateways.getLast(), trust, own, "ASK {}");
+    }
+  }
+
+  @Test
+  void aShardIsSplitWhileAnotherIsDownButNotHalfOfAStore() throws IOException {
+    try (TestCluster cluster = TestCluster.up("--stores=a", "--nodes=1", "--replicas=1")) {
+      cluster.command("add-node");
+      cluster.command("add-store", "b", "--replicas=1", "--shards=2", "--on=node-1,node-2");
+      cluster.local().process("node-2").kill();
+      failsWith("node-2", "cluster", "split", "b", "--dir", cluster.local().folder());
+      assertEquals(Shard.NO_PARENT, shardOf("b", cluster).parent());
+      cluster.command("split", "b", "--shard=0");
     }
   }
 

@@ -206,9 +206,13 @@ final class Changer implements AutoCloseable {
     System.out.println(node + " no longer holds " + nameOf(shard) + ".");
   }
 
-  /** Waits until most voters of a store's shards, and every copy that answers, have caught up. */
   void awaitStore(String store) throws IOException {
-    for (Shard shard : shards(store, null)) {
+    awaitShards(shards(store, null));
+  }
+
+  /** Waits until most voters of each, and every copy that answers, have caught up. */
+  void awaitShards(List<Shard> shards) throws IOException {
+    for (Shard shard : shards) {
       String name = nameOf(shard);
       await(
           "the replicas of " + name + " to catch up",
@@ -219,9 +223,11 @@ final class Changer implements AutoCloseable {
     }
   }
 
-  /** Refuses a change that the shard's replicas would not see through. */
-  void requireUp(Shard shard) throws IOException {
-    var _ = answering(shard, nameOf(shard), SPARE_LIMIT);
+  /** Refuses a change that the shards' replicas would not see through. */
+  void requireUp(List<Shard> shards) throws IOException {
+    for (Shard shard : shards) {
+      var _ = answering(shard, nameOf(shard), SPARE_LIMIT);
+    }
   }
 
   /** The reports of a shard's nodes that answer, once most of its voters do. */

@@ -84,7 +84,7 @@ final class NodeCommands {
       String name = requireNonNull(named.get());
       changer.announce(cluster.config().node(name));
       if (roles.contains(Role.GATEWAY)) {
-        RootTokens.withholdIfEnded(cluster.folder(), config.gateways(), name);
+        RootTokens.withholdIfEnded(changer, config.gateways(), name);
       }
       System.out.printf(
           "Copy %s and the files in %s to %s, and run there:%n"

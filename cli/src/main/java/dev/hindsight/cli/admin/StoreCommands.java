@@ -162,10 +162,14 @@ final class StoreCommands {
 
     @Override
     void change(Changer changer) throws IOException {
-      for (Shard shard : changer.shards(target.store, target.shard)) {
-        changer.requireUp(shard);
+      List<Shard> shards = changer.shards(target.store, target.shard);
+      changer.requireUp(shards);
+      for (Shard shard : shards) {
         changer.amend(new LayoutChange.SplitShard(shard.id()));
-        changer.awaitStore(target.store);
+        changer.awaitShards(
+            changer.shards(target.store, null).stream()
+                .filter(half -> half.parent() == shard.id())
+                .toList());
         System.out.printf(
             "%s has %d shards.%n", target.store, changer.shards(target.store, null).size());
       }
@@ -182,9 +186,7 @@ final class StoreCommands {
     @Override
     void change(Changer changer) throws IOException {
       ClusterConfig.Mirror mirror = ClusterConfig.Mirror.parse(pair);
-      for (Shard shard : changer.shards(mirror.store(), null)) {
-        changer.requireUp(shard);
-      }
+      changer.requireUp(changer.shards(mirror.store(), null));
       Mirrors.noteAll(changer.operator());
       changer.amend(new LayoutChange.AddMirror(mirror.store(), mirror.host()));
       Mirrors.note(mirror, changer.operator());

@@ -42,6 +42,8 @@ public final class Tokens {
 
   private static final String REVOKED_ROOT_PREFIX = Dossier.LASTING_PREFIX + "v1/";
 
+  private static final String ISSUED_ROOT_PREFIX = "issued-root/v1/";
+
   /** Below half the ledger's limit on settings, so that there is room to revoke every token. */
   private static final int MAX_TOKENS = 16_000;
 
@@ -248,6 +250,12 @@ public final class Tokens {
       }
       set(RootTerm.next());
       set(revokingRoot(rootHash));
+      for (String key : catalog.settings().keySet()) {
+        if (key.startsWith(ISSUED_ROOT_PREFIX)) {
+          set(revokingRoot(key.substring(ISSUED_ROOT_PREFIX.length())));
+          set(new Change.Setting(key, ""));
+        }
+      }
       return;
     }
     Map<String, Token> named = all(catalog);
@@ -284,6 +292,11 @@ public final class Tokens {
             rootHashes.stream().map(Tokens::revokingRoot),
             Stream.of(storing(TokenSecrets.hash(newSecret), new Token(heir, null, null, null))))
         .toList();
+  }
+
+  /** Has the next revocation of root end this token, even if no gateway remembers having it. */
+  public static Change.Setting issuingRoot(String secret) {
+    return new Change.Setting(ISSUED_ROOT_PREFIX + TokenSecrets.hash(secret), "issued");
   }
 
   private static Change.Setting storing(String hash, Token token) {
