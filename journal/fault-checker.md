@@ -524,8 +524,9 @@ The old seeds ran on d509d085, with its checker, which allows a 429 three second
 | 9403 | 13 | 59,256 | Passed | **14** of 1,724, up to 1.2 s |
 | 9705 | 6 | 224,800 | Passed | **68** of 49,273, up to 1.4 s |
 | 6004 | 6 | 118,198 | Passed | **40** of 77,716, up to 1.3 s |
+| 9902 | 3 | 47,079 | Passed | **15** of 8,121, up to 1.3 s |
 
-So four of them break the manual's second, mostly on a gateway that has just started. A lane may refuse a request until it is a whole second old, counted from its reading, which leaves nothing for the socket or the reply.
+So five of them break the manual's second, mostly on a gateway that has just started. A lane may refuse a request until it is a whole second old, counted from its reading, which leaves nothing for the socket or the reply.
 
 Seed 2169638, the three mishaps of `LedgerMishapsTest`, kept every promise.
 
@@ -550,3 +551,12 @@ Not planted: the dossiers' proofs and keys, and the roll call of nodes outside t
 Those runs were starved, and most also broke the second for a 429. Three more ran beside the last, with nothing taken out, four clusters on four cores. **All three failed** on limits of time, among them scans and writes that ran into their deadline on a cold cluster.
 With that, 471 and the empty voter lost nothing and recovered, and two rounds of `misleading` each learned a plan and kept P4. The empty voter's run showed the checker's own fault with backups of one store.
 One earlier trial, seed 207, was stopped in its second episode to free the cores.
+
+### `thrash` and `surge`
+
+Each ran once, after the changes to the guard: 300,000 edges, one replica for each of 24 stores, and the driver on the same four cores. No answer was wrong and no request failed. No earlier release was run to compare.
+
+| Scenario | Targets met | Missed |
+|---|---|---|
+| `thrash --rate 150 --copies-off` | 13 of 16, among them all about plans | In the pauses, queries that need neither store had a p99 of 688 ms, against 62 before, and those of the mirror 522 against 55. The p99 took 7 s to come back. Not traced; the wait for a paused store's commits would fit. |
+| `surge` | 3 of 10 | 85% of the peak was served at twice the peak, but 35% at five times and 32% under clients that retry. Refusals had a p99 of 51 to 369 ms once sent. Latency was not back by the end at five times, and memory grew by 13%. |
