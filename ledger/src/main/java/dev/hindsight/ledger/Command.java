@@ -42,6 +42,15 @@ public sealed interface Command {
     /** Parts a key from another, under which an earlier try may have been recorded. */
     public static final String ALIAS = "|";
 
+    /** A key and then its {@linkplain #ALIAS alias}, each with the fingerprint. */
+    public static List<String> formsOf(String key) {
+      int alias = key.indexOf(ALIAS);
+      int end = key.indexOf(' ');
+      return alias < 0 || alias > end
+          ? List.of(key)
+          : List.of(key.substring(0, alias) + key.substring(end), key.substring(alias + 1));
+    }
+
     public Commit(
         CommitRecord record,
         long epoch,

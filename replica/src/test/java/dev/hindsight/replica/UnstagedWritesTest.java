@@ -121,6 +121,7 @@ class UnstagedWritesTest {
             tenth < 5 ? ErrorCode.WRITE_OUTCOME_UNKNOWN : ErrorCode.WRITE_NOT_APPLIED,
             failure.code());
         assertTrue(failure.getMessage().contains("shard 1"), failure.getMessage());
+        assertTrue(failure.getMessage().contains("store s0"), failure.getMessage());
       }
       SimulatedCluster.VOTERS.get(1).forEach(cluster::start);
       assertEquals(List.of(), cluster.violations());

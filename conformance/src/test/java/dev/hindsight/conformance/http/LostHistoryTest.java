@@ -1,5 +1,6 @@
 package dev.hindsight.conformance.http;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -19,6 +20,7 @@ import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
@@ -35,6 +37,7 @@ import dev.hindsight.writer.protocol.WritePart;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -226,6 +229,45 @@ class LostHistoryTest {
       assertEquals(1, client.rows(ALL).size());
       holderOf(client, "bob").with("Idempotency-Key", "once").update(insert).ok();
       assertEquals(2, client.rows(ALL).size());
+    }
+  }
+
+  @Test
+  void tokensOfTheFirstReleaseWhichNameNoMakerHaveKeysOfTheirOwn() throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      for (String name : List.of("ann", "bob")) {
+        String stored =
+            "{\"name\":\"" + name + "\",\"read\":[\"a\"],\"write\":[\"a\"],\"admin\":[]}";
+        cluster
+            .ledger()
+            .amend(new Change.Setting("token/v1/" + GatewaySettings.hashToken(name), stored))
+            .join();
+        client
+            .with("Authorization", "Bearer " + name)
+            .with("Idempotency-Key", "once")
+            .update("INSERT DATA { [] <urn:p> 1 }")
+            .ok();
+      }
+      assertEquals(2, client.rows(ALL).size());
+    }
+  }
+
+  @Test
+  void aRepeatWithANewTokenNamesTheGraphThatTheFirstTryMade() throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      List<String> places = new ArrayList<>();
+      for (int attempt = 0; attempt < 2; attempt++) {
+        places.add(
+            holderOf(client, "ann")
+                .with("Idempotency-Key", "once")
+                .send("POST", "/data", "text/turtle", "<urn:s> <urn:p> 1 .")
+                .ok()
+                .header("Location"));
+        client.send("DELETE", "/tokens/ann").ok();
+      }
+      assertEquals(requireNonNull(places.getFirst()), places.getLast());
     }
   }
 

@@ -135,7 +135,10 @@ public final class Callers {
     }
     Catalog latest = ledger.latest();
     Token token = latest == null ? null : tokens.find(caller.identity(), latest);
-    return "token:" + (token != null && token.madeBy() == null ? Grant.ROOT.name() : caller.name());
+    return "token:"
+        + (token != null && Tokens.REBUILD.equals(token.madeBy())
+            ? Grant.ROOT.name()
+            : caller.name());
   }
 
   /** The caller's rights at a snapshot, which an anonymous caller does not need. */

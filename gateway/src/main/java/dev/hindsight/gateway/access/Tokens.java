@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class Tokens {
   private static final String KEY_PREFIX = "token/v1/";
 
+  /** The maker of the token that takes the root token's place. */
+  static final String REBUILD = "a rebuild of the ledger";
+
   /**
    * Marks a token that has ended while those that it made go on. An entry is never written twice,
    * so no race can bring back one that was removed.
@@ -290,7 +293,7 @@ public final class Tokens {
     Grant heir = new Grant("admin", List.of(), List.of(), Grant.ROOT.admin());
     return Stream.concat(
             rootHashes.stream().map(Tokens::revokingRoot),
-            Stream.of(storing(TokenSecrets.hash(newSecret), new Token(heir, null, null, null))))
+            Stream.of(storing(TokenSecrets.hash(newSecret), new Token(heir, null, REBUILD, null))))
         .toList();
   }
 

@@ -270,7 +270,7 @@ final class GraphRoutes {
           ErrorCode.BAD_REQUEST,
           "delete=true needs a graph; name one with ?graph=IRI, ?store=NAME or ?default");
     } else if (graph == null) {
-      graph = TermRules.iri(graphBase + "/data/" + commits.newName());
+      graph = commits.newGraph(graphBase + "/data/");
       if (UploadedFiles.isForm(call)) {
         mode = UploadedFiles.Mode.ADD_FORM;
       } else {

@@ -20,6 +20,7 @@ import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.rdf.TermRules;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.Write;
@@ -115,9 +116,19 @@ public final class Commits {
     key += HexFormat.of().formatHex(digest, 0, Long.BYTES);
   }
 
-  /** A name for something that the request makes. A repeat with the same key gets the same one. */
-  public UUID newName() {
-    return hasKey() ? UUID.nameUUIDFromBytes(key.getBytes(UTF_8)) : UUID.randomUUID();
+  /** A name for a graph that the request makes. A repeat with the same key gets the same one. */
+  public Term newGraph(String prefix) {
+    if (!hasKey()) {
+      return TermRules.iri(prefix + UUID.randomUUID());
+    }
+    List<Term> names =
+        Command.Commit.formsOf(key).stream()
+            .map(form -> TermRules.iri(prefix + UUID.nameUUIDFromBytes(form.getBytes(UTF_8))))
+            .toList();
+    // An earlier release may have made it, under the key's alias.
+    return names.size() > 1 && call.catalog().homes().listed().containsKey(names.getLast())
+        ? names.getLast()
+        : names.getFirst();
   }
 
   /** Where triples with no graph go, and the home of new graphs. */

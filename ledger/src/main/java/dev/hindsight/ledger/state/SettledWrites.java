@@ -84,20 +84,11 @@ final class SettledWrites {
 
   /** What to answer for an idempotency key that has been used, or null. */
   @Nullable Outcome outcome(String key) {
-    return formsOf(key).stream()
+    return Command.Commit.formsOf(key).stream()
         .map(this::outcomeOfForm)
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
-  }
-
-  /** A key and then its {@linkplain Command.Commit#ALIAS alias}, each with the fingerprint. */
-  private static List<String> formsOf(String key) {
-    int alias = key.indexOf(Command.Commit.ALIAS);
-    int end = key.indexOf(' ');
-    return alias < 0 || alias > end
-        ? List.of(key)
-        : List.of(key.substring(0, alias) + key.substring(end), key.substring(alias + 1));
   }
 
   private @Nullable Outcome outcomeOfForm(String key) {
@@ -124,7 +115,7 @@ final class SettledWrites {
   }
 
   void used(String forms, long version, long stores) {
-    String key = formsOf(forms).getFirst();
+    String key = Command.Commit.formsOf(forms).getFirst();
     KeyHash hash = KeyHash.of(key);
     KeyUse known = keys.get(hash);
     used(hash, new KeyUse(version, fingerprint(key), stores | (known == null ? 0 : known.stores)));
