@@ -34,7 +34,7 @@ final class LostThreadTest {
           () -> ledger.admin.statuses().stream().anyMatch(each -> !lives.contains(each.life())));
       ledger.awaitReady();
       LedgerRecoveryTest.awaitCommit(ledger);
-      assertEquals(3, ledger.written());
+      assertEquals(3 + 1, ledger.written(), "the writes, and the marker");
     }
   }
 }
