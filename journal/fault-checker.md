@@ -560,3 +560,8 @@ Each ran once, after the changes to the guard: 300,000 edges, one replica for ea
 |---|---|---|
 | `thrash --rate 150 --copies-off` | 13 of 16, among them all about plans | In the pauses, queries that need neither store had a p99 of 688 ms, against 62 before, and those of the mirror 522 against 55. The p99 took 7 s to come back. Not traced; the wait for a paused store's commits would fit. |
 | `surge` | 3 of 10 | 85% of the peak was served at twice the peak, but 35% at five times and 32% under clients that retry. Refusals had a p99 of 51 to 369 ms once sent. Latency was not back by the end at five times, and memory grew by 13%. |
+
+### Two tiers of relays
+
+Seed 17, `--nodes 17 --relays 17 --faults relays-down,clock --episodes 2`, on four cores. Two of the upper three relays were cut off, and a clock was put back 5 s. No query failed on a gateway that those spared.
+The run **failed Available** once: before any fault, a scan on the cold cluster ran into its deadline and was not refused.
