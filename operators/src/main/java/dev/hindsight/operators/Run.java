@@ -224,14 +224,22 @@ public abstract class Run implements Scope {
   /** Runs a body with one more parameter, and with nothing remembered from other values of it. */
   final boolean withParameter(int index, Term value, BooleanSupplier body) {
     Term[] outerParameters = parameters;
-    IdentityHashMap<Object, Object> outerLocals = locals;
     parameters = Arrays.copyOf(parameters, Math.max(parameters.length, index + 1));
     parameters[index] = value;
+    try {
+      return withOwnLocals(body);
+    } finally {
+      parameters = outerParameters;
+    }
+  }
+
+  /** Runs a body that finds nothing remembered, and leaves nothing. */
+  final boolean withOwnLocals(BooleanSupplier body) {
+    IdentityHashMap<Object, Object> outerLocals = locals;
     locals = new IdentityHashMap<>(8);
     try {
       return body.getAsBoolean();
     } finally {
-      parameters = outerParameters;
       locals = outerLocals;
     }
   }

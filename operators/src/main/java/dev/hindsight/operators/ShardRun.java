@@ -12,6 +12,7 @@ import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ public abstract class ShardRun extends Run implements Terms {
   private static final int PAGE_TERMS = 1 << 16;
 
   private static final int PAGE_BYTES = 2 << 20;
+  private static final int KEPT_TERM_BYTES = 4 << 20;
   private static final int PROBE_EFFORT = 8;
   private static final int ANNOUNCEMENT_GROWTH = 2;
 
@@ -117,6 +119,24 @@ public abstract class ShardRun extends Run implements Terms {
       strangers.truncate(0);
     }
   }
+
+  /**
+   * Runs the work of one batch. Once the run holds many terms, it forgets those that the work adds.
+   */
+  final boolean withOwnTerms(BooleanSupplier work) {
+    TermTable table = strangers;
+    if (table == null || table.bytesUsed() < KEPT_TERM_BYTES) {
+      return work.getAsBoolean();
+    }
+    int kept = table.size();
+    boolean wanted = withOwnLocals(work);
+    dropIds();
+    table.truncate(kept);
+    return wanted;
+  }
+
+  /** Tells the run's sink that the ids which it has been given may be given out again. */
+  protected void dropIds() {}
 
   /** Grows a large table of the terms that the view lacks on another thread, before it must. */
   protected final void prepareForStrangers() {

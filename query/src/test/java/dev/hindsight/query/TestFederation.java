@@ -12,6 +12,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
@@ -77,6 +78,11 @@ public final class TestFederation implements Network, AutoCloseable {
 
   /** Stores "s0", "s1"... with the given shard counts. Store s0 is on nodes "s0-a" and "s0-b". */
   public TestFederation(Path folder, int... shardCounts) {
+    this(folder, MemoryAccount.PROCESS, shardCounts);
+  }
+
+  /** The same, with the memory that the replicas share. */
+  public TestFederation(Path folder, MemoryAccount replicas, int... shardCounts) {
     Layout layout = Layout.EMPTY;
     for (int store = 0; store < shardCounts.length; store++) {
       layout =
@@ -98,7 +104,7 @@ public final class TestFederation implements Network, AutoCloseable {
           return CompletableFuture.completedFuture(
               (twin ? twins : shards).get(shard).view(version));
         };
-    fragments = FragmentService.start(this, views);
+    fragments = FragmentService.start(this, views, replicas);
     KeyFilterService.start(this, views);
   }
 

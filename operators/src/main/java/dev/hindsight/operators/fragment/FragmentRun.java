@@ -188,6 +188,15 @@ final class FragmentRun extends ShardRun {
     }
   }
 
+  /** A page refers back to the terms that it has written by their ids. */
+  @Override
+  protected void dropIds() {
+    sentRows = null;
+    if (rows > 0) {
+      turnPage();
+    }
+  }
+
   private Batch readKeys(Decoder in) {
     int[] keys = fragment.keys();
     int count = keys.length == 0 ? in.below(2) : in.count();

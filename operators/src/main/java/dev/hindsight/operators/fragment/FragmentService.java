@@ -10,10 +10,12 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import dev.hindsight.operators.BatchTerms;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.operators.Footprint;
 import dev.hindsight.operators.Operator;
 import dev.hindsight.operators.Operators;
+import dev.hindsight.operators.Plan;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.storage.ShardViews;
 import dev.hindsight.wire.Fiber;
@@ -139,13 +141,14 @@ public final class FragmentService implements Network.Handler {
     Compiled known = compiled.getIfPresent(id);
     if (known == null) {
       Fragment fragment = Fragment.read(new Decoder(form.array(), form.offset(), form.length()));
+      Plan plan = BatchTerms.bounded(fragment.plan());
       known =
           new Compiled(
               id,
               fragment,
               fragment.keys().length == 0
-                  ? Operators.compileFor(fragment.plan(), fragment.outputs())
-                  : Operators.compile(fragment.plan()),
+                  ? Operators.compileFor(plan, fragment.outputs())
+                  : Operators.compile(plan),
               Arrays.stream(fragment.parameters()).max().orElse(-1) + 1,
               form.length());
       compiled.put(id, known);

@@ -1,0 +1,110 @@
+package dev.hindsight.query.run;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.Terms;
+import dev.hindsight.query.Endpoints;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.TestFederation;
+import dev.hindsight.query.plan.Coverage;
+import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.Planner;
+import dev.hindsight.sparql.Queries;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An answer that streams may compute more terms than fit in memory. */
+class LargeBindsTest {
+  private static final int SUBJECTS = 120_000;
+  private static final long MEMORY_BYTES = 64 << 20;
+  private static final String BIND = "BIND(CONCAT('%s', STR(?o)) AS ?u)".formatted("x".repeat(700));
+  private static final String NUMBER = "(SUBSTR(?u, 701) AS ?n)";
+
+  private static TestFederation federation;
+  private static Path scratch;
+
+  @BeforeAll
+  static void load(@TempDir Path folder, @TempDir Path forSpills) {
+    federation = new TestFederation(folder, new MemoryAccount(MEMORY_BYTES), 1);
+    scratch = forSpills;
+    Term graph = Term.iri("urn:x:g");
+    List<Quad> quads = new ArrayList<>();
+    for (int i = 0; i < SUBJECTS; i++) {
+      Term subject = Term.iri("urn:x:s" + i);
+      quads.add(new Quad(subject, Term.iri("urn:x:p"), Term.integer(i), graph));
+      quads.add(new Quad(subject, Term.iri("urn:x:k"), Term.integer(i % 10), graph));
+    }
+    federation.insert(0, quads);
+  }
+
+  @AfterAll
+  static void close() {
+    federation.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "?s :p ?o %s",
+        "?s :p ?o ; :k ?k %s",
+        "?s :p ?o %s FILTER(STRLEN(?u) > 700)",
+        "?s :p ?o %s ?s :k ?k"
+      })
+  void onAReplica(String pattern) {
+    assertGivesEveryNumber(query(pattern));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void onACopyBehindASubquery() {
+    assertGivesEveryNumber(
+        query("{ SELECT ?k { :s1 :k ?k } LIMIT 1 } ?s :p ?o %s").on(federation.copy(Coverage.ALL)));
+  }
+
+  private static Query query(String pattern) {
+    return federation.query(
+        Queries.parse(
+            "PREFIX : <urn:x:> SELECT %s { %s }".formatted(NUMBER, pattern.formatted(BIND)), null));
+  }
+
+  private static void assertGivesEveryNumber(Query query) {
+    List<Integer> numbers = new ArrayList<>();
+    ResultSink streaming =
+        new ResultSink() {
+          @Override
+          public void rows(int[][] columns, int count, Terms terms) {
+            for (int row = 0; row < count; row++) {
+              numbers.add(Integer.valueOf(terms.term(columns[0][row]).text()));
+            }
+          }
+
+          @Override
+          public boolean reset() {
+            return numbers.isEmpty();
+          }
+        };
+    var limits = new QueryEngine.Limits(1024, 1024, MEMORY_BYTES, Long.MAX_VALUE, Long.MAX_VALUE);
+    QueryEngine engine = new QueryEngine(federation, Endpoints.NONE, limits, scratch);
+    Outline outline = Outline.of(query.shape());
+    PreparedPlan plan =
+        new PreparedPlan(outline, Planner.choose(outline, query.catalog(), 0, Estimates.CATALOG));
+    assertDoesNotThrow(
+        () -> federation.run(engine, query, plan, Double.POSITIVE_INFINITY, streaming));
+    assertEquals(IntStream.range(0, SUBJECTS).boxed().toList(), numbers.stream().sorted().toList());
+  }
+}
