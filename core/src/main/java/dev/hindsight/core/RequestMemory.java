@@ -5,6 +5,12 @@ import java.util.List;
 
 /** All that one request holds, which is judged as one owner. For one thread at a time. */
 public final class RequestMemory extends MemoryAccount implements AutoCloseable {
+  /** A request that holds more than its pages take is gathering rows. */
+  private static final long GATHERING_BYTES = 4 << 20;
+
+  /** About what a sort or a grouping holds at its peak, though it moves to disk early. */
+  private static final long SPILLING_BYTES = 64 << 20;
+
   private final List<Holding> kept = new ArrayList<>(0);
 
   /** It is charged no less than this. */
@@ -48,6 +54,13 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
   /** Whether other requests hold so much that a new long answer is better refused. */
   public boolean isCrowdedOut() {
     return root.held.get() - charge(held.get()) > root.largeLimit() / 4 * 3;
+  }
+
+  /** Whether it has begun to gather rows, and others leave too little room to see that through. */
+  public boolean isUnlikelyToFit() {
+    return held.get() > GATHERING_BYTES
+        && isCrowdedOut()
+        && root.held.get() - chargedBytes() > root.largeLimit() - SPILLING_BYTES;
   }
 
   /**

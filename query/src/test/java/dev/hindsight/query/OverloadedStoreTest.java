@@ -128,6 +128,7 @@ class OverloadedStoreTest {
   }
 
   private void assertRefusesOnceBehind(int runs, IntUnaryOperator shape, Runnable meanwhile) {
+    Deadline refusalDue = Deadline.afterMillis(10_000);
     Deadline patient = Deadline.afterMillis(60_000);
     var inHand =
         IntStream.range(0, runs)
@@ -141,7 +142,7 @@ class OverloadedStoreTest {
             failureOf("s", shape.applyAsInt(next++), Deadline.afterMillis(2000))
                 .join()
                 .orElseThrow();
-      } while (last == ErrorCode.DEADLINE && patient.remainingMillis() > 0);
+      } while (last == ErrorCode.DEADLINE && refusalDue.remainingMillis() > 0);
 
       assertEquals(ErrorCode.OVERLOADED, last);
       meanwhile.run();

@@ -332,13 +332,17 @@ public final class Lane {
    * Patient requests may also wait for a cold loop, or a few for any, if it is sure to be in time.
    */
   private boolean canPromise(double patienceNanos, long now) {
+    return canPromise(waiting, patienceNanos, now);
+  }
+
+  private boolean canPromise(int ahead, double patienceNanos, long now) {
     double likely = pace.perNano() * Math.min(patienceNanos, (double) PROMISED_NANOS);
     double sure =
         Math.min(
             LEAST_PER_NANO * patienceNanos,
             pace.total() < COLD_REQUESTS ? size.width() : FEW_CLIENTS);
     return !isFlooded(now)
-        && running.size() + waiting < Math.min(size.width(), Math.max(likely, sure));
+        && running.size() + ahead < Math.min(size.width(), Math.max(likely, sure));
   }
 
   /** Whether the next to start has waited for no longer than this. */
@@ -439,12 +443,20 @@ public final class Lane {
     long now = clock.nanos();
     // A loop that is late may not look again before it is too late.
     long mostWaitNanos = Math.min(UNPROMISED_WAIT_NANOS, MOST_WAIT_NANOS - width.lateNanos(now));
-    List<Ticket> stale =
+    List<Ticket> due =
         queues.values().stream()
             .flatMap(ArrayDeque::stream)
             .filter(each -> !each.promised && now - each.arrivalNanos > mostWaitNanos)
             .filter(each -> now - each.arrivalNanos <= MOST_WAIT_NANOS)
             .toList();
+    int ahead = waiting - due.size();
+    for (Ticket each : due) {
+      // One that would get a promise if it came again now is not sent away first.
+      long leftNanos = each.allowedNanos - (now - each.arrivalNanos);
+      each.promised = canPromise(ahead, size.waitShare() * (double) leftNanos, now);
+      ahead += each.promised ? 1 : 0;
+    }
+    List<Ticket> stale = due.stream().filter(each -> !each.promised).toList();
     stale.forEach(this::release);
     shedNanos = stale.isEmpty() ? shedNanos : now;
     expiring = waiting > 0;

@@ -92,6 +92,10 @@ final class LanePosition implements Congestion {
 
   @Override
   public boolean worked(long remoteNanos) {
+    // By the time that it ran out of room it would be too old to refuse.
+    if (exchange.memory().isUnlikelyToFit() && mayRefuse()) {
+      throw refuseMidway(MemoryAccount.spent());
+    }
     if (meters.isEmpty()
         || !meters.getLast().provesHeavy(remoteNanos)
         || heavy
@@ -104,11 +108,15 @@ final class LanePosition implements Congestion {
     try {
       becomeHeavy();
     } catch (Lane.Refusal refusal) {
-      // An operator could take it for a lack of memory, and go on in no lane.
-      exchange.interrupt(refusal);
-      throw refusal;
+      throw refuseMidway(refusal);
     }
     return true;
+  }
+
+  /** An operator could take a refusal for a cue to move to disk, and go on. */
+  private HindsightException refuseMidway(HindsightException refusal) {
+    exchange.interrupt(refusal);
+    return refusal;
   }
 
   /** Pauses before the work begins again. */

@@ -43,9 +43,15 @@ abstract class ResultReader {
   }
 
   private static String whole(String text) throws IOException {
-    require(
-        text.codePoints().noneMatch(point -> Character.getType(point) == Character.SURROGATE),
-        "an escape names no Unicode character");
+    // A stream of code points here costs more than all the rest of the reading.
+    for (int at = 0; at < text.length(); at++) {
+      if (Character.isSurrogate(text.charAt(at))) {
+        require(
+            Character.isSupplementaryCodePoint(text.codePointAt(at)),
+            "an escape names no Unicode character");
+        at++;
+      }
+    }
     return text;
   }
 }

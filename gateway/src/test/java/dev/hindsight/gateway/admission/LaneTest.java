@@ -142,6 +142,16 @@ class LaneTest implements Lane.Clock {
   }
 
   @Test
+  void theEndOfABurstOfPatientRequestsIsNotRefused() {
+    timeoutNanos = 40 * SECOND;
+    costNanos = 50 * MILLI;
+    IntStream.range(0, 32).forEach(_ -> arrive("a"));
+    run();
+
+    assertEquals(List.of(), refused);
+  }
+
+  @Test
   void aPauseBelowCapacityRefusesNobody() {
     offer("a", 0.7, 0, 4);
     after(2 * SECOND, () -> serverFreeNanos = now + 140 * MILLI);

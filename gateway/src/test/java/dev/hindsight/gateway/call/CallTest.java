@@ -360,6 +360,64 @@ class CallTest {
   }
 
   @Test
+  void aQueryThatGathersRowsWithTooLittleRoomLeftIsRefusedWhileYoung() throws Exception {
+    String answer;
+    // A stalled machine may make a request too old to refuse.
+    do {
+      answer = ask(call -> gatherBesideOthers(8 << 20, call));
+    } while (answer.equals("old"));
+
+    assertTrue(answer.contains("hold this node's memory"), answer);
+  }
+
+  @Test
+  void aSmallOrOldQueryGoesOnWithLittleRoomLeft() throws Exception {
+    assertTrue(Set.of("young", "old").contains(ask(call -> gatherBesideOthers(2 << 20, call))));
+    assertEquals(
+        "old",
+        ask(
+            call -> {
+              Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+              return gatherBesideOthers(8 << 20, call);
+            }));
+  }
+
+  private static String gatherBesideOthers(long bytes, Call call) {
+    try (MemoryAccount.Holding others = MemoryAccount.PROCESS.open()) {
+      others.insist(MemoryAccount.PROCESS.limitBytes() / 9 * 8 - (16 << 20));
+      call.exchange().memory().hold().insist(bytes);
+      admit(call).congestion().worked(0);
+      return call.mayRefuse() ? "young" : "old";
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void anOldQueryHoldsNoHeavyPlaceWhileItWaitsForMemory() throws Exception {
+    predictedMicros = 2 * Admission.HEAVY_MICROS;
+
+    String answer =
+        ask(
+            call -> {
+              admit(call);
+              Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+              CompletableFuture<Integer> meanwhile = new CompletableFuture<>();
+              return call.carryThrough(
+                  () -> {
+                    if (meanwhile.isDone()) {
+                      return meanwhile.join();
+                    }
+                    call.exchange()
+                        .loop()
+                        .execute(() -> meanwhile.complete(lane(Admission.Kind.HEAVY).running()));
+                    throw MemoryAccount.spent();
+                  });
+            });
+
+    assertEquals("0", answer);
+  }
+
+  @Test
   void requestsThatRanShortOfMemoryBeginAgainOneAtATime() throws Exception {
     AtomicInteger atWork = new AtomicInteger();
     steps =
