@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** Keys were not known by store.
 - **Fix.** The ledger keeps each key's stores. A backup says which keys are whose, and a restore of one store posts those.
 - **Test.** `BackupKeysTest.oneStoreIsRestoredWithItsOwnKeysAlone`.
-- **Notes.** A write to several stores counts as applied once any of them is restored. Keys from before ledger format 5 may have no stores. Posting keys takes `admin` on `*`, since a forged one would suppress another's write. Cost: 8 bytes a key; backup format 4.
+- **Notes.** A write to several stores at first [counted as applied](store-restore-swallows-shared-write.md) once any of them was restored. Keys from before ledger format 5 may have no stores. Posting keys takes `admin` on `*`, since a forged one would suppress another's write. Cost: 8 bytes a key; backup format 4.

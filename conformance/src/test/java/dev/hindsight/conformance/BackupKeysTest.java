@@ -17,11 +17,15 @@ import org.junit.jupiter.api.io.TempDir;
 class BackupKeysTest {
 
   private static void write(TestCluster cluster, int number, String... stores) {
+    send(cluster, number, stores).succeeded();
+  }
+
+  private static Endpoint.Reply send(TestCluster cluster, int number, String... stores) {
     String quads =
         Stream.of(stores)
             .map(store -> "GRAPH <urn:store:%s> { <urn:w:%d> <urn:p> [] }".formatted(store, number))
             .collect(Collectors.joining(" "));
-    new Endpoint(cluster.gateway())
+    return new Endpoint(cluster.gateway())
         .send(
             "POST",
             "/update",
@@ -29,8 +33,7 @@ class BackupKeysTest {
             "Content-Type",
             "application/sparql-update",
             "Idempotency-Key",
-            "w" + number)
-        .succeeded();
+            "w" + number);
   }
 
   private static long quads(TestCluster cluster) {
@@ -65,6 +68,33 @@ class BackupKeysTest {
       assertEquals(2, quads(fresh));
       write(fresh, 3, "c");
       assertEquals(3, quads(fresh));
+    }
+  }
+
+  @Test
+  void aRepeatIsNotAcknowledgedUntilAllItsStoresAreRestored(@TempDir Path folder)
+      throws IOException {
+    try (TestCluster old = TestCluster.up("--stores=a,b,c", "--nodes=1", "--replicas=1")) {
+      write(old, 1, "a", "b", "c");
+      succeeds("backup", "--url=" + old.gateway(), "--store=a", folder.resolve("a"));
+      succeeds("backup", "--url=" + old.gateway(), folder.resolve("all"));
+    }
+    try (TestCluster fresh = TestCluster.up("--stores=a,b,c", "--nodes=1", "--replicas=1")) {
+      String url = "--url=" + fresh.gateway();
+      succeeds("restore", url, "--store=a", folder.resolve("a"));
+      assertEquals(400, send(fresh, 1, "a", "b", "c").status());
+      succeeds("restore", url, "--store=b", folder.resolve("all"));
+      String refusal = send(fresh, 1, "a", "b", "c").text();
+      assertTrue(refusal.contains("changed 3 stores, and was restored in only 2"), refusal);
+      succeeds("restore", url, "--store=c", folder.resolve("all"));
+      write(fresh, 1, "a", "b", "c");
+      assertEquals(3, quads(fresh));
+      succeeds("backup", url, folder.resolve("again"));
+    }
+    try (TestCluster last = TestCluster.up("--stores=a,b,c", "--nodes=1", "--replicas=1")) {
+      succeeds("restore", "--url=" + last.gateway(), folder.resolve("again"));
+      write(last, 1, "a", "b", "c");
+      assertEquals(3, quads(last));
     }
   }
 

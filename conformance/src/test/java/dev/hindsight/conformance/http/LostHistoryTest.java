@@ -1,5 +1,6 @@
 package dev.hindsight.conformance.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -21,6 +22,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.GatewaySettings;
+import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
@@ -40,6 +42,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -237,14 +240,7 @@ class LostHistoryTest {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client client = cluster.gateway();
       for (String name : List.of("ann", "bob")) {
-        String stored =
-            "{\"name\":\"" + name + "\",\"read\":[\"a\"],\"write\":[\"a\"],\"admin\":[]}";
-        cluster
-            .ledger()
-            .amend(new Change.Setting("token/v1/" + GatewaySettings.hashToken(name), stored))
-            .join();
-        client
-            .with("Authorization", "Bearer " + name)
+        oldHolder(cluster, client, name)
             .with("Idempotency-Key", "once")
             .update("INSERT DATA { [] <urn:p> 1 }")
             .ok();
@@ -268,6 +264,71 @@ class LostHistoryTest {
         client.send("DELETE", "/tokens/ann").ok();
       }
       assertEquals(requireNonNull(places.getFirst()), places.getLast());
+    }
+  }
+
+  /** Stores a token as the first release and the rebuilds of later ones did: with no maker. */
+  private static Client oldHolder(SmallCluster cluster, Client client, String name) {
+    String stored = "{\"name\":\"" + name + "\",\"read\":[],\"write\":[],\"admin\":[\"*\"]}";
+    cluster
+        .ledger()
+        .amend(new Change.Setting("token/v1/" + GatewaySettings.hashToken(name), stored))
+        .join();
+    return client.with("Authorization", "Bearer " + name);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void theTokenOfAnEarlierReleasesRebuildPassesItsKeysToTheNext() throws Exception {
+    String insert = "INSERT DATA { [] <urn:p> 1 }";
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      oldHolder(cluster, client, "admin").with("Idempotency-Key", "once").update(insert).ok();
+      client.send("DELETE", "/tokens/admin").ok();
+      Tokens.startingOver(Set.of(), "next").forEach(made -> cluster.ledger().amend(made).join());
+      client
+          .with("Authorization", "Bearer next")
+          .with("Idempotency-Key", "once")
+          .update(insert)
+          .ok();
+      assertEquals(1, client.rows(ALL).size());
+    }
+  }
+
+  @Test
+  void aRepeatNamesTheGraphThatAnEarlierReleaseMade() throws Exception {
+    repeatAPostOfAnEarlierRelease(false);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aRepeatNamesTheGraphThatAnEarlierReleaseMadeUnderAClaimedPrefix() throws Exception {
+    repeatAPostOfAnEarlierRelease(true);
+  }
+
+  private void repeatAPostOfAnEarlierRelease(boolean claimed) throws Exception {
+    String triple = "<urn:s> <urn:p> 1 .";
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      String other = client.send("POST", "/data", "text/turtle", triple).ok().header("Location");
+      String prefix = requireNonNull(other).substring(0, other.lastIndexOf('/') + 1);
+      if (claimed) {
+        client.send("POST", "/claim?store=a&prefix=" + prefix).ok();
+      }
+      String oldKey =
+          GatewaySettings.hashToken(GatewaySettings.hashToken("ann") + " once").substring(0, 32)
+              + " "
+              + GatewaySettings.hashToken("POST /data[[], [], [], [], [], [], []]")
+                  .substring(0, 16);
+      String made = prefix + UUID.nameUUIDFromBytes(oldKey.getBytes(UTF_8));
+      client.send("PUT", "/data?graph=" + made, "text/turtle", triple).ok();
+      assertEquals(
+          made,
+          oldHolder(cluster, client, "ann")
+              .with("Idempotency-Key", "once")
+              .send("POST", "/data", "text/turtle", triple)
+              .ok()
+              .header("Location"));
     }
   }
 

@@ -9,6 +9,7 @@ import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.SharedKeys;
 import dev.hindsight.wire.Fiber;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -49,7 +50,10 @@ final class KeyRoutes {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST, "version is a number from 0 to " + catalog.version());
     }
-    byte[] keys = call.exchange().await(call.backend().ledger().keys(version));
+    byte[] keys =
+        SharedKeys.counted(
+            call.exchange().await(call.backend().ledger().keys(version)),
+            catalog.layout().liveStores().stream().mapToLong(Store::mask).sum());
     long[] masks = KeyTable.storesOf(keys);
     int[] given =
         IntStream.range(0, masks.length)

@@ -9,6 +9,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.SharedKeys;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
@@ -96,10 +97,22 @@ final class SettledWrites {
     if (use == null) {
       return null;
     }
-    return use.fingerprint == fingerprint(key)
+    long fingerprint = fingerprint(key);
+    if (use.fingerprint == fingerprint) {
+      return new Outcome.Duplicate(use.version);
+    }
+    int stores = SharedKeys.storesOf(use.fingerprint, fingerprint);
+    if (stores == 0) {
+      return Outcome.Refused.invalid("this Idempotency-Key was used for another request");
+    }
+    // Only the restore of a whole cluster gives a key no stores.
+    return use.stores == 0 || Long.bitCount(use.stores) >= stores
         ? new Outcome.Duplicate(use.version)
-        : new Outcome.Refused(
-            Outcome.Reason.INVALID, "this Idempotency-Key was used for another request");
+        : Outcome.Refused.invalid(
+            ("the write with this Idempotency-Key changed %d stores, and was restored in only %d;"
+                    + " restore the others from a backup that has it, or send their part with a"
+                    + " new key")
+                .formatted(stores, Long.bitCount(use.stores)));
   }
 
   private static long fingerprint(String key) {

@@ -1,0 +1,42 @@
+package dev.hindsight.ledger;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+
+/**
+ * The key of a write to several stores says in a backup how many those were, since each may be
+ * restored alone. Its fingerprint then has that number in its upper half, and keeps the lower.
+ */
+public final class SharedKeys {
+  private static final int FINGERPRINT_AT = 3 * Long.BYTES;
+
+  private SharedKeys() {}
+
+  /** The keys of a {@link KeyTable} as a backup has them, given the mask of the live stores. */
+  public static byte[] counted(byte[] keys, long live) {
+    Encoder out = new Encoder();
+    for (int at = 0; at < keys.length; at += KeyTable.KEY_BYTES) {
+      Decoder in = new Decoder(keys, at + FINGERPRINT_AT, 2 * Long.BYTES);
+      long fingerprint = in.fixed();
+      long stores = in.fixed();
+      int count = Long.bitCount(stores & live);
+      out.raw(keys, at, FINGERPRINT_AT);
+      out.fixed(
+          count > 1 && storesIn(fingerprint) == 0
+              ? (long) count << Integer.SIZE | Integer.toUnsignedLong((int) fingerprint)
+              : fingerprint);
+      out.fixed(stores);
+    }
+    return out.toBytes();
+  }
+
+  /** How many stores a restored key's write had, or 0 if the key is not of this request. */
+  public static int storesOf(long restored, long request) {
+    return (int) restored == (int) request ? storesIn(restored) : 0;
+  }
+
+  private static int storesIn(long fingerprint) {
+    long upper = fingerprint >>> Integer.SIZE;
+    return upper <= Long.SIZE ? (int) upper : 0;
+  }
+}
