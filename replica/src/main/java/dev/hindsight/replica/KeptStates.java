@@ -215,7 +215,8 @@ final class KeptStates {
   /** Makes new ones durable, which would hold up their commits, and deletes those past a limit. */
   void maintain() throws IOException {
     File disk = folder.toFile();
-    maintain(disk::getUsableSpace, disk.getTotalSpace());
+    // Old versions last a minute, so the room that they take must not end a state.
+    maintain(() -> disk.getUsableSpace() + ShardStore.oldVersionBytes(), disk.getTotalSpace());
   }
 
   synchronized void maintain(LongSupplier freeBytes, long diskBytes) throws IOException {

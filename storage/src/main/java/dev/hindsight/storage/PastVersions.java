@@ -15,9 +15,11 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +45,9 @@ final class PastVersions {
 
   /** The disk keeps so much more free than the files take, for writes and for kept states. */
   private static final int FREE_PER_BYTE = 4;
+
+  /** The files of all this process's open shards, which share one disk. */
+  private static final Set<PastFiles> OF_PROCESS = ConcurrentHashMap.newKeySet();
 
   private static final long TIDYING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -76,6 +81,7 @@ final class PastVersions {
   }
 
   private final PastFiles files;
+  private final Set<PastFiles> onDisk;
   private final Residence residence;
   private final LongSupplier nanos;
   private final LongSupplier freeBytes;
@@ -93,10 +99,15 @@ final class PastVersions {
   private boolean closed;
 
   PastVersions(Path directory, Residence residence) {
-    this(directory, residence, System::nanoTime, directory.toFile()::getUsableSpace);
+    this(directory, residence, System::nanoTime, directory.toFile()::getUsableSpace, OF_PROCESS);
   }
 
   PastVersions(Path directory, Residence residence, LongSupplier nanos, LongSupplier freeBytes) {
+    this(directory, residence, nanos, freeBytes, ConcurrentHashMap.newKeySet());
+  }
+
+  PastVersions(Path directory, Residence residence, LongSupplier nanos, LongSupplier freeBytes, Set<PastFiles> onDisk) {
+    this.onDisk = onDisk;
     this.freeBytes = freeBytes;
     files = new PastFiles(directory);
     this.residence = residence;
@@ -235,9 +246,21 @@ final class PastVersions {
       }
       sweep();
       if (files.bytes() > 0) {
-        shrinkTo(freeBytes.getAsLong() / FREE_PER_BYTE);
+        shrinkTo(allowance());
       }
     }
+  }
+
+  /** What the other shards leave of the room for all, or an equal part if that is more. */
+  private long allowance() {
+    long room = freeBytes.getAsLong() / FREE_PER_BYTE;
+    long[] others =
+        onDisk.stream().filter(each -> each != files).mapToLong(PastFiles::bytes).filter(bytes -> bytes > 0).toArray();
+    return Math.max(room - LongStream.of(others).sum(), room / (others.length + 1));
+  }
+
+  static long bytesOfProcess() {
+    return OF_PROCESS.stream().mapToLong(PastFiles::bytes).sum();
   }
 
   /** The one that was read longest ago, if it should leave memory. */
@@ -327,6 +350,7 @@ final class PastVersions {
   private synchronized void tidyLater() {
     if (!tidyingScheduled && !closed) {
       tidyingScheduled = true;
+      onDisk.add(files);
       CompletableFuture.delayedExecutor(TIDYING_NANOS, TimeUnit.NANOSECONDS, StorageThreads.THREADS)
           .execute(this::tidyOnTimer);
     }
@@ -353,6 +377,7 @@ final class PastVersions {
         retired.values().forEach(this::end);
         currentDeltas = List.of();
         memory.close();
+        onDisk.remove(files);
       }
       try {
         files.deleteAll();

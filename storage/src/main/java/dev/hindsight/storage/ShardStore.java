@@ -222,6 +222,11 @@ public final class ShardStore implements AutoCloseable {
     return generation == null ? null : generation.view(version, null);
   }
 
+  /** The disk that old versions take in this process. They give it back as the disk fills. */
+  public static long oldVersionBytes() {
+    return PastVersions.bytesOfProcess();
+  }
+
   /** Keeps a version for another minute, unless it is gone. It does not block. */
   public void keep(long version) {
     timeline.past.keep(version);

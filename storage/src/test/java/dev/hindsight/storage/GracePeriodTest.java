@@ -19,13 +19,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A query may come back for its version for a minute, and for longer if it says so. */
 class GracePeriodTest {
@@ -190,8 +193,51 @@ class GracePeriodTest {
     assertHolds(3);
   }
 
+  @Test
+  void theShardsOfANodeShareTheQuarter() throws IOException {
+    Set<PastFiles> onDisk = ConcurrentHashMap.newKeySet();
+    assertShareTheQuarter(() -> onDisk);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void soDoNodesOnOneDisk() throws IOException {
+    assertShareTheQuarter(ConcurrentHashMap::newKeySet);
+  }
+
+  private void assertShareTheQuarter(Supplier<Set<PastFiles>> process) throws IOException {
+    store.close();
+    List<Path> folders = List.of(scratch.resolve("a"), scratch.resolve("b"), scratch.resolve("c"));
+    List<ShardStore> shards = new ArrayList<>();
+    try {
+      for (Path folder : folders) {
+        store = ShardStore.open(folder, Residence.BUDGETED,
+                new PastVersions(folder, Residence.BUDGETED, nanos::get, free::get, process.get()));
+        shards.add(store);
+        load(1, MANY);
+      }
+      free.set(pastBytes(folders));
+      shards.forEach(ShardStore::flush);
+
+      long left = pastBytes(folders);
+      assertTrue(left > 0 && left <= free.get() / 4, left + " of " + free);
+    } finally {
+      shards.forEach(ShardStore::close);
+    }
+  }
+
+  private static long pastBytes(List<Path> shards) throws IOException {
+    long bytes = 0;
+    for (Path shard : shards) {
+      for (Path file : Quads.files(shard.resolve(PastFiles.FOLDER))) {
+        bytes += Files.size(file);
+      }
+    }
+    return bytes;
+  }
+
   private long pastBytes() throws IOException {
-    return pastFiles().stream().mapToLong(file -> file.toFile().length()).sum();
+    return pastBytes(List.of(scratch.resolve("shard")));
   }
 
   @Test
