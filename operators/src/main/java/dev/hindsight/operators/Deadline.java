@@ -22,6 +22,11 @@ public final class Deadline {
     cancelled = true;
   }
 
+  /** Whether it was cancelled while there is still time. */
+  public boolean isCutShort() {
+    return cancelled && remainingMillis() > 0;
+  }
+
   public long remainingMillis() {
     return TimeUnit.NANOSECONDS.toMillis(endNanos - System.nanoTime());
   }

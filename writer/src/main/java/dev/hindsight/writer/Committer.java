@@ -255,6 +255,14 @@ public final class Committer {
       return patient && write.reads() == null;
     }
 
+    private boolean isCancelled() {
+      return write.cancelled().getAsBoolean();
+    }
+
+    private void endCancelled() {
+      recallOrGiveUp(new HindsightException(ErrorCode.CANCELLED, "the write was cancelled"));
+    }
+
     /** Repeats a step later, if the ledger certainly did not take it and there is time. */
     private boolean offersAgain(Throwable failure, Runnable step) {
       ErrorCode code = HindsightException.of(failure).code();
@@ -277,13 +285,17 @@ public final class Committer {
               (catalog, failure) -> {
                 if (failure == null) {
                   splitter.execute(() -> begin(catalog, true));
-                } else if (!offersAgain(failure, this::refresh)) {
+                } else if (isCancelled() || !offersAgain(failure, this::refresh)) {
                   giveUp(failure);
                 }
               });
     }
 
     void begin(Catalog catalog, boolean fresh) {
+      if (isCancelled()) {
+        endCancelled();
+        return;
+      }
       WriteId id = new WriteId(catalog.version(), origin, sequence.incrementAndGet());
       SplitWrite split;
       try {
@@ -331,7 +343,10 @@ public final class Committer {
           .thenApplyAsync(holders -> command(split, id, carried, holders), splitter)
           .whenComplete(
               (command, failure) -> {
-                if (failure == null) {
+                if (isCancelled()) {
+                  staging.discard();
+                  endCancelled();
+                } else if (failure == null) {
                   submit(new Round(staging, split.layout(), command));
                 } else {
                   staging.discard();
@@ -370,7 +385,7 @@ public final class Committer {
                   conclude(round, outcome);
                   return;
                 }
-                if (offersAgain(failure, () -> submit(round))) {
+                if (!isCancelled() && offersAgain(failure, () -> submit(round))) {
                   return;
                 }
                 HindsightException cause = HindsightException.of(failure);

@@ -5,6 +5,7 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param homes graphs to assign, by store name; one that lives elsewhere is a {@code CONFLICT}
  * @param reads what must be unchanged since it was read, or the write fails as {@link ReadsChanged}
  * @param idempotencyKey the client's, or the empty string
+ * @param cancelled asked, on any thread, until the ledger may have the write; a yes ends it as
+ *     {@code CANCELLED}
  */
 public record Write(
     List<Term> clearedGraphs,
@@ -22,7 +25,8 @@ public record Write(
     Map<Term, String> homes,
     Stores stores,
     @Nullable ReadSet reads,
-    String idempotencyKey) {
+    String idempotencyKey,
+    BooleanSupplier cancelled) {
   public static final Write EMPTY = of(List.of(), List.of(), List.of());
 
   /** A write that adds or removes so many quads of a store is a bulk write. */
@@ -61,7 +65,8 @@ public record Write(
         Map.of(),
         new Stores(null, 0, 0, -1, Repair.NONE),
         null,
-        "");
+        "",
+        () -> false);
   }
 
   public long emptiedStores() {
@@ -89,23 +94,27 @@ public record Write(
   }
 
   private Write with(Stores other) {
-    return new Write(clearedGraphs, deletes, inserts, homes, other, reads, idempotencyKey);
+    return new Write(clearedGraphs, deletes, inserts, homes, other, reads, idempotencyKey, cancelled);
   }
 
   public Write withHomes(Map<Term, String> assigned) {
-    return new Write(clearedGraphs, deletes, inserts, assigned, stores, reads, idempotencyKey);
+    return new Write(clearedGraphs, deletes, inserts, assigned, stores, reads, idempotencyKey, cancelled);
   }
 
   public Write withReads(@Nullable ReadSet read) {
-    return new Write(clearedGraphs, deletes, inserts, homes, stores, read, idempotencyKey);
+    return new Write(clearedGraphs, deletes, inserts, homes, stores, read, idempotencyKey, cancelled);
   }
 
   public Write withIdempotencyKey(String key) {
-    return new Write(clearedGraphs, deletes, inserts, homes, stores, reads, key);
+    return new Write(clearedGraphs, deletes, inserts, homes, stores, reads, key, cancelled);
+  }
+
+  public Write unless(BooleanSupplier stopped) {
+    return new Write(clearedGraphs, deletes, inserts, homes, stores, reads, idempotencyKey, stopped);
   }
 
   public Write withoutQuads() {
-    return new Write(clearedGraphs, List.of(), List.of(), homes, stores, reads, idempotencyKey);
+    return new Write(clearedGraphs, List.of(), List.of(), homes, stores, reads, idempotencyKey, cancelled);
   }
 
   /** The size of the terms of all quads. */
