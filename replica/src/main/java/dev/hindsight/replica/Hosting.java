@@ -36,15 +36,12 @@ final class Hosting implements AutoCloseable {
   private static final long LAYOUT_WAIT_MILLIS = 10_000;
   private static final long RETRY_MILLIS = 100;
 
-  /** Queries that began before a split still read the parent. */
-  private static final long PARENT_GRACE_MILLIS = 60_000;
-
   private final Surroundings world;
   private final Path folder;
   private final LayoutFile layouts;
   private final DossierFiles dossier;
   private final DossierKeeper keeper;
-  private final Map<Integer, Long> supersededAtMillis = new HashMap<>();
+  private final SplitParents parents;
 
   private final Set<Integer> kept = new HashSet<>();
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
@@ -57,6 +54,7 @@ final class Hosting implements AutoCloseable {
   Hosting(Surroundings world, Path folder) {
     this.world = world;
     this.folder = folder;
+    parents = new SplitParents(world.timers()::nowMillis);
     layouts = new LayoutFile(folder);
     dossier = new DossierFiles(folder);
     keeper = new DossierKeeper(world, dossier, this::testimony);
@@ -78,6 +76,14 @@ final class Hosting implements AutoCloseable {
 
   Stream<HostedShard> all() {
     return IntStream.range(0, shards.length).boxed().flatMap(id -> Stream.ofNullable(get(id)));
+  }
+
+  /** Keeps what running requests read at these versions for another minute. It does not block. */
+  void keep(List<Long> versions) {
+    parents.keep(versions);
+    all()
+        .flatMap(hosted -> Stream.ofNullable(hosted.life()))
+        .forEach(life -> versions.forEach(life.disk().store()::keep));
   }
 
   private void run() {
@@ -150,11 +156,10 @@ final class Hosting implements AutoCloseable {
 
   private boolean isPastGrace(Layout layout, Shard shard) {
     if (!isSuperseded(layout, shard)) {
-      supersededAtMillis.remove(shard.id());
+      parents.forget(shard.id());
       return false;
     }
-    long now = world.timers().nowMillis();
-    return now - supersededAtMillis.computeIfAbsent(shard.id(), _ -> now) >= PARENT_GRACE_MILLIS;
+    return parents.isPastGrace(shard.id(), () -> Fiber.await(world.ledger().snapshot()).version());
   }
 
   /** Whether a split shard's content is durable here in all the children that this node has. */

@@ -158,10 +158,7 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
       case ReplicaRequest.ReadDossier _ ->
           Blocking.call(aside, () -> hosting.dossier().whole().encode(new Encoder()).toBytes());
       case ReplicaRequest.KeepVersions(List<Long> versions) -> {
-        hosting
-            .all()
-            .flatMap(hosted -> Stream.ofNullable(hosted.life()))
-            .forEach(life -> versions.forEach(life.disk().store()::keep));
+        hosting.keep(versions);
         yield NO_REPLY;
       }
       case ReplicaRequest.Count count ->
