@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 
 /** Hosts whichever shards the ledger's layout gives this node, as a voter or a follower. */
 public final class ReplicaServer implements ShardViews, AutoCloseable {

@@ -106,7 +106,12 @@ final class PastVersions {
     this(directory, residence, nanos, freeBytes, ConcurrentHashMap.newKeySet());
   }
 
-  PastVersions(Path directory, Residence residence, LongSupplier nanos, LongSupplier freeBytes, Set<PastFiles> onDisk) {
+  PastVersions(
+      Path directory,
+      Residence residence,
+      LongSupplier nanos,
+      LongSupplier freeBytes,
+      Set<PastFiles> onDisk) {
     this.onDisk = onDisk;
     this.freeBytes = freeBytes;
     files = new PastFiles(directory);
@@ -255,7 +260,11 @@ final class PastVersions {
   private long allowance() {
     long room = freeBytes.getAsLong() / FREE_PER_BYTE;
     long[] others =
-        onDisk.stream().filter(each -> each != files).mapToLong(PastFiles::bytes).filter(bytes -> bytes > 0).toArray();
+        onDisk.stream()
+            .filter(each -> each != files)
+            .mapToLong(PastFiles::bytes)
+            .filter(bytes -> bytes > 0)
+            .toArray();
     return Math.max(room - LongStream.of(others).sum(), room / (others.length + 1));
   }
 

@@ -211,7 +211,10 @@ class GracePeriodTest {
     List<ShardStore> shards = new ArrayList<>();
     try {
       for (Path folder : folders) {
-        store = ShardStore.open(folder, Residence.BUDGETED,
+        store =
+            ShardStore.open(
+                folder,
+                Residence.BUDGETED,
                 new PastVersions(folder, Residence.BUDGETED, nanos::get, free::get, process.get()));
         shards.add(store);
         load(1, MANY);

@@ -94,15 +94,18 @@ public record Write(
   }
 
   private Write with(Stores other) {
-    return new Write(clearedGraphs, deletes, inserts, homes, other, reads, idempotencyKey, cancelled);
+    return new Write(
+        clearedGraphs, deletes, inserts, homes, other, reads, idempotencyKey, cancelled);
   }
 
   public Write withHomes(Map<Term, String> assigned) {
-    return new Write(clearedGraphs, deletes, inserts, assigned, stores, reads, idempotencyKey, cancelled);
+    return new Write(
+        clearedGraphs, deletes, inserts, assigned, stores, reads, idempotencyKey, cancelled);
   }
 
   public Write withReads(@Nullable ReadSet read) {
-    return new Write(clearedGraphs, deletes, inserts, homes, stores, read, idempotencyKey, cancelled);
+    return new Write(
+        clearedGraphs, deletes, inserts, homes, stores, read, idempotencyKey, cancelled);
   }
 
   public Write withIdempotencyKey(String key) {
@@ -110,11 +113,13 @@ public record Write(
   }
 
   public Write unless(BooleanSupplier stopped) {
-    return new Write(clearedGraphs, deletes, inserts, homes, stores, reads, idempotencyKey, stopped);
+    return new Write(
+        clearedGraphs, deletes, inserts, homes, stores, reads, idempotencyKey, stopped);
   }
 
   public Write withoutQuads() {
-    return new Write(clearedGraphs, List.of(), List.of(), homes, stores, reads, idempotencyKey, cancelled);
+    return new Write(
+        clearedGraphs, List.of(), List.of(), homes, stores, reads, idempotencyKey, cancelled);
   }
 
   /** The size of the terms of all quads. */
