@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** The gateway looked for a cancellation once, and `Committer` then began new rounds for a minute.
 - **Fix.** A `Write` carries the question. `Committer` asks it before each round, after staging, and before it offers a commit again.
 - **Test.** `CancelledWritesTest`
-- **Notes.** A passed deadline is not a cancellation here, so that the error still names the store. A load for a paused store stays listed until its staging ends.
+- **Notes.** A passed deadline is not a cancellation here, so that the error still names the store. A cancelled load still stays listed, and holds its lane, until its store returns or its minute ends.

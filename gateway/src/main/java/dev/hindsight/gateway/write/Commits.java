@@ -215,6 +215,7 @@ public final class Commits {
     }
     pending.endWork();
     return write
+        .unless(call.deadline()::isCutShort)
         .withHomes(homes)
         .withReads(pending.hasRead() ? pending.readSet(call.catalog().version()) : null);
   }
