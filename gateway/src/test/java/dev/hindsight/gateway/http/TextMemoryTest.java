@@ -14,6 +14,7 @@ import java.net.SocketTimeoutException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A long text is refused before it is sent, or not at all. */
 class TextMemoryTest {
@@ -66,6 +67,15 @@ class TextMemoryTest {
       socket.getOutputStream().write(new byte[BYTES - 20_000]);
 
       assertEquals("200", status(socket));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void oneThatHasOnlyBegunTakesNoRoomFromOthersAnswers() throws Exception {
+    CompletableFuture<Long> charged = begun.thenApply(exchange -> exchange.memory().chargedBytes());
+    try (Socket _ = server.open(HEAD)) {
+      assertTrue(charged.join() <= 3L * BYTES);
     }
   }
 
