@@ -4,26 +4,45 @@ Each [bug's file](bugs/README.md) names what its own fix costs. This entry has t
 
 ## The main path
 
-Both series are three alternating runs on an otherwise idle virtual machine of 32 cores, whose host had other tenants. [Figures](../docs/figures.md#release-030-against-020) has the commands and the second series, which is of c64085ca.
-Its median peak is 7% lower, its median CPU time for a query 7% higher, and its writes take as long. Its worst run is 27% under the release's median; the cores waited 135 s for the host in it.
+Each series is three alternating runs on an otherwise idle virtual machine of 32 cores, whose host had other tenants. [Figures](../docs/figures.md#release-030-against-020) has the commands and the latest series.
+Its median peak is 48% lower than the release's, its CPU time for a query 21% higher, and its writes' p50 45% longer.
 
-The first series is of 538411aa, before the changes to admission. Its script cut the peak from the output, so the second was run.
+Most of that is the price of [staging writes to several stores](bugs/waived-store-tears-write.md), which the stand-in often makes. This series is ddf449f6 with and without that one rule:
+
+| | Peak | Its p99, ms | Writes' p50, ms | p99 at 15,000 a second, ms |
+|---|---|---|---|---|
+| With | 28,800, 29,400, 29,000 | 61, 58, 58 | 50, 47, 46 | 52, 37, 47 |
+| Without | 49,600, 48,700, 50,200 | 20, 20, 20 | 34, 34, 34 | 8, 8, 9 |
+
+The rule stays, since without it a write can be torn. The cores are less busy with it, so queries wait: presumably for replicas to confirm staged commits, which may first sit out the 25 to 50 ms that a replica gives a gap. That was not traced.
+
+An earlier series, of c64085ca on a busier host, had peaks of 48,100, 50,700 and 37,800 against the release's 44,500, 60,000 and 51,700, CPU times of 0.35, 0.34 and 0.39 ms against 0.35, 0.31 and 0.33, and writes as quick.
+
+The first series is of 538411aa, before the changes to admission. Its script cut the peak from the output.
 
 | | CPU time for a query, ms | A lone write's p50, ms | Load, million triples a second |
 |---|---|---|---|
 | 538411aa | 0.350, 0.340, 0.322 | 4.5, 5.2, 4.5 | 1.06, 1.00, 1.09 |
 | 71a98886 | 0.335, 0.311, 0.319 | 4.8, 4.4, 5.5 | 0.87, 1.26, 1.26 |
 
-The runs do not tell the fixes apart. The likely shares are a query's wait for replicas to sync what it reads, and the memory account. Nothing was measured with many gateways, with `copies=off`, or in a surge.
+The runs do not tell the other fixes apart. The likely shares are a query's wait for replicas to sync what it reads, and the memory account. Nothing was measured with many gateways, with `copies=off`, or in a surge.
 
 ## Single runs on busy cores
 
 - 600 PUTs to one graph from 24 clients took 27 s, against 3.4 s, since rivals now take turns. To distinct graphs they took 5.7 s, against 4.9 s.
 - Of eight inserts of 12 MB at once on two gateways of 1,200 MB, two got 429. The release took all eight.
+- Old versions took 920 MB on each replica, for an answer that stalled for 85 s under 227 loads and 227 writes of 1 MB.
+- Of two `SERVICE` solutions of 15 MB at once on a gateway of 600 MB, one or both get 429. The release answers both.
+- With eight processes on one core, late 429s fell from 1,110 to 230, but timeouts rose from 220 to 900.
+- In `bench thrash`, queries that do not need the paused store had a p99 of 688 ms during its pauses, against 62 before them. That was not traced.
 
 ## Not measured
 
-- A `SERVICE` endpoint gets twice the requests.
+- Each gateway with traffic times learned plans itself, up to nine of them.
+- One client gets about two thirds as many downloads at once.
+- A small `/load` is always staged, and an idle ledger member syncs a byte each second.
+- An election of 3.5 to 6 s fails small writes.
+- A `SERVICE` endpoint gets twice the requests, and more for numeric keys.
 - Queries with long constants never run a learned plan, and a subquery that chooses stays in the gateway's memory.
 - Tokens, settings and a new graph's first write wait for a sync on replica nodes.
 - A new replica fetches the states that are kept for a rollback before it serves.
