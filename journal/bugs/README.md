@@ -4,24 +4,36 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ## Open
 
+- [Large updates that arrive briskly get others' long answers refused](brisk-uploads-refuse-long-answers.md)
 - [A write that lists no keys drops cached results that it does not touch](cache-dropped-by-writes-without-keys.md)
-- [A copy refuses a sort that the stores answer](copy-refuses-sort-that-stores-answer.md)
-- [An `EXISTS` in the `SELECT` of a grouping is refused for its own variables](exists-beside-grouping-refused.md)
-- [A nearly full disk ends the states kept for a rollback](full-disk-ends-kept-states.md)
-- [A JSON-LD term that is mapped to an unknown keyword gets another predicate](jsonld-unknown-keyword-mapping.md)
-- [A string compares without case if a subquery may bind its variable to a tag](lang-from-subquery-ignores-case.md)
-- [A load fails if its voters are emptied in turn](load-trusts-emptied-voters.md)
-- [Forty small loads end a running query's snapshot](loads-end-running-snapshots.md)
-- [`/ready` stays 200 while all the ledger's disks are frozen](ready-with-frozen-ledger-disks.md)
-- [Slow REGEX queries never counted as heavy](regex-queries-bypass-heavy-lane.md)
-- [A graph that is replaced regularly gets no serving copy](reloaded-graph-never-gets-a-copy.md)
-- [A small upload gives its store seconds, not a load's minute](small-upload-gives-up-early.md)
-- [One client's stalled downloads can take a gateway's whole account](stalled-downloads-take-all-memory.md)
-- [A load that outgrows its gateway's disk can fail when its shard is drained](unkept-load-files-lost-in-drains.md)
-- [A write that only a waived store had applied stays there alone](waived-store-tears-write.md)
+- [Under a claimed prefix, a POST repeated across an upgrade names a graph that it did not make](claimed-repeat-names-another-graph.md)
+- [Conditional updates time out on a cold cluster (J6)](cold-rivals-time-out.md)
+- [Just after a start on a fraction of a core, requests time out (J5)](cold-start-gives-timeouts.md)
+- [A gateway kept running a plan that suited only another's queries](gateway-keeps-anothers-plan.md)
+- [A root token that was set by hand survives its revocation](hand-set-root-survives-a-wipe.md)
+- [A very large `BIND` behind a join or a subquery breaks the answer off](large-bind-behind-join-breaks-off.md)
+- [A large request that finds no memory for ten seconds is refused late](large-request-refused-late.md)
+- [A flood of long query texts gets some of others' look-ups refused](long-texts-crowd-out-lookups.md)
+- [Nodes that share a disk each take a quarter of it for old versions](nodes-on-one-disk-push-out-kept-states.md)
+- [A query too old to refuse waits for memory in a heavy place](old-query-waits-for-memory.md)
+- [/ready comes and goes while the ledger's disks are very slow](ready-flaps-with-slow-ledger-disks.md)
+- [A keyed repeat of a PUT may have another status than the first try](repeat-gives-other-status.md)
+- [Replacing a store that has a prefix drops the copy of another that is down](replace-drops-dead-stores-copy.md)
+- [The token of an earlier release's rebuild loses its keys at the next rebuild](second-rebuild-drops-admins-keys.md)
+- [A store that gave a stray back cannot be rolled back to before that](stray-repair-ends-rollback.md)
+- [Quads for a dead store hold up other uploads that name no store](unnamed-uploads-share-one-lane.md)
+- [What only a waived store had noted is lost in a rebuild](waived-store-alone-noted-a-claim.md)
+- [Nothing is served while stray graphs cannot be repaired](waiver-stops-upgraded-cluster.md)
+
+## Not reproduced
+
+- [A gateway was killed for memory in its first build of a copy (J3)](first-build-kills-gateway.md)
+- [Long work held an event loop for a second (J9)](long-work-holds-loop.md)
+- [Queries timed out, and were not refused, when relays or commits fell behind (J4)](slow-ledger-gives-timeouts.md)
 
 ## Fixed
 
+- [A write was acknowledged because its replicas had passed its version](ack-by-a-later-commit.md)
 - [Commands side by side gave two nodes one name](add-node-twice-at-once.md)
 - [A crash lost the audit lines of acknowledged writes](audit-lost-in-a-crash.md)
 - [The audit line of a large write named the wrong graph](audit-names-wrong-graph.md)
@@ -31,30 +43,42 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A backup's list of graphs was older than its data](backup-lists-graphs-of-an-older-version.md)
 - [A graph with a non-ASCII blank label made a backup useless](backup-with-accented-blank-graph.md)
 - [A malformed picture made an update drop every value](bad-picture-deletes-values.md)
+- [A borrowed copy could be older than a drop or a rebuild](borrowed-copy-misses-a-drop.md)
 - [Unrelated writes emptied the result cache](cache-dropped-by-unrelated-writes.md)
+- [A cancelled load commits when its store returns](cancelled-load-commits-later.md)
+- [The fault checker was weaker than the manual](checker-weaker-than-manual.md)
 - [Two idempotency keys from the command line were one](cli-idempotency-keys-collide.md)
 - [A command whose output was lost exited with 0](cli-ignores-full-output.md)
 - [A clock that was a week ahead deleted every kept state](clock-ahead-deletes-kept-states.md)
+- [One gateway's wrong clock deleted tokens](clock-ahead-deletes-tokens.md)
 - [A compressed body that was cut in a header passed for whole](compressed-body-cut-in-a-header.md)
 - [Ten large DESCRIBE queries at once killed the gateway](concurrent-describes-kill-gateway.md)
 - [Eight groupings at once killed all three replicas of a store](concurrent-groupings-kill-all-replicas.md)
 - [Twenty INSERT DATA requests of 6 MB at once killed the gateway](concurrent-insert-data-kills-gateway.md)
 - [The console's only CSV changed values unannounced](console-csv-changes-values.md)
 - [The console hid what became of an update](console-hides-update-outcome.md)
+- [The console's link lacked the key of an update that was just sent](console-link-lacks-newest-key.md)
 - [The console promised that a repeat applies once, where it could not](console-repeat-applies-twice.md)
 - [The console showed an old result under a new text](console-shows-old-result.md)
 - [A CONSTRUCT answer over 16 MiB repeated triples](construct-repeats-triples.md)
+- [A copy refused a large `BIND`, grouping or `DISTINCT` that the stores answer](copy-keeps-computed-terms.md)
+- [A copy refused a sort that the stores answer](copy-refuses-sort-that-stores-answer.md)
 - [`CREATE GRAPH` ignored `store=` for a name used before](create-graph-ignores-store.md)
 - [Two `CREATE GRAPH`s of one name both succeeded](create-graph-race.md)
 - [One damaged byte in the leader's log kept a follower out](damaged-leader-log-blocks-a-follower.md)
+- [Jena's `loadDataset` got 415 from `/sparql`](dataset-posted-to-sparql-refused.md)
 - [A dead gateway's right of way delayed loads after every gateway start](dead-claim-delays-writes.md)
 - [Uploads to a silent store hold up those to healthy stores](dead-store-blocks-loads.md)
 - [A delete from one named graph emptied the cluster](delete-from-jena-default-graph-empties-all.md)
 - [A delete was refused because of a predicate in the data](delete-refused-by-stored-predicate.md)
+- [`DESCRIBE` on a store that may not be copied reported `cache`](describe-reports-cache.md)
 - [A drain whose target had died could not go on with another](drain-again-ignores-on.md)
+- [A drain that was run again left two voters](drain-again-leaves-two-voters.md)
 - [`drain` deleted mirrors and read-only replicas](drain-drops-mirrors.md)
+- [One crash of the source during a drain ends the states kept for a rollback](drain-loses-kept-states.md)
 - [A mirror was forgotten while it shared nodes with its store](drain-loses-mirror-on-shared-node.md)
 - [An interrupted `drain` left one voter too many](drain-run-again-leaves-extra-voter.md)
+- [`DROP ALL` gave up a dropped store's prefixes](drop-all-frees-dropped-prefix.md)
 - [An acknowledged `DROP GRAPH` dropped nothing](drop-graph-after-store-readded.md)
 - [`drop-replica` deleted the last live copy](drop-replica-deletes-last-live-copy.md)
 - [A replica left out of a rebuild could return with a dropped commit](dropped-commit-returns-with-replica.md)
@@ -65,39 +89,62 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A blank password was the root token](empty-root-token-opens-cluster.md)
 - [`using-graph-uri=` with no value let a delete empty every store](empty-using-graph-deletes-everywhere.md)
 - [A waiting ledger told stores' names to anyone](errors-name-hidden-store.md)
+- [An `EXISTS` in the `SELECT` of a grouping was refused for its own variables](exists-beside-grouping-refused.md)
 - [Each failed start of a ledger member leaked 16 MB](failed-ledger-start-leaks.md)
+- [A fifth member mixed its log with one that four had begun without it](fifth-member-mixes-its-log.md)
 - [A folder's load gave one cause for all failed stores](folder-load-hides-unknown-outcome.md)
+- [A multipart `POST /data` of quads invented a graph](form-of-quads-invents-graph.md)
+- [Many sorts on a forwarding gateway ended it](forwarded-sorts-exhaust-gateway.md)
+- [One client's fourth sorted download hung, and its first three were cut off](fourth-sorted-download-hangs.md)
 - [A full disk emptied `raft-meta`, and intact ledgers were set aside](full-disk-empties-the-ledgers-vote-file.md)
+- [A nearly full disk ends the states kept for a rollback](full-disk-ends-kept-states.md)
 - [Seventeen function values differed from XPath's](function-values.md)
 - [A ledger lost just after an emptying could leave one graph name in two stores](graph-in-two-stores-after-emptying.md)
 - [An update that read graphs' names missed one made meanwhile](graph-names-phantom.md)
 - [Overlapping PUTs both got 201, and DELETEs both 200](graph-store-existence-race.md)
 - [A slow plan stayed for queries with long constants](guard-ignores-long-constants.md)
+- [A provider that hung stopped every sign-in](hanging-provider-stops-sign-ins.md)
 - [Behind HAProxy 2.6 a broken answer looked whole over HTTP/2](haproxy-http2-cut-answer-looks-whole.md)
 - [The heavy lane let in queries that had to time out](heavy-lane-admits-what-must-time-out.md)
+- [The heavy lane let in queries that could only time out](heavy-lane-misjudges-its-wait.md)
+- [Three queries with a popular constant stopped every cheap query of their shape](hub-makes-cheap-lookups-heavy.md)
 - [About a thousand idle connections exhausted a gateway's heap](idle-connections-exhaust-gateway.md)
 - [An idle gateway followed a withdrawn policy](idle-gateway-keeps-old-policy.md)
 - [IRI() failed for IRIs that the store holds](iri-function-rejects-stored-iris.md)
 - [Numbers in JSON literals changed](jsonld-json-literal-numbers.md)
 - [The JSON-LD number 0.99999999999999999999 became 0](jsonld-numbers-truncated.md)
+- [The context of a type leaked from a JSON-LD type map](jsonld-type-map-context-leaks.md)
+- [A JSON-LD term that was mapped to an unknown keyword got another predicate](jsonld-unknown-keyword-mapping.md)
 - [JSON with a forgotten context emptied a graph](jsonld-without-context-empties-graph.md)
 - [`--keep-made` undid a concurrent revocation](keep-made-revives-tokens.md)
+- [With tokens, the keys that a rebuild kept could never be used](keys-end-with-tokens.md)
 - [A repeated write applied twice after a rebuild or a restore](keys-forgotten-in-rebuild-or-restore.md)
+- [N-Triples took any character into a label, and Turtle refused `<a&#91;1&#93;>`](labels-and-references-misread.md)
+- [A string compared without case if a subquery might bind its variable to a tag](lang-from-subquery-ignores-case.md)
 - [A language tag compared with case if its variable had a second source](lang-in-union-heeds-case.md)
 - [Strings compared without case if LANG bound their variable elsewhere](lang-variable-ignores-case.md)
+- [A large PUT to an existing graph gives its store 4 s, not 60](large-put-gives-up-early.md)
 - [A late record of a load kept a replica's log from being trimmed](late-staged-record-keeps-the-log.md)
+- [With no leader a write took six seconds to fail](leaderless-writes-wait.md)
 - [After an election on a full disk, the ledger never had a leader again](ledger-never-elects-after-a-full-disk.md)
+- [A stray that the repair left was in two stores](leftover-stray-answers-differ.md)
 - [A subquery with LIMIT picked other rows for each batch](limit-subquery-run-again.md)
+- [A compressed `LOAD` without a length that ended between two members looked whole](load-cut-between-members.md)
 - [A running load failed once its shard's nodes had been drained](load-fails-after-drain.md)
 - [A load gave its store ten seconds, not sixty](load-gives-up-early.md)
 - [`LOAD` committed part of a document whose server died](load-of-a-cut-unframed-document.md)
 - [A store's writer could not load quads into its own graphs](load-of-own-graph-refused.md)
+- [A load fails if its shard's voters are emptied in turn](load-trusts-emptied-voters.md)
 - [Loaded datatypes filled the heap of a gateway](loaded-datatypes-exhaust-gateway.md)
+- [Forty small loads end a running query's snapshot](loads-end-running-snapshots.md)
 - [Reading, loading or transforming long literals killed replicas and gateways](long-literals-in-answers-and-loads-kill-nodes.md)
 - [Two dozen long literals killed every replica, and again at every start](long-literals-kill-replicas-at-every-start.md)
+- [Eight long queries made a replica refuse the cheap ones of their shape](long-runs-refuse-cheap-lookups.md)
+- [A text of megabytes got its 429 after it had been sent](long-text-refused-late.md)
 - [An empty ledger served, and intact replicas deleted their data](lost-ledger-serves-empty-after-drain.md)
 - [Thousands of graph operations in one update took quadratic time](many-graph-operations-quadratic.md)
 - [A member that missed a rebuild brought the old Raft history back](member-returns-after-rebuild.md)
+- [A mirror had no copy once another left its node](mirror-lost-when-its-store-moves.md)
 - [A form with no file emptied a graph or a store](multipart-without-file-empties-graph.md)
 - [A new gateway took a root token that had been replaced](new-gateway-takes-replaced-root-token.md)
 - [A gateway preferred its own older keys to the ledger's](new-sign-on-key-refused-in-outage.md)
@@ -110,62 +157,99 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An old ledger reused versions under a running gateway](old-ledger-reuses-versions.md)
 - [An old ledger undid `cluster set`](old-ledger-reverts-settings.md)
 - [A revoked token came back with an old ledger](old-ledger-revives-token.md)
+- [Tokens of the first release shared the root token's idempotency keys](old-tokens-share-keys.md)
+- [Old versions push out the states for a rollback](old-versions-push-out-kept-states.md)
 - [One GROUP_CONCAT of short values killed all three replicas](one-group-concat-kills-replicas.md)
 - [UUID() was drawn again for each joined row](one-uuid-drawn-again.md)
 - [A path of no steps inside OPTIONAL lost rows](optional-path-from-absent-term.md)
 - [Staged writes left by a crash blocked a shard's writes](orphans-block-writes.md)
 - [A triple that two stores hold counted twice before some BINDs](overlap-counted-twice-before-bind.md)
 - [A long command undid a `cluster set`](overlapping-commands-undo-settings.md)
+- [Overload that was spread over many shapes gave timeouts](overload-over-many-shapes-times-out.md)
 - [An overloaded store gave timeouts, not refusals](overloaded-store-gives-timeouts.md)
+- [`ledger-override` failed though the members had resumed](override-fails-though-it-worked.md)
 - [An override, then a rebuild, kept half of a transfer](override-then-rebuild-tears-write.md)
+- [A few xz or zstd files at once exhausted a gateway's memory](packed-files-exhaust-gateway.md)
 - [A paused voter delayed every later load by two seconds](paused-voter-delays-loads.md)
+- [A repeated pin or claim applied twice](pins-and-claims-ignore-key.md)
+- [`POST /data?format=nq` invented a graph](post-of-quads-invents-graph.md)
+- [Loads of quads for a silent store hold up uploads to the first store](quad-loads-wait-in-first-stores-lane.md)
+- [A quiet gateway refused one of two quick updates](quiet-gateway-refuses-second-update.md)
 - [A filter with RAND() ran after the join around its group](random-filter-after-the-join.md)
 - [ORDER BY RAND() LIMIT n sampled the end of the data](random-sample-from-the-end.md)
+- [A rare class kept a slow plan for minutes](rare-class-keeps-a-slow-plan.md)
 - [Faults of Ratis that were read in its source](ratis-leads.md)
 - [`rdf:about` on a property became an empty string](rdfxml-about-on-property.md)
 - [An answer in RDF/XML could be ill-formed](rdfxml-answer-ill-formed.md)
 - [RDF/XML lost the attributes after `rdf:type`](rdfxml-attributes-after-type.md)
 - [Valid RDF/XML gave other triples](rdfxml-misread-forms.md)
+- [`/ready` stays 200 while all the ledger's disks are frozen](ready-with-frozen-ledger-disks.md)
 - [A rebuild threw away the copy of a store that was down](rebuild-drops-dead-stores-copy.md)
 - [A query saw a write that a rebuild then dropped](rebuild-drops-seen-write.md)
+- [A rebuild took one copy of a waived shard for its end](rebuild-ends-waived-shard.md)
 - [A rebuild could not finish with many graphs under one site](rebuild-fails-on-claimed-prefixes.md)
 - [A rebuild forgot claimed prefixes](rebuild-forgets-claimed-prefix.md)
 - [A rebuild forgot the homes of empty graphs](rebuild-forgets-created-graph.md)
+- [Under large writes a rebuild forgot the keys of the last seconds](rebuild-forgets-trimmed-keys.md)
 - [A rebuild needed a node that had been removed](rebuild-needs-removed-node.md)
+- [A later rebuild brought back the revoked token of an interrupted one](rebuild-revives-kept-token.md)
 - [A rebuild revived a revoked root token](rebuild-revives-root-token.md)
 - [A rebuild undid an acknowledged update](rebuild-undoes-acknowledged-update.md)
 - [A redirect to `?release=2` fetched another document](redirect-to-a-query-string.md)
+- [On a cold or starved gateway, a 429 took over a second](refusals-take-over-a-second.md)
 - [A late copy of a refused commit landed without its batch](refused-commit-lands-late.md)
+- [A few functions differed from XPath](regex-and-number-oddities.md)
+- [`(?x:a)#` began a comment under the flag `x`](regex-comments-outlive-their-group.md)
+- [Slow REGEX queries never counted as heavy](regex-queries-bypass-heavy-lane.md)
 - [A new graph went to the store that had just given up its prefix](released-prefix-misplaces-graph.md)
 - [A released prefix still refused writes](released-prefix-refuses-writes.md)
 - [Nodes of 0.2.0 would have joined this release](releases-mix-in-one-cluster.md)
+- [A graph that is replaced regularly gets no serving copy](reloaded-graph-never-gets-a-copy.md)
 - [Two `remove-node` commands removed every gateway](remove-both-gateways-at-once.md)
+- [`remove-node` removed a node that a drain was filling](remove-node-beside-drain.md)
+- [`renew` put a replaced root token back](renew-rewrites-root-token.md)
+- [A repeat of a keyed write could stay unknown after a split](repeat-asks-a-split-shard.md)
+- [A repeated POST named a graph that it had not made](repeat-names-another-graph.md)
 - [Replacing a store conflicted with new graphs in another](replace-conflicts-with-other-store.md)
+- [`replace` forgot the zone and the ports](replace-forgets-zone.md)
 - [Replacing a store left its graphs without a home](replace-loses-graph-homes.md)
+- [A large `BIND` on a scan filled a replica](replica-keeps-computed-terms.md)
 - [`cluster restart` took a paused node for restarted](restart-runs-ahead-of-a-slow-node.md)
 - [`cluster restart` stopped the last running gateway](restart-stops-the-last-gateway.md)
 - [`restore --store` deleted a graph that the repair had moved](restore-drops-repaired-graph.md)
+- [A restore that was cut off after its data could not be finished](restore-fails-with-data-but-no-keys.md)
 - [A restore into an emptied cluster put graphs in the wrong store](restore-into-emptied-cluster-moves-graphs.md)
+- [A blank graph with a very long label made a backup impossible to restore](restore-of-long-blank-graph.md)
 - [Restoring store by store failed, since the first claimed the second's graph](restore-store-by-store-refused.md)
 - [Small queries with many FROM graphs filled the heap through the result cache](result-cache-keys-kill-gateway.md)
+- [A revocation that was repeated until it gave 404 came undone](revocation-404-not-witnessed.md)
+- [Revoking root left other gateways' root tokens](revoke-root-misses-other-gateways.md)
 - [A revoked plan came back with new counts, and leases crossed unlike gateways](revoked-plan-put-back.md)
 - [A revoked token read `/metrics` while the ledger was down](revoked-token-reads-metrics.md)
 - [After a rebuild, a rollback emptied a store that had been added again](rollback-empties-readded-store.md)
 - [A rollback gave up a prefix that was in use](rollback-gives-up-used-prefix.md)
+- [A revoked root token worked on a gateway with an empty folder](root-of-wiped-gateway-survives.md)
+- [`SAMPLE(LANG(?l))` compared with case](sampled-tag-heeds-case.md)
 - [A query failed with "unknown kind of term"](scouts-keep-forgotten-ids.md)
 - [A second rebuild gave out the first one's versions](second-rebuild-reuses-versions.md)
 - [`SERVICE` accepted malformed answers](service-bad-answer-accepted.md)
 - [`IRI()` inside `SERVICE` ignored the base](service-base-lost.md)
 - [One blank node of an endpoint became several](service-blank-nodes-split.md)
+- [A burst of SERVICE queries on an idle gateway is partly refused](service-burst-refused.md)
+- [An endpoint that chose other rows each time was taken to have cut its answer](service-choice-taken-for-limit.md)
+- [An endpoint that matched 007 to its 7, and gave back 007, was believed](service-echoes-keys.md)
 - [`SERVICE` repeated rows for 7 and 007](service-equal-keys-repeat-rows.md)
 - [Whether `SERVICE` got its keys depended on a hash](service-keys-sent-by-chance.md)
 - [`SERVICE` sent another pattern](service-list-patterns.md)
+- [`SERVICE` gave rows that an endpoint which matches by value does not have](service-lookup-invents-rows.md)
 - [An endpoint that stopped at 250 rows gave a partial answer](service-odd-cap.md)
 - [`SERVICE` failed on a healthy HTTP/1.0 endpoint](service-reuses-a-closed-connection.md)
 - [A SERVICE ran before the pattern that names its endpoint](service-runs-before-its-values.md)
 - [`SERVICE SILENT` gave a half-joined answer](service-silent-half-joined.md)
+- [Long SERVICE solutions at once ended a gateway](service-solutions-exhaust-gateway.md)
 - [A `SERVICE` body with `?hindsight_key` lost rows](service-variable-collides.md)
 - [`cluster set --no-copy` took a misspelt store](set-accepts-misspelt-no-copy.md)
+- [A repeated `cluster set` succeeded though no store had noted it](set-again-not-witnessed.md)
 - [A gateway that started while the provider was down refused its users](sign-on-keys-lost-in-outage.md)
 - [`skip-bad` took a file with no good line from a zip](skip-bad-takes-bad-file-in-zip.md)
 - [A pause outside an event loop could end at once](sleep-ends-early.md)
@@ -173,21 +257,41 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [One client's slow downloads made a gateway refuse everybody](slow-readers-fill-light-lane.md)
 - [Six slow downloads made others' large queries time out](slow-readers-starve-large-queries.md)
 - [45 slow downloads of a 15 MB SELECT killed the gateway](slow-select-readers-kill-gateway.md)
+- [Two slowly sent updates got others' long answers refused](slow-uploads-refuse-long-answers.md)
+- [A small load gives its store seconds, not a load's minute](small-upload-gives-up-early.md)
+- [A sort took the heavy lane's refusal for a lack of memory, and ran on in no lane](sort-swallows-heavy-refusal.md)
+- [A sort waits until its deadline for memory that unread answers hold](sort-waits-for-unread-answers.md)
 - [Scope errors inside EXISTS, and odd relative IRIs, gave other rows](sparql-accepts-what-it-misreads.md)
+- [A split cuts a running answer a minute later](split-cuts-running-answer.md)
 - [`split` ended every rollback state](split-ends-rollback-states.md)
+- [`split` failed after it had split](split-fails-after-splitting.md)
+- [`split` reported success with every replica dead](split-of-a-dead-store-succeeds.md)
 - [A split deleted the only proof of a commit](split-then-rebuild-tears-write.md)
 - [The cache served a deleted value after a change of replica](stale-cache-after-failover.md)
 - [Stalled downloads made an idle gateway refuse all answers over 1 MiB](stalled-downloads-refuse-others.md)
+- [One client's stalled downloads could take a gateway's whole account](stalled-downloads-take-all-memory.md)
 - [Data sent with `store=secret` went to a dropped graph's former store](store-parameter-ignored-for-dropped-graph.md)
+- [`restore --store` restored no idempotency keys](store-restore-forgets-keys.md)
+- [After `restore --store`, a repeat was acknowledged though another store lacked the write](store-restore-swallows-shared-write.md)
+- [The repair of stray graphs took the home of healthy ones](stray-repair-unlists-other-graphs.md)
 - [A repeated revocation ended the successor too](token-requests-ignore-idempotency-key.md)
 - [`drain` said "holds nothing" of a node that held shards](two-drains-fill-each-other.md)
+- [Two rebuilds at once could both fail, or print a token that did not work](two-rebuilds-at-once.md)
+- [A type map's context still reached inner nodes in two forms](type-map-context-still-leaks.md)
+- [A load that outgrows its gateway's disk can fail when its shard is drained](unkept-load-files-lost-in-drains.md)
 - [An unpin succeeded and was ignored](unpin-ignored-after-restart.md)
+- [Answers that nobody read took all of a gateway's direct memory](unread-answers-exhaust-direct-memory.md)
 - [Writes to other graphs made an update fail all its attempts](unrelated-writes-starve-update.md)
+- [A query that was asked after each write was slower than its baseline](unused-results-slow-their-queries.md)
 - [An upgrade replayed refused commands under new rules](upgrade-replays-refused-commands.md)
 - [An upload ignored `Content-Encoding` and `charset`](upload-ignores-its-headers.md)
 - [A waiting ledger gave STORE_UNREACHABLE with no store's name](waiting-ledger-blames-unnamed-store.md)
+- [A waiting query could see a write that a rebuild had dropped](waiting-query-outlives-rebuild.md)
 - [A waived store was skipped on an old proof](waive-answers-stale.md)
 - [One write made a returning waived store unreadable](waived-store-returns.md)
+- [A write that only a waived store had applied stayed there alone](waived-store-tears-write.md)
+- [A waiver's message advised dropping the default store](waiver-advises-impossible-drop.md)
+- [A token worked again if only a waived store had noted its revocation](waiver-revives-token.md)
 - [Deletes ignored `store`, `using-graph-uri` and `delete`](write-parameters-not-heeded.md)
 - [A write just after an upgrade was undone by the repair of stray graphs](writes-before-stray-repair-undone.md)
 - [Writes were refused while only queries overloaded the gateway](writes-refused-at-peak-query-load.md)

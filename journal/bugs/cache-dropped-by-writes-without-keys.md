@@ -2,7 +2,7 @@
 
 Status: open
 
-Found by the fixer of cache-dropped-by-unrelated-writes. A write of over 1,024 quads, or in a new namespace, drops all results on its predicates, and a `DROP GRAPH` all that may read its store. Answers stay right, and each such query runs once more.
+Found by the work on cache-dropped-by-unrelated-writes. A write of over 1,024 quads, or in a new namespace, drops all results on its predicates, and a `DROP GRAPH` all that may read its store. Answers stay right, and each such query runs once more.
 
 **Cause.** Such a commit does not say which subjects it wrote.
 

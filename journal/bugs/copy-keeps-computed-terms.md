@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** the fixer of copy-refuses-sort-that-stores-answer, looking for its siblings.
+- **Found by** the work on copy-refuses-sort-that-stores-answer, looking for its siblings.
 - **How it showed.** `SELECT (UCASE(STR(?s)) AS ?u)`, and `DISTINCT` or `GROUP BY` on that, failed with `MEMORY_LIMIT` once the computed terms passed the query's limit.
 - **Cause.** A run forgot its terms only between the pages of a store.
 - **Fix.** On a copy it does so behind the first patterns (`ComputedTerms`), once they take half of the threshold for spilling. A run on a copy that still meets the limit before any row has left starts again on the stores.

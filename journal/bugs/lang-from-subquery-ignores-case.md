@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by the fixer of lang-in-union-heeds-case. `{ SELECT (LANG(?o) AS ?l) {...} } UNION { ?s :code ?l } FILTER(?l = "de")` also matched a stored `"DE"`. So did `HAVING` on such a key. A copy of the variable, `BIND(?l AS ?m)`, was never taken for a tag.
+Found by the work on lang-in-union-heeds-case. `{ SELECT (LANG(?o) AS ?l) {...} } UNION { ?s :code ?l } FILTER(?l = "de")` also matched a stored `"DE"`. So did `HAVING` on such a key. A copy of the variable, `BIND(?l AS ?m)`, was never taken for a tag.
 
 **Cause.** The witness that tells which rows `LANG` has bound did not leave a subquery or a group.
 

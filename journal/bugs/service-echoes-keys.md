@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** the fixer of service-equal-keys-repeat-rows, by reading.
+- **Found by** the work on service-equal-keys-repeat-rows, by reading.
 - **How it showed.** With Jena's in-memory model as the endpoint, `VALUES ?o { 007 } SERVICE <e> { ?s :dose ?o }` gave a row for the stored `7`. The same query gave none if the endpoint was asked whole.
 - **Cause.** The keys travel as `VALUES`, and the answer shows the key, not the stored term.
 - **Fix.** Once a key with other spellings has matched, it is sent again in an odd one. If that matches too, the request is repeated with a filter on the text, so that the variable is bound from the data. A plain pattern first looks up its subjects by the keys, to spare a scan. The first version of that caused [service-lookup-invents-rows](service-lookup-invents-rows.md).

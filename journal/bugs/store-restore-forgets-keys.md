@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** the fixer of the keys, who noted it.
+- **Found by** the work on keys.
 - **How it showed.** A write in the backup applied again when it was repeated in the new cluster.
 - **Cause.** Keys were not known by store.
 - **Fix.** The ledger keeps each key's stores. A backup says which keys are whose, and a restore of one store posts those.
