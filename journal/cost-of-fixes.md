@@ -31,6 +31,7 @@ The runs do not tell the other fixes apart. The likely shares are a query's wait
 
 - 600 PUTs to one graph from 24 clients took 27 s, against 3.4 s, since rivals now take turns. To distinct graphs they took 5.7 s, against 4.9 s.
 - Of eight inserts of 12 MB at once on two gateways of 1,200 MB, two got 429. The release took all eight.
+- A client that sent updates and half-closed its socket had 0 of 40 applied, against 40 of 40 before. None was answered, then or now.
 - Old versions took 920 MB on each replica, for an answer that stalled for 85 s under 227 loads and 227 writes of 1 MB.
 - Of two `SERVICE` solutions of 15 MB at once on a gateway of 600 MB, one or both get 429. The release answers both.
 - With eight processes on one core, late 429s fell from 1,110 to 230, but timeouts rose from 220 to 900.

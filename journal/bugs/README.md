@@ -6,6 +6,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 - [Large updates that arrive briskly get others' long answers refused](brisk-uploads-refuse-long-answers.md)
 - [A write that lists no keys drops cached results that it does not touch](cache-dropped-by-writes-without-keys.md)
+- [A cancelled write commits just after its timeout](cancel-forgotten-at-deadline.md)
 - [Under a claimed prefix, a POST repeated across an upgrade names a graph that it did not make](claimed-repeat-names-another-graph.md)
 - [Conditional updates time out on a cold cluster (J6)](cold-rivals-time-out.md)
 - [Just after a start on a fraction of a core, requests time out (J5)](cold-start-gives-timeouts.md)
@@ -17,6 +18,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Nodes that share a disk each take a quarter of it for old versions](nodes-on-one-disk-push-out-kept-states.md)
 - [A query too old to refuse waits for memory in a heavy place](old-query-waits-for-memory.md)
 - [/ready comes and goes while the ledger's disks are very slow](ready-flaps-with-slow-ledger-disks.md)
+- [A rebuild just after the start leaves a gateway's own root token](rebuild-misses-starting-gateways-root.md)
 - [A keyed repeat of a PUT may have another status than the first try](repeat-gives-other-status.md)
 - [Replacing a store that has a prefix drops the copy of another that is down](replace-drops-dead-stores-copy.md)
 - [The token of an earlier release's rebuild loses its keys at the next rebuild](second-rebuild-drops-admins-keys.md)
