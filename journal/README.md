@@ -97,5 +97,6 @@ One file for each key decision: the problem, the options with their numbers, and
 |---|---|
 | [Workloads](workloads.md) | The generator computes every answer from its own model, at any size. |
 | [Fault checker](fault-checker.md) | It replays what clients saw, from copies and from the stores, with all rights and with some. |
+| [The manual against the brief](manual-against-brief.md) | Which exceptions went with their bugs, and why the others stay. |
 | [The reference point](first-complete.md) | Later versions are measured against the tag `first-complete`. |
 | [Earlier runs](earlier-runs.md), [scale runs](scale-runs.md) | Nothing: they keep the measurements of earlier commits. |

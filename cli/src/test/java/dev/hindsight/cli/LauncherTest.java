@@ -31,4 +31,21 @@ class LauncherTest {
         List.of("JRE", "0077"),
         launch.redirectErrorStream(true).start().inputReader().lines().toList());
   }
+
+  /** What {@code export} and {@code query} print is data, which users send to files. */
+  @Test
+  void theJvmsOwnWarningsStayOutOfTheOutput() throws IOException {
+    Path errors = folder.resolve("errors");
+    Process java =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin/java").toString(),
+                "@src/main/resources/jvm.options",
+                "-Xlog:gc+jni+nmt", // Matches nothing, which is warned of.
+                "-version")
+            .redirectError(errors.toFile())
+            .start();
+
+    assertEquals(List.of(), java.inputReader().lines().toList());
+    assertTrue(Files.readString(errors).contains("[warning]"));
+  }
 }
