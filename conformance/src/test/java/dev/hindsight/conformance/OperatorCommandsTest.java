@@ -2,7 +2,6 @@ package dev.hindsight.conformance;
 
 import static dev.hindsight.conformance.Shell.failsWith;
 import static dev.hindsight.conformance.Shell.succeeds;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -21,8 +20,6 @@ import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Secrets;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.PrintStream;
 import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -89,24 +86,8 @@ class OperatorCommandsTest {
 
   /** Its output fails just when it tells of the new voter. */
   private static void interruptDrain(TestCluster cluster) {
-    PrintStream usual = System.out;
-    System.setOut(
-        new PrintStream(
-            new OutputStream() {
-              @Override
-              public void write(int unit) {
-                throw new IllegalStateException("interrupted");
-              }
-            },
-            true,
-            UTF_8));
-    try {
-      assertThrows(
-          IllegalStateException.class,
-          () -> cluster.command("drain", "node-2", "--on=node-3,node-4"));
-    } finally {
-      System.setOut(usual);
-    }
+    Shell.interruptAtOutput(
+        "cluster", "drain", "node-2", "--on=node-3,node-4", "--dir", cluster.local().folder());
   }
 
   @Test

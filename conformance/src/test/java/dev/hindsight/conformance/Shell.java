@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.cli.Main;
 import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.stream.Stream;
 
@@ -20,12 +21,36 @@ record Shell(int status, String out, String error) {
     System.setOut(new PrintStream(out, true, UTF_8));
     System.setErr(new PrintStream(error, true, UTF_8));
     try {
-      int status = Main.run(Stream.of(arguments).map(Object::toString).toArray(String[]::new));
+      int status = statusOf(arguments);
       return new Shell(status, out.toString(UTF_8), error.toString(UTF_8));
     } finally {
       System.setOut(formerOut);
       System.setErr(formerError);
     }
+  }
+
+  /** Ends a command just when it first prints, as a kill would. */
+  static synchronized void interruptAtOutput(Object... arguments) {
+    PrintStream usual = System.out;
+    System.setOut(
+        new PrintStream(
+            new OutputStream() {
+              @Override
+              public void write(int unit) {
+                throw new IllegalStateException("interrupted");
+              }
+            },
+            true,
+            UTF_8));
+    try {
+      assertEquals(1, statusOf(arguments));
+    } finally {
+      System.setOut(usual);
+    }
+  }
+
+  private static int statusOf(Object[] arguments) {
+    return Main.run(Stream.of(arguments).map(Object::toString).toArray(String[]::new));
   }
 
   static String succeeds(Object... arguments) {

@@ -191,6 +191,7 @@ public final class Gateway implements AutoCloseable {
     int place = Math.max(0, gateways.indexOf(network.self()));
     strays = new StrayGraphs(backend, network.loops().next(), chores, place);
     probes.unreadyWhile(strays::holdsBack);
+    probes.unreadyWhile(callers::isNotingRoot);
     router =
         new Router(
             backend,
@@ -214,8 +215,7 @@ public final class Gateway implements AutoCloseable {
       stopParts();
       throw cannotListen;
     }
-    chores.scheduleWithFixedDelay(
-        news::ask, AccessNews.ASK_SECONDS, AccessNews.ASK_SECONDS, TimeUnit.SECONDS);
+    chores.scheduleWithFixedDelay(news::ask, 0, AccessNews.ASK_SECONDS, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(
         callers::keepSignOnKeysFresh, KEY_CHECK_SECONDS, KEY_CHECK_SECONDS, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(

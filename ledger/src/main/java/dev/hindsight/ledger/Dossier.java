@@ -155,11 +155,13 @@ public record Dossier(
 
   static List<Change.Setting> lastingIn(Catalog catalog) {
     return catalog.settings().entrySet().stream()
+        .map(setting -> new Change.Setting(setting.getKey(), setting.getValue()))
+        .map(RootHashes::afterRebuild)
         .filter(
             setting ->
                 Stream.of(LASTING_PREFIX, Hold.PREFIX, Waivers.KEY)
-                    .anyMatch(setting.getKey()::startsWith))
-        .map(setting -> new Change.Setting(setting.getKey(), setting.getValue()))
+                    .anyMatch(setting.key()::startsWith))
+        .distinct()
         .toList();
   }
 

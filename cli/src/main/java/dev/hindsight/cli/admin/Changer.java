@@ -141,42 +141,7 @@ final class Changer implements AutoCloseable {
     System.out.printf(
         "%s has a %s copy of %s.%n", node, voting ? "voting" : "read-only", nameOf(shard));
     if (voting) {
-      extendMirrors(shard.store(), node);
-    }
-  }
-
-  /** A node has one copy of a shard, so a mirror may have lost its own with another's. */
-  void completeMirrors() throws IOException {
-    Layout layout = operator.layout();
-    for (Store host : layout.liveStores()) {
-      if (!Mirrors.hostedBy(host.id(), operator).isEmpty()) {
-        for (String node :
-            layout.shardsOf(host.id()).stream()
-                .flatMap(shard -> shard.voters().stream())
-                .distinct()
-                .toList()) {
-          extendMirrors(host.id(), node);
-        }
-      }
-    }
-  }
-
-  /** Gives a voter of a store its part of the mirrors that the store hosts. */
-  void extendMirrors(int host, String node) throws IOException {
-    Layout layout = operator.layout();
-    for (Store store : Mirrors.hostedBy(host, operator)) {
-      List<Shard> shards = layout.shardsOf(store.id());
-      for (Shard shard : shards) {
-        if (layout.mirroringNodes(shard, host).contains(node)) {
-          if (!shard.nodes().contains(node)) {
-            amend(new LayoutChange.AddMirrorCopy(shard.id(), node, host));
-            System.out.println(node + " mirrors " + nameOf(shard) + ".");
-          }
-          if (operator.report(node).state().answers()) {
-            awaitCopy(shard, node);
-          }
-        }
-      }
+      Mirrors.extend(shard.store(), node, this);
     }
   }
 
@@ -237,8 +202,7 @@ final class Changer implements AutoCloseable {
         () -> {
           reports.putAll(operator.reports(shard.nodes()));
           reports.values().removeIf(report -> !report.state().answers());
-          return shard.voters().stream().filter(reports::containsKey).count()
-              > shard.voters().size() / 2;
+          return shard.voters().stream().filter(reports::containsKey).count() >= shard.majority();
         };
     if (!Polling.await(patience, enough)) {
       throw new HindsightException(

@@ -55,7 +55,7 @@ final class DrainCommand extends ChangeCommand {
       for (Shard shard : changer.operator().layout().shards()) {
         note(changer).end(shard);
       }
-      changer.completeMirrors();
+      Mirrors.complete(changer);
       TextFiles.writePrivate(drainedMark(changer, name), "");
     }
     System.out.println(name + " holds nothing.");
@@ -125,7 +125,7 @@ final class DrainCommand extends ChangeCommand {
     } else {
       for (String node : changer.operator().layout().mirroringNodes(shard, host)) {
         if (!shard.nodes().contains(node)) {
-          changer.extendMirrors(host, node);
+          Mirrors.extend(host, node, changer);
         }
       }
     }

@@ -4,22 +4,17 @@ import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.cli.client.TextTable;
 import dev.hindsight.cli.local.AdminClient;
-import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.protocol.MemberStatus;
-import dev.hindsight.node.NodeControl;
 import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
-import dev.hindsight.node.config.Secrets;
 import dev.hindsight.node.config.TextFiles;
 import dev.hindsight.replica.LedgerRebuild;
-import dev.hindsight.wire.Fiber;
-import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -32,9 +27,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -42,7 +34,6 @@ import picocli.CommandLine.Parameters;
 /** The commands for a ledger that will not start. */
 final class LedgerCommands {
   private static final String TOKEN_FILE = "rebuild.token";
-  private static final long GATEWAY_MILLIS = 10_000;
 
   private LedgerCommands() {}
 
@@ -116,31 +107,6 @@ final class LedgerCommands {
     }
   }
 
-  /** A gateway's root token may have been replaced, and then differs from the operator's. */
-  private static Set<String> rootHashes(Changer changer) throws IOException {
-    Set<String> hashes = new TreeSet<>();
-    hashes.add(GatewaySettings.hashToken(new Secrets(changer.cluster().folder()).rootToken()));
-    Map<String, CompletableFuture<byte[]>> asked = new TreeMap<>();
-    for (String gateway : changer.cluster().config().namesWith(Role.GATEWAY)) {
-      asked.put(
-          gateway,
-          changer
-              .operator()
-              .network()
-              .call(gateway, Service.NODE, NodeControl.Request.ROOT_HASH.encode(), GATEWAY_MILLIS));
-    }
-    asked.forEach(
-        (gateway, reply) -> {
-          try {
-            hashes.add(new Decoder(Fiber.await(reply)).string());
-          } catch (HindsightException _) {
-            System.err.println(
-                gateway + " does not answer. A root token that only it has is not ended.");
-          }
-        });
-    return hashes;
-  }
-
   private static Set<String> known(List<String> stores, Changer changer) throws IOException {
     Layout layout = changer.operator().lastKnownLayout(Map.of());
     for (String store : stores) {
@@ -196,6 +162,7 @@ final class LedgerCommands {
       ClusterConfig config = changer.cluster().config();
       without.forEach(config::node);
       AdminClient operator = changer.operator();
+      awaitMembers(changer);
       // If this command dies once the ledger is rebuilt, nobody else has the one token that works.
       Path kept = changer.cluster().folder().resolve(TOKEN_FILE);
       // An earlier run's may be that one still, or may have been revoked since.
@@ -205,9 +172,8 @@ final class LedgerCommands {
       settings.add(config.settings().policy().asSetting());
       if (config.tls()) {
         TextFiles.writePrivate(kept, earlier + token + "\n");
-        settings.addAll(Tokens.startingOver(rootHashes(changer), token));
+        settings.addAll(Tokens.startingOver(RootTokens.hashes(changer), token));
       }
-      awaitMembers(changer);
       long inDoubt;
       try {
         inDoubt =

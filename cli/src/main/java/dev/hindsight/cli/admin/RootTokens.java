@@ -2,18 +2,28 @@ package dev.hindsight.cli.admin;
 
 import dev.hindsight.catalog.Change;
 import dev.hindsight.cli.client.GatewayClient;
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.GatewaySettings;
-import dev.hindsight.gateway.access.Tokens;
+import dev.hindsight.ledger.RootHashes;
+import dev.hindsight.node.NodeControl;
+import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Secrets;
 import dev.hindsight.node.config.TextFiles;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 
 /** The operator's copy of the root token may be one that the gateways no longer have. */
 final class RootTokens {
@@ -29,12 +39,50 @@ final class RootTokens {
       String token = GatewaySettings.newToken();
       TextFiles.writePrivate(issued, token + "\n");
       for (String secret : List.of(operator.rootToken(), token)) {
-        note(changer, Tokens.issuingRoot(secret));
+        note(changer, RootHashes.issuing(GatewaySettings.hashToken(secret)));
       }
       System.out.printf(
           "No running gateway has taken %s, so %s holds a new root token. If you have the current one, put it in both.%n",
           operator.adminToken(), issued);
     }
+  }
+
+  /**
+   * Of the root tokens in the cluster's folder and on its running gateways. The dossiers lack those
+   * that no gateway has had while the ledger worked.
+   */
+  static Set<String> hashes(Changer changer) throws IOException {
+    Secrets operator = new Secrets(changer.cluster().folder());
+    Set<String> hashes = new TreeSet<>();
+    hashes.add(GatewaySettings.hashToken(operator.rootToken()));
+    Map<String, CompletableFuture<byte[]>> asked = new TreeMap<>();
+    for (String gateway : changer.cluster().config().namesWith(Role.GATEWAY)) {
+      Path issued = operator.issuedTo(gateway).adminToken();
+      if (Files.exists(issued)) {
+        hashes.add(GatewaySettings.hashToken(TextFiles.read(issued).strip()));
+      }
+      asked.put(
+          gateway,
+          changer
+              .operator()
+              .network()
+              .call(
+                  gateway,
+                  Service.NODE,
+                  NodeControl.Request.ROOT_HASH.encode(),
+                  PATIENCE.toMillis()));
+    }
+    asked.forEach(
+        (gateway, reply) -> {
+          try {
+            hashes.add(new Decoder(Fiber.await(reply)).string());
+          } catch (HindsightException _) {
+            System.err.println(
+                gateway
+                    + " does not answer. If it has a new root token that only it knows, that is not ended.");
+          }
+        });
+    return hashes;
   }
 
   /** With every store down a setting is in force, though not acknowledged. */

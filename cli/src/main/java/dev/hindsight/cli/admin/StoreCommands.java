@@ -88,7 +88,7 @@ final class StoreCommands {
       changer.amend(new LayoutChange.DropStore(name));
       Mirrors.forget(
           each -> each.store().equals(name) || each.host().equals(name), changer.operator());
-      changer.completeMirrors();
+      Mirrors.complete(changer);
       Layout layout = changer.operator().layout();
       nodes.removeIf(node -> !layout.shardsOn(node).isEmpty());
       System.out.println(
@@ -144,7 +144,7 @@ final class StoreCommands {
         changer.dropCopy(shard, on);
       }
       if (held.stream().noneMatch(this::isMirroredHere)) {
-        changer.completeMirrors();
+        Mirrors.complete(changer);
       }
     }
 
@@ -205,7 +205,7 @@ final class StoreCommands {
       ClusterConfig.Mirror mirror = ClusterConfig.Mirror.parse(pair);
       changer.amend(new LayoutChange.DropMirror(mirror.store(), mirror.host()));
       Mirrors.forget(mirror::equals, changer.operator());
-      changer.completeMirrors();
+      Mirrors.complete(changer);
       System.out.println(mirror.host() + " does not mirror " + mirror.store() + ".");
     }
   }

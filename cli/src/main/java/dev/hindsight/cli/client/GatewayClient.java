@@ -21,7 +21,9 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
@@ -82,8 +84,12 @@ public final class GatewayClient implements AutoCloseable {
     } catch (ConnectException | HttpConnectTimeoutException failure) {
       throw new IOException("no gateway answers at " + base, failure);
     } catch (SSLHandshakeException failure) {
-      throw new IOException(
-          "cannot trust " + base + " (is --authority right?): " + failure.getMessage(), failure);
+      String problem =
+          Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+                  .anyMatch(CertificateException.class::isInstance)
+              ? "cannot trust %s (is --authority right?): %s"
+              : "the handshake with %s failed: %s";
+      throw new IOException(problem.formatted(base, failure.getMessage()), failure);
     } catch (IOException failure) {
       throw new IOException(
           "the request to %s broke off, with its outcome unknown: %s"

@@ -12,6 +12,7 @@ import dev.hindsight.ledger.LedgerClient;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,7 @@ public final class Callers {
   private final Policies policies;
   private final Users users;
   private final AccessMark mark;
-  private final @Nullable String rootHash;
-  private final @Nullable RootRevocation rootRevocation;
+  private final @Nullable RootToken root;
 
   /**
    * With no root token, callers without a token may do everything.
@@ -34,22 +34,25 @@ public final class Callers {
    */
   public Callers(LedgerClient ledger, @Nullable String rootHash, Policies policies, Path folder) {
     this.ledger = ledger;
-    this.rootHash = rootHash;
     this.policies = policies;
     mark = new AccessMark(folder.resolve("access-mark"), ledger);
-    tokens = new Tokens(ledger, rootHash, folder);
+    root = rootHash == null ? null : new RootToken(ledger, rootHash, folder);
+    tokens = new Tokens(ledger, root);
     users = new Users(ledger);
-    rootRevocation =
-        rootHash == null ? null : new RootRevocation(folder.resolve("revoked-root"), rootHash);
   }
 
   /** Keeps what must outlast the gateway's process. It blocks. */
   public void heard(Catalog catalog) {
-    tokens.heard(catalog);
-    if (rootRevocation != null && tokens.isRootRevoked(catalog)) {
-      rootRevocation.note();
+    if (root != null) {
+      root.heard(catalog);
     }
     mark.note(catalog);
+  }
+
+  /** Whether the gateway has reached the ledger, which has yet to note its root token. */
+  public boolean isNotingRoot() {
+    Catalog latest = ledger.latest();
+    return root != null && latest != null && !root.isNoted(latest);
   }
 
   public void keepSignOnKeysFresh() {
@@ -71,7 +74,7 @@ public final class Callers {
    */
   public Caller recognise(Exchange exchange, Supplier<Catalog> snapshot) {
     String header = exchange.header(HttpHeaderNames.AUTHORIZATION);
-    if (header == null && rootHash != null) {
+    if (header == null && root != null) {
       throw unauthenticated("send a token, as 'Authorization: Bearer TOKEN'");
     }
     Caller caller =
@@ -98,7 +101,7 @@ public final class Callers {
       throw unauthenticated("the token is empty");
     }
     String hash = TokenSecrets.hash(secret);
-    if (hash.equals(rootHash)) {
+    if (root != null && root.has(hash)) {
       return new Caller(hash, EVERYTHING.name(), null);
     }
     if (secret.indexOf('.') >= 0) {
@@ -157,25 +160,21 @@ public final class Callers {
       return signOn.rights(user.name(), user.groups(), catalog.layout());
     }
     if (caller.isRoot()) {
-      return rootRights(tokens.isRootRevoked(catalog));
+      requireNonNull(root).require(catalog);
+      return EVERYTHING;
     }
     return tokens.require(caller.identity(), catalog).grant().rights(catalog.layout());
   }
 
   /** For monitoring while the ledger is down. */
   public Rights lastKnownRights(Caller caller) {
-    Catalog latest = ledger.latest();
-    // Only the root token and no token are recognised before the first snapshot.
-    return latest == null && caller.isRoot()
-        ? rootRights(rootRevocation != null && rootRevocation.isNoted())
-        : rights(caller, () -> requireNonNull(latest));
-  }
-
-  private static Rights rootRights(boolean revoked) {
-    if (revoked) {
-      throw unauthenticated("the root token was revoked");
+    if (caller.isRoot()) {
+      Optional.ofNullable(ledger.latest()).ifPresent(mark::check);
+      requireNonNull(root).requireAsLastKnown();
+      return EVERYTHING;
     }
-    return EVERYTHING;
+    // No other token is recognised before the first snapshot.
+    return rights(caller, () -> requireNonNull(ledger.latest()));
   }
 
   /**

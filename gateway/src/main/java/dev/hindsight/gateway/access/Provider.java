@@ -19,6 +19,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
 import java.text.ParseException;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,7 @@ final class Provider {
 
   Provider(SignOn signOn, LedgerClient ledger) {
     this.signOn = signOn;
-    keys = new ProviderKeys(signOn.issuer(), ledger);
+    keys = new ProviderKeys(signOn.issuer(), ledger, InstantSource.system());
   }
 
   /** Begins to fetch the keys if they are due. If that fails, the next user is told. */

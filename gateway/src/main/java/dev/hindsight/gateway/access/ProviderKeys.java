@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.text.ParseException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -38,25 +39,54 @@ final class ProviderKeys {
   /** They are fetched before they are needed, so that an outage is known by then. */
   private static final Duration DUE = FRESH.minusSeconds(30);
 
-  /**
-   * While the provider is down, its last keys hold for so long after they would be fetched again.
-   */
-  private static final Duration OUTAGE = Duration.ofHours(4);
+  /** While the provider is down, its last keys hold for four hours more. */
+  private static final Duration HOLD = FRESH.plusHours(4);
 
   private static final Duration BETWEEN_DOUBTS = Duration.ofMillis(500);
   private static final Duration BETWEEN_RETRIES = Duration.ofSeconds(15);
   private static final long FETCH_SECONDS = 6;
   private static final long STORE_SECONDS = 2;
 
-  /** What a fetch brought, with each key as JSON. */
-  record Fetched(String issuer, long millis, List<String> keys) {
-    boolean isWithin(Duration age) {
-      return Math.abs(System.currentTimeMillis() - millis) < age.toMillis();
+  /** How many clocks that disagree are told when the stored keys were fetched. */
+  private static final int MOST_CLOCKS = 4;
+
+  /**
+   * What a fetch brought, with each key as JSON.
+   *
+   * @param earlier the times of earlier fetches, latest first, by clocks that may disagree with
+   *     this one's. Nobody can tell whose is wrong, and the keys are at least that new by each.
+   */
+  record Fetched(String issuer, long millis, List<String> keys, @Nullable List<Long> earlier) {
+    private Stream<Long> times() {
+      return Stream.concat(Stream.of(millis), Stream.ofNullable(earlier).flatMap(List::stream));
+    }
+
+    boolean isWithin(Duration age, InstantSource clock) {
+      return Math.abs(clock.millis() - millis) < age.toMillis();
+    }
+
+    /** Whether they may serve while the provider is down. */
+    boolean holds(InstantSource clock) {
+      return times().anyMatch(time -> Math.abs(clock.millis() - time) < HOLD.toMillis());
+    }
+
+    /** With those times of the record it replaces for which its own cannot stand in. */
+    Fetched after(Fetched former) {
+      return new Fetched(
+          issuer,
+          millis,
+          keys,
+          former
+              .times()
+              .filter(time -> time > millis || millis - time >= HOLD.toMillis())
+              .limit(MOST_CLOCKS - 1)
+              .toList());
     }
   }
 
   private final String issuer;
   private final LedgerClient ledger;
+  private final InstantSource clock;
   private @Nullable Fetched own;
   private @Nullable String storedThen;
   private long triedNanos = System.nanoTime() - BETWEEN_RETRIES.toNanos();
@@ -67,7 +97,8 @@ final class ProviderKeys {
   /** Why the last fetch failed, if it did. */
   private @Nullable String problem;
 
-  ProviderKeys(String issuer, LedgerClient ledger) {
+  ProviderKeys(String issuer, LedgerClient ledger, InstantSource clock) {
+    this.clock = clock;
     this.issuer = issuer;
     this.ledger = ledger;
   }
@@ -78,10 +109,11 @@ final class ProviderKeys {
     if (known == null) {
       return renewed();
     }
-    CompletableFuture<?> fetch = known.isWithin(DUE) ? fetching : fetchAfter(BETWEEN_RETRIES);
+    CompletableFuture<?> fetch =
+        known.isWithin(DUE, clock) ? fetching : fetchAfter(BETWEEN_RETRIES);
     boolean isDown =
         problem != null && System.nanoTime() - triedNanos < 2 * BETWEEN_RETRIES.toNanos();
-    return known.isWithin(FRESH) || isDown
+    return known.isWithin(FRESH, clock) || isDown
         ? CompletableFuture.completedFuture(parse(known))
         : fetch.thenApply(_ -> best());
   }
@@ -104,12 +136,12 @@ final class ProviderKeys {
   private @Nullable Fetched newest() {
     if (problem == null
         && own != null
-        && own.isWithin(DUE)
+        && own.isWithin(DUE, clock)
         && Objects.equals(storedThen, storedText())) {
       return own;
     }
     return Stream.of(own, stored())
-        .filter(each -> each != null && each.isWithin(FRESH.plus(OUTAGE)))
+        .filter(each -> each != null && each.holds(clock))
         .max(Comparator.comparingLong(Fetched::millis))
         .orElse(null);
   }
@@ -176,11 +208,12 @@ final class ProviderKeys {
     own = fetched;
     storedThen = storedText();
     Fetched stored = stored();
-    if (stored != null && stored.isWithin(DUE) && stored.keys().equals(fetched.keys())) {
+    if (stored != null && stored.isWithin(DUE, clock) && stored.keys().equals(fetched.keys())) {
       return CompletableFuture.completedFuture(0L);
     }
+    Fetched next = stored == null ? fetched : fetched.after(stored);
     return ledger
-        .amend(new Change.Setting(SETTING, new String(Json.write(fetched), UTF_8)))
+        .amend(new Change.Setting(SETTING, new String(Json.write(next), UTF_8)))
         .exceptionally(_ -> 0L)
         .completeOnTimeout(0L, STORE_SECONDS, TimeUnit.SECONDS);
   }
@@ -195,8 +228,9 @@ final class ProviderKeys {
     JWKSet keys = JWKSet.parse(read(SignOn.requireSafe(String.valueOf(found.get("jwks_uri")))));
     return new Fetched(
         issuer,
-        System.currentTimeMillis(),
-        keys.toPublicJWKSet().getKeys().stream().map(ProviderKeys::withoutChain).sorted().toList());
+        clock.millis(),
+        keys.toPublicJWKSet().getKeys().stream().map(ProviderKeys::withoutChain).sorted().toList(),
+        List.of());
   }
 
   /** A chain of certificates is not checked, and could be too long for a setting. */

@@ -9,10 +9,8 @@ import dev.hindsight.catalog.Change;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.http.Json;
-import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -43,10 +41,6 @@ public final class Tokens {
    */
   private static final String ENDED_PREFIX = "token-ended/v1/";
 
-  private static final String REVOKED_ROOT_PREFIX = Dossier.LASTING_PREFIX + "v1/";
-
-  private static final String ISSUED_ROOT_PREFIX = "issued-root/v1/";
-
   /** Below half the ledger's limit on settings, so that there is room to revoke every token. */
   private static final int MAX_TOKENS = 16_000;
 
@@ -57,38 +51,13 @@ public final class Tokens {
   private static final long MOST_PAUSE_NANOS = 50_000_000;
 
   private final LedgerClient ledger;
-  private final @Nullable String rootHash;
-  private final @Nullable RootTerm rootTerm;
+  private final @Nullable RootToken root;
   private final Cache<String, Token> parsed =
       Caffeine.newBuilder().maximumSize(2 * MAX_TOKENS).executor(Runnable::run).build();
 
-  /** The folder is the gateway's own. */
-  Tokens(LedgerClient ledger, @Nullable String rootHash, Path folder) {
+  Tokens(LedgerClient ledger, @Nullable RootToken root) {
     this.ledger = ledger;
-    this.rootHash = rootHash;
-    rootTerm = rootHash == null ? null : new RootTerm(folder.resolve("root-term"), rootHash);
-    if (rootTerm != null) {
-      ledger.listen(rootTerm);
-    }
-  }
-
-  /** Keeps the root token's term, and once that is over has every gateway refuse it. It blocks. */
-  void heard(Catalog catalog) {
-    if (rootTerm != null && rootHash != null) {
-      rootTerm.note();
-      if (rootTerm.isOver(catalog) && !isListedAsRevoked(catalog)) {
-        // If that fails, the next news repeats it.
-        var _ = ledger.amend(revokingRoot(rootHash));
-      }
-    }
-  }
-
-  boolean isRootRevoked(Catalog catalog) {
-    return isListedAsRevoked(catalog) || (rootTerm != null && rootTerm.isOver(catalog));
-  }
-
-  private boolean isListedAsRevoked(Catalog catalog) {
-    return catalog.settings().containsKey(REVOKED_ROOT_PREFIX + rootHash);
+    this.root = root;
   }
 
   /** The token, unless it has been revoked. It may have expired. */
@@ -244,21 +213,14 @@ public final class Tokens {
 
   /** Ends a token, and unless {@code keepMade}, all that came from it. It waits. */
   public void revoke(Caller caller, Rights rights, Catalog catalog, String name, boolean keepMade) {
-    if (name.equals(Grant.ROOT.name()) && rootHash != null) {
+    if (name.equals(Grant.ROOT.name()) && root != null) {
       rights.requireAdmin();
       if (caller.isRoot()) {
         throw new HindsightException(
             ErrorCode.CONFLICT,
             "revoke the root token with another that has admin on '*', so that one is left");
       }
-      set(RootTerm.next());
-      set(revokingRoot(rootHash));
-      for (String key : catalog.settings().keySet()) {
-        if (key.startsWith(ISSUED_ROOT_PREFIX)) {
-          set(revokingRoot(key.substring(ISSUED_ROOT_PREFIX.length())));
-          set(new Change.Setting(key, ""));
-        }
-      }
+      root.revokeAll(catalog);
       return;
     }
     Map<String, Token> named = all(catalog);
@@ -266,9 +228,8 @@ public final class Tokens {
         .values()
         .removeIf(token -> !token.name().equals(name) || !isAdministered(token, rights, catalog));
     if (named.isEmpty()) {
-      // An earlier try may have removed it with no store to note that. This has all before it
-      // noted.
-      set(removing(""));
+      // An earlier try may have removed it with no store to note that.
+      witnessEarlierChanges();
       throw new HindsightException(ErrorCode.NOT_FOUND, "there is no token named " + name);
     }
     Token own = find(caller.identity(), catalog);
@@ -292,14 +253,9 @@ public final class Tokens {
   public static List<Change.Setting> startingOver(Set<String> rootHashes, String newSecret) {
     Grant heir = new Grant("admin", List.of(), List.of(), Grant.ROOT.admin());
     return Stream.concat(
-            rootHashes.stream().map(Tokens::revokingRoot),
+            RootToken.ending(rootHashes.stream()),
             Stream.of(storing(TokenSecrets.hash(newSecret), new Token(heir, null, REBUILD, null))))
         .toList();
-  }
-
-  /** Has the next revocation of root end this token, even if no gateway remembers having it. */
-  public static Change.Setting issuingRoot(String secret) {
-    return new Change.Setting(ISSUED_ROOT_PREFIX + TokenSecrets.hash(secret), "issued");
   }
 
   private static Change.Setting storing(String hash, Token token) {
@@ -310,8 +266,9 @@ public final class Tokens {
     return new Change.Setting(KEY_PREFIX + hash, "");
   }
 
-  private static Change.Setting revokingRoot(String hash) {
-    return new Change.Setting(REVOKED_ROOT_PREFIX + hash, "revoked");
+  /** A change, even one of nothing, is acknowledged only once a store has noted all before it. */
+  private void witnessEarlierChanges() {
+    set(new Change.Setting(KEY_PREFIX, ""));
   }
 
   private void set(Change.Setting setting) {

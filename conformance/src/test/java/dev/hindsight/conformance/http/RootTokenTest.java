@@ -1,0 +1,124 @@
+package dev.hindsight.conformance.http;
+
+import static dev.hindsight.conformance.http.SmallCluster.await;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.hindsight.catalog.Change;
+import dev.hindsight.core.SealedFile;
+import dev.hindsight.gateway.GatewaySettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Revoking root ends the token of a gateway that is down, whatever becomes of its folder. */
+@Timeout(180)
+class RootTokenTest {
+  private static final String ASK = "ASK {}";
+  private static final String BY_HAND = "set-by-hand";
+
+  @TempDir Path folder;
+  private SmallCluster cluster;
+
+  @BeforeEach
+  void start() {
+    cluster = new SmallCluster(folder);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    cluster.close();
+  }
+
+  private Client rootOfNewGateway(String token) {
+    return cluster.gateway(token, List.of(), List.of()).token(token);
+  }
+
+  private void revokeRootElsewhere() {
+    Client gateway = cluster.gateway("another-root", List.of(), List.of());
+    Client root = gateway.token("another-root");
+    String order = "{\"name\": \"heir\", \"admin\": [\"*\"]}";
+    String heir =
+        root.send("POST", "/tokens", "application/json", order).ok().json().get("token").asText();
+    gateway.token(heir).send("DELETE", "/tokens/root").ok();
+  }
+
+  private void restartWithoutGatewaysOrTheirNotes() throws Exception {
+    cluster.close();
+    for (String note : List.of("root-term", "revoked-root", "access-mark")) {
+      Files.deleteIfExists(folder.resolve(note));
+    }
+    cluster = new SmallCluster(folder);
+  }
+
+  private void beginSecondTerm() {
+    cluster.gateway();
+    cluster.ledger().amend(new Change.Setting("root-term/v1", "second")).join();
+  }
+
+  /** As gateways once noted it, in place of telling the ledger. */
+  private void leaveTermInFolder(String term) throws IOException {
+    new SealedFile("root term", 1)
+        .write(
+            folder.resolve("root-term"),
+            out -> out.string(GatewaySettings.hashToken(BY_HAND)).string(term));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRevocationEndsTheTokenOfAGatewayThatLostItsFolder(boolean used) throws Exception {
+    if (used) {
+      Client early = cluster.unreadyGateway(BY_HAND, List.of(), List.of()).token(BY_HAND);
+      await(() -> early.query(ASK).status() == 200);
+    } else {
+      rootOfNewGateway(BY_HAND);
+    }
+    restartWithoutGatewaysOrTheirNotes();
+    revokeRootElsewhere();
+    assertEquals(401, rootOfNewGateway(BY_HAND).query(ASK).status());
+    rootOfNewGateway("the-next-root").query(ASK).ok();
+  }
+
+  @Test
+  void aNewTokenWorksWhileNoStoreCanNoteIt() {
+    cluster.gateway();
+    List.of("a", "b").forEach(cluster.networks::stop);
+    cluster.unreadyGateway(BY_HAND, List.of(), List.of()).token(BY_HAND).get("/tokens").ok();
+  }
+
+  @Test
+  void aNewTokenReadsMetricsWhileTheLedgerIsDown() {
+    cluster.stopLedger();
+    cluster.unreadyGateway(BY_HAND, List.of(), List.of()).token(BY_HAND).get("/metrics").ok();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aGatewayThatWasDownSinceBeforeAnUpgradeHeedsARevocation(boolean beforeTheUpgrade)
+      throws Exception {
+    if (beforeTheUpgrade) {
+      beginSecondTerm();
+    } else {
+      revokeRootElsewhere();
+    }
+    leaveTermInFolder("");
+    assertEquals(401, rootOfNewGateway(BY_HAND).query(ASK).status());
+    restartWithoutGatewaysOrTheirNotes();
+    assertEquals(401, rootOfNewGateway(BY_HAND).query(ASK).status());
+  }
+
+  @Test
+  void anUpgradeEndsNoToken() throws IOException {
+    beginSecondTerm();
+    leaveTermInFolder("second");
+    rootOfNewGateway(BY_HAND).query(ASK).ok();
+    rootOfNewGateway("the-next-root").query(ASK).ok();
+  }
+}
