@@ -112,10 +112,15 @@ final class DataFolders implements AutoCloseable {
 
   private Data open(long number) throws IOException {
     Path path = Folders.create(pathOf(number));
-    ShardStore store = ShardStore.open(path);
+    ShardStore store = ShardStore.open(path, new SharedDisk(folder)::stores);
     store.failure().thenAccept(onFailure);
     return new Data(
         number, store, shard.parent() == Shard.NO_PARENT || Files.exists(path.resolve(IN_RANGE)));
+  }
+
+  /** The stores in any shard's folder. */
+  static Stream<Path> storesIn(Path shard) {
+    return SharedDisk.children(shard).filter(path -> path.toFile().getName().startsWith(PREFIX));
   }
 
   private Path pathOf(long number) {

@@ -38,6 +38,9 @@ final class KeptStates {
   private static final int MOST_KEPT = 5;
   private static final Duration LONGEST = Duration.ofDays(7);
 
+  /** Longer than old versions and the files of finished loads stay. */
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+
   /**
    * By folder, the bytes that only kept states hold. Together they leave at least as much free, for
    * loads, merges and serving copies.
@@ -77,12 +80,14 @@ final class KeptStates {
   }
 
   private final Path folder;
+  private final LongSupplier nanos;
   private final RunningAges ages;
 
   /** By its last version, how often a peer has answered that it cannot send a state. */
   private final Map<Long, Integer> refusals = new HashMap<>();
 
   private boolean unsynced;
+  private long patientUntilNanos;
 
   KeptStates(Path folder) {
     this(folder, System::nanoTime);
@@ -91,6 +96,8 @@ final class KeptStates {
   KeptStates(Path folder, LongSupplier nanos) {
     ages = new RunningAges(nanos);
     this.folder = folder;
+    this.nanos = nanos;
+    patientUntilNanos = nanos.getAsLong();
   }
 
   /** Keeps a store as it is, just before a commit. A failure only means that it is not kept. */
@@ -215,19 +222,20 @@ final class KeptStates {
   /** Makes new ones durable, which would hold up their commits, and deletes those past a limit. */
   void maintain() throws IOException {
     File disk = folder.toFile();
-    // Old versions last a minute, so the room that they take must not end a state.
-    maintain(() -> disk.getUsableSpace() + ShardStore.oldVersionBytes(), disk.getTotalSpace());
+    maintain(disk::getUsableSpace, disk.getTotalSpace());
   }
 
   synchronized void maintain(LongSupplier freeBytes, long diskBytes) throws IOException {
     List<State> states = states();
     OWN_BYTES.remove(folder);
+    if (states.isEmpty()) {
+      patientUntilNanos = nanos.getAsLong() + PATIENCE.toNanos();
+    }
     for (int i = 0; i < states.size(); i++) {
       Path path = states.get(i).path;
-      long free = freeBytes.getAsLong();
       if (states.size() - i > MOST_KEPT
           || ages.of(path).compareTo(LONGEST) > 0
-          || (free < diskBytes / 2 && takeMoreThan(free, states.subList(i, states.size())))) {
+          || crowd(states.subList(i, states.size()), freeBytes, diskBytes)) {
         OWN_BYTES.remove(folder);
         Folders.delete(path);
         ages.forget(path);
@@ -240,8 +248,25 @@ final class KeptStates {
     unsynced = false;
   }
 
+  /**
+   * Whether states must give way. Room that will come back counts as free. Since not all of that
+   * can be seen, such as a merge's, a mild shortage must last.
+   */
+  private boolean crowd(List<State> states, LongSupplier freeBytes, long diskBytes) {
+    long room = freeBytes.getAsLong();
+    if (room < diskBytes / 2 && takeMoreThan(room, states)) {
+      long passing = new SharedDisk(folder.resolve("..")).passingBytes();
+      room = passing + Math.max(room, freeBytes.getAsLong());
+    }
+    if (room >= diskBytes / 2 || !takeMoreThan(room, states)) {
+      patientUntilNanos = nanos.getAsLong() + PATIENCE.toNanos();
+      return false;
+    }
+    return nanos.getAsLong() - patientUntilNanos >= 0 || takeMoreThan(2 * room, states);
+  }
+
   /** Whether these hold bytes of their own, and all shards' kept states more than so many. */
-  private boolean takeMoreThan(long bytes, List<State> states) throws IOException {
+  private boolean takeMoreThan(long bytes, List<State> states) {
     if (!OWN_BYTES.containsKey(folder)) {
       OWN_BYTES.put(folder, ownBytes(states));
       OWN_BYTES.keySet().removeIf(Files::notExists);
@@ -250,20 +275,9 @@ final class KeptStates {
         && OWN_BYTES.values().stream().mapToLong(Long::longValue).sum() > bytes;
   }
 
-  private static long ownBytes(List<State> states) throws IOException {
-    Map<Path, Integer> links = new HashMap<>();
-    long bytes = 0;
-    for (State state : states) {
-      for (Path file : Folders.list(state.path)) {
-        if (!file.endsWith(MANIFEST)
-            && links
-                .merge(file.getFileName(), 1, Integer::sum)
-                .equals(Files.getAttribute(file, "unix:nlink"))) {
-          bytes += Files.size(file);
-        }
-      }
-    }
-    return bytes;
+  private static long ownBytes(List<State> states) {
+    return SharedDisk.exclusiveBytes(states.stream().map(State::path))
+        - states.stream().mapToLong(state -> state.path.resolve(MANIFEST).toFile().length()).sum();
   }
 
   /** The oldest first. */

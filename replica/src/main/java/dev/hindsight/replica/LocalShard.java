@@ -72,7 +72,7 @@ final class LocalShard implements SurveyedShard, AutoCloseable {
     this.folder = folder;
     shardId = shard.id();
     peers = new PeerFiles(network);
-    shelf = new SegmentShelf(folder.resolve("loads"), shard.id(), peers);
+    shelf = new SegmentShelf(folder.resolve(SegmentShelf.FOLDER), shard.id(), peers);
     Folders.delete(folder.resolve("readings"));
     data = new DataFolders(folder, shard, failure::complete);
     kept = new KeptStates(folder.resolve("kept"));
@@ -360,6 +360,7 @@ final class LocalShard implements SurveyedShard, AutoCloseable {
     try {
       store().scrub();
       readings.expire();
+      shelf.noteFinished(folder.toFile()::getUsableSpace);
       kept.maintain();
       if (caughtUp) {
         data.tidy();

@@ -1,5 +1,7 @@
 package dev.hindsight.replica;
 
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -33,11 +35,21 @@ import org.slf4j.LoggerFactory;
  * checked and synced, and never changes after that. Methods are for any thread, and may block.
  *
  * <p>A load's files stay while a write pins them. Otherwise they stay for a while after their last
- * use, for the load's commit and for peers that missed them. Losing those costs only time.
+ * use, for the load's commit and for peers that missed them. Losing those costs only time, so
+ * those of a load that has been applied go sooner on a short disk. The empty file {@code applied}
+ * marks such a load.
  */
 final class SegmentShelf {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentShelf.class);
+  static final String FOLDER = "loads";
+  private static final String APPLIED = "applied";
   private static final long LEASE_MILLIS = 120_000;
+
+  /** Finished loads stay while all that passes takes no more than half as much as is free. */
+  private static final int FREE_PER_PASSING_BYTE = 2;
+
+  /** Below such a part of the free room, files are not worth a look at all other shards. */
+  private static final int FREE_PER_TRIFLE = 1024;
 
   private final Path folder;
   private final int shard;
@@ -104,6 +116,31 @@ final class SegmentShelf {
   /** Hears that these have been applied. It does not block. */
   void committed(List<SegmentFile> files) {
     files.forEach(file -> committed.add(file.load()));
+  }
+
+  /** The folders of the finished loads in any shard's folder. */
+  static Stream<Path> finishedIn(Path shard) {
+    return SharedDisk.children(shard.resolve(FOLDER))
+        .filter(load -> Files.exists(load.resolve(APPLIED)));
+  }
+
+  /** Marks the loads that have been applied, and ends their leases if the disk is short. */
+  void noteFinished(LongSupplier freeBytes) {
+    List<Long> finished = List.copyOf(committed);
+    for (long load : finished) {
+      try {
+        folderOf(load).resolve(APPLIED).toFile().createNewFile();
+      } catch (IOException full) {
+        keep(load, false);
+      }
+    }
+    long own = SharedDisk.exclusiveBytes(finished.stream().map(this::folderOf));
+    if (own > 0
+        && own > freeBytes.getAsLong() / FREE_PER_TRIFLE
+        && new SharedDisk(folder.resolve("..")).passingBytes()
+            > freeBytes.getAsLong() / FREE_PER_PASSING_BYTE) {
+      finished.forEach(load -> keep(load, false));
+    }
   }
 
   /** Lists for a peer the files of the loads that may yet commit. */

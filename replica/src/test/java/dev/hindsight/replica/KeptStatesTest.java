@@ -1,5 +1,7 @@
 package dev.hindsight.replica;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -48,6 +50,51 @@ class KeptStatesTest {
     assertEquals("3, 4", keptAt(node.resolve("c"), 10));
     assertEquals("7", keptAt(node.resolve("a"), 0));
     assertEquals("none", keptAt(node.resolve("c"), 2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "one/replica/shard-0/data-0/past, 1",
+    "other/replica/shard-3/data-2/past, 1",
+    "one/replica/shard-1/loads/finished, 1",
+    "other/replica/shard-1/loads/finished, 1",
+    "one/replica/shard-1/loads/running, none",
+    "other/replica/shard-1/data-0, none"
+  })
+  void onlyRoomThatComesBackByItselfCountsAsFree(String taker, String left, @TempDir Path nodes)
+      throws IOException {
+    Path folder = nodes.resolve("one/replica/shard-0/kept");
+    segment(folder.resolve("1-1"), "old", 6 * GIB);
+    segment(nodes.resolve(taker), "0", 5 * GIB);
+    if (taker.endsWith("finished")) {
+      Files.createFile(nodes.resolve(taker).resolve("applied"));
+    }
+    assertEquals(left, keptAt(folder, 2));
+  }
+
+  @Test
+  void aFinishedLoadsFileThatTheDataSharesGivesNoRoomBack(@TempDir Path nodes) throws IOException {
+    Path shard = nodes.resolve("one/replica/shard-0");
+    segment(shard.resolve("kept/1-1"), "old", 6 * GIB);
+    Path file = segment(shard.resolve("loads/finished"), "0", 5 * GIB);
+    Files.createFile(file.resolveSibling("applied"));
+    Files.createLink(Files.createDirectory(shard.resolve("data-0")).resolve("live"), file);
+    assertEquals("none", keptAt(shard.resolve("kept"), 2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 60, 1", "4, 240, none", "2, 2, none"})
+  void aMildShortageMustLastToEndAState(long freeGib, int seconds, String left, @TempDir Path shard)
+      throws IOException {
+    segment(shard.resolve("kept/1-1"), "old", 6 * GIB);
+    AtomicLong nanos = new AtomicLong();
+    KeptStates kept = new KeptStates(shard.resolve("kept"), nanos::get);
+    kept.maintain(() -> 7 * GIB, 100 * GIB);
+    for (int second = 0; second < seconds; second += 2) {
+      nanos.addAndGet(Duration.ofSeconds(2).toNanos());
+      kept.maintain(() -> freeGib * GIB, 100 * GIB);
+    }
+    assertEquals(left, kept.describe());
   }
 
   @Test

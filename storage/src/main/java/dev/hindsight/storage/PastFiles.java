@@ -1,5 +1,10 @@
 package dev.hindsight.storage;
 
+import java.util.stream.Stream;
+import java.util.stream.LongStream;
+import java.util.List;
+import java.io.File;
+import static java.util.Objects.requireNonNullElse;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Folders;
 import java.io.IOException;
@@ -130,6 +135,16 @@ final class PastFiles {
 
   long bytes() {
     return stored.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** For each of these stores' folders but this one's, what its old versions take. */
+  LongStream bytesOfOthers(List<Path> stores) {
+    Path own = folder.toAbsolutePath().normalize();
+    return stores.stream()
+        .map(store -> store.resolve(FOLDER))
+        .filter(other -> !other.equals(own))
+        .map(other -> requireNonNullElse(other.toFile().listFiles(), new File[0]))
+        .mapToLong(held -> Stream.of(held).mapToLong(File::length).sum());
   }
 
   void delete(Part part) throws IOException {

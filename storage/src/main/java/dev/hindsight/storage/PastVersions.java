@@ -1,5 +1,6 @@
 package dev.hindsight.storage;
 
+import java.util.function.Supplier;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
@@ -15,7 +16,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -46,8 +46,8 @@ final class PastVersions {
   /** The disk keeps so much more free than the files take, for writes and for kept states. */
   private static final int FREE_PER_BYTE = 4;
 
-  /** The files of all this process's open shards, which share one disk. */
-  private static final Set<PastFiles> OF_PROCESS = ConcurrentHashMap.newKeySet();
+  /** Below such a part of the room, files are not worth a look at all other shards. */
+  private static final int ROOM_PER_TRIFLE = 256;
 
   private static final long TIDYING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -81,7 +81,7 @@ final class PastVersions {
   }
 
   private final PastFiles files;
-  private final Set<PastFiles> onDisk;
+  private final Supplier<List<Path>> onDisk;
   private final Residence residence;
   private final LongSupplier nanos;
   private final LongSupplier freeBytes;
@@ -98,12 +98,8 @@ final class PastVersions {
   private boolean tidyingScheduled;
   private boolean closed;
 
-  PastVersions(Path directory, Residence residence) {
-    this(directory, residence, System::nanoTime, directory.toFile()::getUsableSpace, OF_PROCESS);
-  }
-
   PastVersions(Path directory, Residence residence, LongSupplier nanos, LongSupplier freeBytes) {
-    this(directory, residence, nanos, freeBytes, ConcurrentHashMap.newKeySet());
+    this(directory, residence, nanos, freeBytes, List::of);
   }
 
   PastVersions(
@@ -111,7 +107,7 @@ final class PastVersions {
       Residence residence,
       LongSupplier nanos,
       LongSupplier freeBytes,
-      Set<PastFiles> onDisk) {
+      Supplier<List<Path>> onDisk) {
     this.onDisk = onDisk;
     this.freeBytes = freeBytes;
     files = new PastFiles(directory);
@@ -259,17 +255,11 @@ final class PastVersions {
   /** What the other shards leave of the room for all, or an equal part if that is more. */
   private long allowance() {
     long room = freeBytes.getAsLong() / FREE_PER_BYTE;
-    long[] others =
-        onDisk.stream()
-            .filter(each -> each != files)
-            .mapToLong(PastFiles::bytes)
-            .filter(bytes -> bytes > 0)
-            .toArray();
+    if (files.bytes() <= room / ROOM_PER_TRIFLE) {
+      return room;
+    }
+    long[] others = files.bytesOfOthers(onDisk.get()).filter(bytes -> bytes > 0).toArray();
     return Math.max(room - LongStream.of(others).sum(), room / (others.length + 1));
-  }
-
-  static long bytesOfProcess() {
-    return OF_PROCESS.stream().mapToLong(PastFiles::bytes).sum();
   }
 
   /** The one that was read longest ago, if it should leave memory. */
@@ -359,7 +349,6 @@ final class PastVersions {
   private synchronized void tidyLater() {
     if (!tidyingScheduled && !closed) {
       tidyingScheduled = true;
-      onDisk.add(files);
       CompletableFuture.delayedExecutor(TIDYING_NANOS, TimeUnit.NANOSECONDS, StorageThreads.THREADS)
           .execute(this::tidyOnTimer);
     }
@@ -386,7 +375,6 @@ final class PastVersions {
         retired.values().forEach(this::end);
         currentDeltas = List.of();
         memory.close();
-        onDisk.remove(files);
       }
       try {
         files.deleteAll();

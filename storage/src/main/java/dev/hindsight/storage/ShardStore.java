@@ -1,5 +1,7 @@
 package dev.hindsight.storage;
 
+import java.util.function.Supplier;
+import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Folders;
@@ -49,7 +51,16 @@ public final class ShardStore implements AutoCloseable {
    * version 0. Damage fails as {@code CORRUPT}, a format that is too new as {@code UNSUPPORTED}.
    */
   public static ShardStore open(Path directory) {
-    return open(directory, Residence.BUDGETED);
+    return open(directory, List::of);
+  }
+
+  /**
+   * Like {@link #open}, for one of several stores whose old versions share a disk.
+   *
+   * @param onDisk the folders of them all. It may block
+   */
+  public static ShardStore open(Path directory, Supplier<List<Path>> onDisk) {
+    return open(directory, Residence.BUDGETED, onDisk);
   }
 
   /**
@@ -57,7 +68,7 @@ public final class ShardStore implements AutoCloseable {
    * segment is large, merges leave that alone: see {@link #unmergedBytes}.
    */
   public static ShardStore openResident(Path directory) {
-    return open(directory, Residence.RESIDENT);
+    return open(directory, Residence.RESIDENT, List::of);
   }
 
   /** Keeps this process's other stores within their budget, so that a resident one has room. */
@@ -65,8 +76,9 @@ public final class ShardStore implements AutoCloseable {
     SegmentMemory.leaveSpareMemory();
   }
 
-  private static ShardStore open(Path directory, Residence residence) {
-    return open(directory, residence, new PastVersions(directory, residence));
+  private static ShardStore open(Path directory, Residence residence, Supplier<List<Path>> onDisk) {
+    LongSupplier free = directory.toFile()::getUsableSpace;
+    return open(directory, residence, new PastVersions(directory, residence, System::nanoTime, free, onDisk));
   }
 
   static ShardStore open(Path directory, Residence residence, PastVersions past) {
@@ -222,9 +234,9 @@ public final class ShardStore implements AutoCloseable {
     return generation == null ? null : generation.view(version, null);
   }
 
-  /** The disk that old versions take in this process. They give it back as the disk fills. */
-  public static long oldVersionBytes() {
-    return PastVersions.bytesOfProcess();
+  /** The folder of a store's old versions, which give their room back as the disk fills. */
+  public static Path oldVersionsIn(Path directory) {
+    return directory.resolve(PastFiles.FOLDER);
   }
 
   /** Keeps a version for another minute, unless it is gone. It does not block. */

@@ -19,16 +19,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A query may come back for its version for a minute, and for longer if it says so. */
 class GracePeriodTest {
@@ -193,19 +190,9 @@ class GracePeriodTest {
     assertHolds(3);
   }
 
+  /** They know each other only by their folders, as those of different processes do. */
   @Test
-  void theShardsOfANodeShareTheQuarter() throws IOException {
-    Set<PastFiles> onDisk = ConcurrentHashMap.newKeySet();
-    assertShareTheQuarter(() -> onDisk);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void soDoNodesOnOneDisk() throws IOException {
-    assertShareTheQuarter(ConcurrentHashMap::newKeySet);
-  }
-
-  private void assertShareTheQuarter(Supplier<Set<PastFiles>> process) throws IOException {
+  void theShardsOnOneDiskShareTheQuarter() throws IOException {
     store.close();
     List<Path> folders = List.of(scratch.resolve("a"), scratch.resolve("b"), scratch.resolve("c"));
     List<ShardStore> shards = new ArrayList<>();
@@ -215,7 +202,7 @@ class GracePeriodTest {
             ShardStore.open(
                 folder,
                 Residence.BUDGETED,
-                new PastVersions(folder, Residence.BUDGETED, nanos::get, free::get, process.get()));
+                new PastVersions(folder, Residence.BUDGETED, nanos::get, free::get, () -> folders));
         shards.add(store);
         load(1, MANY);
       }

@@ -31,7 +31,7 @@ class PreparedLoadsTest {
   @TempDir Path scratch;
 
   private PastVersions past() {
-    return new PastVersions(scratch, Residence.BUDGETED);
+    return new PastVersions(scratch, Residence.BUDGETED, System::nanoTime, scratch.toFile()::getUsableSpace);
   }
 
   @Test

@@ -1,0 +1,89 @@
+package dev.hindsight.replica;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.hindsight.storage.ShardStore;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * What the shards on one disk hold only for a minute or two: old versions, and the files of
+ * finished loads. It sees this node's shards, and those of the nodes whose folders are beside this
+ * one's. What it cannot read is left out. Methods block.
+ */
+final class SharedDisk {
+  /** A node's folder of shards. */
+  private final Path own;
+
+  SharedDisk(Path shardFolder) {
+    own = parent(shardFolder.toAbsolutePath().normalize());
+  }
+
+  private static Path parent(Path path) {
+    return requireNonNullElse(path.getParent(), path);
+  }
+
+  /** The folders of the shards' stores. */
+  List<Path> stores() {
+    return shards().flatMap(DataFolders::storesIn).toList();
+  }
+
+  /** The room that will come back by itself. */
+  long passingBytes() {
+    return exclusiveBytes(
+        shards()
+            .flatMap(
+                shard ->
+                    Stream.concat(
+                        DataFolders.storesIn(shard).map(ShardStore::oldVersionsIn),
+                        SegmentShelf.finishedIn(shard))));
+  }
+
+  private Stream<Path> shards() {
+    Stream<Path> beside =
+        children(parent(parent(own)))
+            .map(node -> node.resolve(parent(own).relativize(own)))
+            .filter(this::isOnThisDisk);
+    return Stream.concat(Stream.of(own), beside)
+        .distinct()
+        .flatMap(SharedDisk::children);
+  }
+
+  private boolean isOnThisDisk(Path folder) {
+    try {
+      return Files.getAttribute(folder, "unix:dev").equals(Files.getAttribute(own, "unix:dev"));
+    } catch (IOException noNode) {
+      return false;
+    }
+  }
+
+  /** What deleting these folders would free, which is no file that has a name elsewhere. */
+  static long exclusiveBytes(Stream<Path> folders) {
+    Map<Object, Integer> names = new HashMap<>();
+    long bytes = 0;
+    for (Path file : folders.flatMap(SharedDisk::children).toList()) {
+      try {
+        if (names
+            .merge(Files.getAttribute(file, "fileKey"), 1, Integer::sum)
+            .equals(Files.getAttribute(file, "unix:nlink"))) {
+          bytes += Files.size(file);
+        }
+      } catch (IOException _) {
+        // Its owner has just deleted it.
+      }
+    }
+    return bytes;
+  }
+
+  /** None if the folder is gone, or is not this user's. */
+  static Stream<Path> children(Path folder) {
+    return Stream.of(requireNonNullElse(folder.toFile().listFiles(), new File[0]))
+        .map(File::toPath);
+  }
+}
