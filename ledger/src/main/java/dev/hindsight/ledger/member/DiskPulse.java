@@ -6,12 +6,14 @@ import java.util.function.LongSupplier;
 
 /**
  * Syncs a byte each second that the log rests, so that a frozen disk shows before a write fails.
+ * A slow sync is followed by another at once, since it counts until a quicker one has ended.
  */
 final class DiskPulse implements AutoCloseable {
   private static final long REST_MILLIS = 1_000;
   private static final long RESTING = Long.MAX_VALUE;
 
   private volatile long beganMillis = RESTING;
+  private volatile long lastMillis;
   private volatile boolean closed;
 
   /**
@@ -23,20 +25,25 @@ final class DiskPulse implements AutoCloseable {
 
   private void run(Runnable sync, LongSupplier progress) {
     while (!closed) {
-      long before = progress.getAsLong();
-      Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(REST_MILLIS));
-      if (!closed && progress.getAsLong() == before) {
+      if (lastMillis > REST_MILLIS || rests(progress)) {
         beganMillis = LeaderWatch.nowMillis();
         sync.run();
+        lastMillis = LeaderWatch.nowMillis() - beganMillis;
         beganMillis = RESTING;
       }
     }
   }
 
-  /** How long the sync that is under way has taken. */
+  private boolean rests(LongSupplier progress) {
+    long before = progress.getAsLong();
+    Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(REST_MILLIS));
+    return !closed && progress.getAsLong() == before;
+  }
+
+  /** How long the last sync took, or the one under way if that is longer. */
   long waitMillis() {
     long began = beganMillis;
-    return began == RESTING ? 0 : LeaderWatch.nowMillis() - began;
+    return Math.max(lastMillis, began == RESTING ? 0 : LeaderWatch.nowMillis() - began);
   }
 
   @Override

@@ -29,6 +29,7 @@ final class RaftVigil implements AutoCloseable {
   private static final int MOST_STEPS_WITHOUT_NEXT_ENTRY = 120;
 
   private static final int STEPS_PER_SNAPSHOT_CHECK = 20;
+  private static final String LOG_WORKER = "SegmentedRaftLogWorker";
 
   private final RaftServer.Division raft;
   private final RaftMachine machine;
@@ -89,6 +90,7 @@ final class RaftVigil implements AutoCloseable {
       try {
         watchRole();
         watchApplying();
+        watchLogWorker();
         if (step % STEPS_PER_SNAPSHOT_CHECK == 0 && offersSnapshot()) {
           machine.mendSnapshot();
         }
@@ -147,6 +149,25 @@ final class RaftVigil implements AutoCloseable {
     stepsWithoutNextEntry = lacking ? stepsWithoutNextEntry + 1 : 0;
     if (stepsWithoutNextEntry > MOST_STEPS_WITHOUT_NEXT_ENTRY) {
       stoppage = "waits for entry " + next + ", which its log does not hold";
+    }
+  }
+
+  /**
+   * An error that is no exception ends the work on the log, and nothing is told. Its thread then
+   * waits idle in its pool, which is under the group that {@link #start} made.
+   */
+  private void watchLogWorker() {
+    boolean idle =
+        threads(raft.getThreadGroup().getParent().getParent(), LOG_WORKER).stream()
+            .filter(thread -> thread.getState() == Thread.State.WAITING)
+            .map(Thread::getStackTrace)
+            .anyMatch(
+                stack ->
+                    stack.length > 0
+                        && Arrays.stream(stack)
+                            .noneMatch(frame -> frame.getClassName().contains(LOG_WORKER)));
+    if (idle) {
+      stoppage = "has lost the worker that writes its log";
     }
   }
 

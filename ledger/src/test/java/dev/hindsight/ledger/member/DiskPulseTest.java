@@ -1,16 +1,17 @@
 package dev.hindsight.ledger.member;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Timeout;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.wire.Fiber;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskPulseTest {
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aDiskWhoseSyncsAreAllSlowStillCountsAsSlowWhenTheNextBegins() throws InterruptedException {
     Semaphore begun = new Semaphore(0);
     Runnable slowSync =
@@ -22,6 +23,27 @@ class DiskPulseTest {
       begun.acquire(2);
 
       assertTrue(pulse.waitMillis() > 4_000);
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void oneStallIsForgottenEvenIfTheLogNeverRestsAgain() throws InterruptedException {
+    Semaphore ended = new Semaphore(0);
+    AtomicBoolean stalled = new AtomicBoolean();
+    AtomicLong progress = new AtomicLong();
+    Runnable sync =
+        () -> {
+          if (!stalled.getAndSet(true)) {
+            Fiber.sleepNanos(TimeUnit.SECONDS.toNanos(5));
+          }
+          ended.release();
+        };
+    try (DiskPulse pulse = new DiskPulse(sync, () -> progress.addAndGet(stalled.get() ? 1 : 0))) {
+      ended.acquire(2);
+      while (pulse.waitMillis() > 4_000) {
+        Thread.sleep(10);
+      }
     }
   }
 }

@@ -130,6 +130,19 @@ final class SlowLeaderTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void membersWhoseLogWorkersMeetAnErrorStartAgain(int members) {
+    StallingLogs logs = new StallingLogs();
+    try (TestLedger ledger = new TestLedger(root, members);
+        logs) {
+      ledger.write(1);
+      ledger.names.forEach(logs::crash);
+
+      awaitCommit(ledger);
+    }
+  }
+
   @Test
   void disksThatFreezeWhileNothingIsWrittenAreNoticedOnceTheyAreAMajority() {
     try (TestLedger ledger = new TestLedger(root, 3)) {

@@ -28,13 +28,26 @@ public final class StallingLogs implements AutoCloseable {
   public void freeze(String member) {
     CompletableFuture<Boolean> thaw = new CompletableFuture<>();
     thaws.put(member, thaw);
+    run(member, thaw::join);
+  }
+
+  /** Has the thread meet an error that is no exception. */
+  public void crash(String member) {
+    run(
+        member,
+        () -> {
+          throw new OutOfMemoryError("Cannot reserve direct buffer memory");
+        });
+  }
+
+  private void run(String member, Runnable work) {
     queues
         .get(member)
         .offer(
             new SegmentedRaftLog.Task() {
               @Override
               void execute() {
-                thaw.join();
+                work.run();
               }
 
               @Override
