@@ -1,5 +1,7 @@
 package dev.hindsight.copy;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -36,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * One merged store, and what it is exact for at each recent version.
  *
  * <pre>
- * every store in scope:   no base --extract or borrow--> lagging <--> current
+ * every store in scope:   no base --extract or borrow--> lagging <--> current --emptied--> abandoned
  * </pre>
  *
  * <p>The store counts versions of its own, since a lagging store's commits are applied late.
@@ -50,12 +52,15 @@ final class Copy {
 
   private static final int STUCK_FAILURES = 6;
 
-  private record State(long version, ShardStore store, long ownVersion, Coverage coverage)
+  /**
+   * @param shown null for all graphs
+   */
+  private record State(long version, ShardStore store, long ownVersion, Coverage coverage, @Nullable Predicate<Term> shown)
       implements ServingCopy.State {
     @Override
     public @Nullable ShardView open(@Nullable Predicate<Term> graphs) {
       try {
-        return store.view(ownVersion, graphs);
+        return store.view(ownVersion, shown == null ? graphs : graphs == null ? shown : shown.and(graphs));
       } catch (HindsightException _) {
         return null;
       }
@@ -71,6 +76,7 @@ final class Copy {
   private final AtomicReferenceArray<@Nullable State> states =
       new AtomicReferenceArray<>(VERSIONS_KEPT);
   private final Map<Integer, Lag> lags = new HashMap<>();
+  private final Abandoned abandoned = new Abandoned();
   private Catalog heard;
   private Coverage coverage;
   private volatile @Nullable ShardStore store;
@@ -78,6 +84,7 @@ final class Copy {
   /** Why some store can no longer catch up, so that a new copy is needed. */
   private volatile @Nullable String stranded;
 
+  private boolean inService;
   private volatile boolean ended;
   private final Object saving = new Object();
   private long savedVersion = -1;
@@ -121,14 +128,15 @@ final class Copy {
   }
 
   synchronized void jumped(Catalog to) {
-    if (!Position.of(heard).leadsTo(to)) {
+    if (!Position.of(heard).sharesHistoryWith(to) || !Abandoned.canFollow(heard, to)) {
       end("the ledger was rebuilt, or a store dropped or emptied");
     }
     if (ended) {
       return;
     }
+    followHomes(to, () -> to.homes().listed().keySet().stream());
     for (Store each : to.layout().stores()) {
-      if ((stores & each.mask()) != 0
+      if ((stores & ~abandoned.stores() & each.mask()) != 0
           && to.layout().shardsOf(each.id()).stream()
               .anyMatch(shard -> to.lastCommit(shard.id()) > heard.version())) {
         Lag lag = lagOf(each.id());
@@ -142,13 +150,14 @@ final class Copy {
   }
 
   private void take(CommitRecord record, Catalog after) {
+    followHomes(after, () -> record.graphs().stream().map(CommitRecord.GraphHome::graph));
     Layout layout = after.layout();
     long written = 0;
     for (int shard : record.shards()) {
       written |= 1L << layout.shard(shard).store();
     }
     List<ShardBatch> carried = null;
-    for (long rest = written & stores; rest != 0; rest &= rest - 1) {
+    for (long rest = written & stores & ~abandoned.stores(); rest != 0; rest &= rest - 1) {
       int id = Long.numberOfTrailingZeros(rest);
       List<ShardBatch> batches = List.of();
       boolean touched = scope.isTouched(record, id);
@@ -170,6 +179,28 @@ final class Copy {
         }
       }
     }
+  }
+
+  /** An abandoned store lags in everything, for good. */
+  private void followHomes(Catalog after, Supplier<Stream<Term>> names) {
+    if (after.homes() == heard.homes()) {
+      return;
+    }
+    long before = abandoned.stores();
+    abandoned.hear(heard, after, names.get(), stores);
+    for (long rest = abandoned.stores() & stores & ~before; rest != 0; rest &= rest - 1) {
+      lagOf(Long.numberOfTrailingZeros(rest)).touchesAll = true;
+      coverage = Holdings.of(scope, lags);
+      strand("a store was emptied");
+    }
+    if (abandoned.stores() != 0 && !inService) {
+      end("a store was emptied");
+    }
+  }
+
+  /** From now on it is worth keeping, even if it can follow only some of its stores. */
+  synchronized void enterService() {
+    inService = true;
   }
 
   static List<ShardBatch> batchesOf(List<ShardBatch> carried, Layout layout, int store) {
@@ -242,7 +273,7 @@ final class Copy {
     if (open != null && !ended) {
       states.set(
           (int) (heard.version() % VERSIONS_KEPT),
-          new State(heard.version(), open, open.appliedVersion(), coverage));
+          new State(heard.version(), open, open.appliedVersion(), coverage, abandoned.shown(heard)));
     }
   }
 
@@ -277,6 +308,9 @@ final class Copy {
 
   /** What a lagging store needs next. If nothing, it is current from now on. */
   synchronized Lag.@Nullable Entry nextOrCurrent(int id) {
+    if (abandoned.has(id)) {
+      throw new HindsightException(ErrorCode.CANCELLED, "the store was emptied");
+    }
     Lag.Entry next = requireNonNull(lags.get(id)).next();
     if (next == null) {
       lags.remove(id);
@@ -292,7 +326,7 @@ final class Copy {
     long now = System.nanoTime();
     lags.forEach(
         (id, lag) -> {
-          if (!ended && !lag.claimed && now - lag.retryAtNanos >= 0) {
+          if (!ended && !abandoned.has(id) && !lag.claimed && now - lag.retryAtNanos >= 0) {
             lag.claimed = true;
             claimed.add(id);
           }

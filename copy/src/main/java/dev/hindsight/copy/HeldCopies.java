@@ -84,6 +84,7 @@ final class HeldCopies implements CommitListener, Base.Room {
     synchronized (this) {
       replaced = current;
       current = kept;
+      kept.copy.enterService();
       next = null;
       builds = builds + 1;
       outOfRoom = CopyScope.NOTHING;

@@ -27,9 +27,13 @@ record Position(long version, long[] lastCommits) {
    * fetched.
    */
   boolean leadsTo(Catalog later) {
+    return sharesHistoryWith(later) && !later.wasEmptiedAfter(version);
+  }
+
+  /** The same, though some of those commits may have emptied stores. */
+  boolean sharesHistoryWith(Catalog later) {
     return later.version() >= version
         && later.version() - version <= LONGEST_JUMP
-        && !later.wasEmptiedAfter(version)
         && later.layout().shards().size() >= lastCommits.length
         && later.layout().shards().stream()
             .noneMatch(shard -> shard.isDropped() && later.lastCommit(shard.id()) > version)

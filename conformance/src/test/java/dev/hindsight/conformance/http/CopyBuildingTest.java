@@ -1,5 +1,9 @@
 package dev.hindsight.conformance.http;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import dev.hindsight.catalog.LayoutChange;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.hindsight.conformance.http.OnSmallCluster.numbered;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -10,7 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What fits a gateway's memory gets a serving copy once queries come. */
 class CopyBuildingTest {
@@ -47,7 +50,6 @@ class CopyBuildingTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aDeadStoresCopyOutlastsTheReplacementOfAStoreWithAPrefix() throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client gateway = cluster.gateway();
@@ -59,9 +61,41 @@ class CopyBuildingTest {
 
       gateway.send("POST", "/load?store=a&replace=true", TRIPLES, numbered(10)).ok();
 
-      // The copy ends when it comes to that commit, which a query may overtake.
+      // A query may overtake that commit on its way to the copy.
       String target = "/sparql?cache=off&query=" + Client.encode(query);
       assertFalse(Polling.await(Duration.ofSeconds(30), () -> gateway.get(target).status() != 200));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andShowsNoneOfTheReplacedGraphsWhoeverGetsTheirNames(boolean claimed) throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client gateway = cluster.gateway();
+      cluster.ledger().amend(new LayoutChange.AddStore("c", List.of(List.of("a")))).join();
+      String ofDead = "SELECT ?o { <urn:s> <urn:q> ?o }";
+      String ofGraph = "SELECT ?o { GRAPH <http://doc/1> { ?s <urn:p> ?o } }";
+      gateway.send("POST", "/load?store=b", TRIPLES, "<urn:s> <urn:q> <urn:o> .").ok();
+      gateway.send("POST", "/load?store=c", TRIPLES, "<urn:s> <urn:p> <urn:c> .").ok();
+      gateway.send("POST", "/claim?store=a&prefix=http://doc/").ok();
+      gateway.send("POST", "/load?graph=http://doc/1", TRIPLES, "<urn:s> <urn:p> <urn:old> .").ok();
+      SmallCluster.await(
+          () -> comesFromACopy(gateway, ofDead, 1) && comesFromACopy(gateway, ofGraph, 1));
+      cluster.networks.stop("b");
+
+      gateway.send("POST", "/load?store=a&replace=true", TRIPLES, "").ok();
+      assertEquals(List.of(), gateway.rows(ofGraph));
+      assertEquals(List.of("urn:c"), gateway.rows("SELECT ?o { ?s <urn:p> ?o }"));
+
+      if (claimed) {
+        gateway.send("POST", "/claim?store=c&prefix=http://doc/").ok();
+        assertEquals(List.of(), gateway.rows(ofGraph));
+      }
+      gateway
+          .send("POST", "/load?store=c&graph=http://doc/1", TRIPLES, "<urn:s> <urn:p> <urn:new> .")
+          .ok();
+      assertEquals(List.of("urn:new"), gateway.rows(ofGraph));
+      assertTrue(comesFromACopy(gateway, ofDead, 1));
     }
   }
 }

@@ -1,0 +1,81 @@
+package dev.hindsight.copy;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.Term;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stores that a copy no longer follows. It cannot empty one store of those that it has merged,
+ * so it hides that store's rows, and serves the others until it has a successor. Its copy's lock
+ * guards it.
+ */
+final class Abandoned {
+  /** The prefixes under which hidden rows may have graphs that another store can be given. */
+  private final Set<GraphHomes.Claim> prefixes = new HashSet<>();
+
+  private long stores;
+
+  long stores() {
+    return stores;
+  }
+
+  boolean has(int store) {
+    return (stores >>> store & 1) != 0;
+  }
+
+  /**
+   * Whether it can follow the homes from one catalog to another. A gap hides what was claimed in
+   * it, and the repair of strays moves graphs with their rows.
+   */
+  static boolean canFollow(Catalog before, Catalog after) {
+    return !after.wasEmptiedAfter(before.version())
+        || (after.version() == before.version() + 1
+            && before.layout().liveStores().stream()
+                .noneMatch(store -> before.mayHoldStrays(store.id())));
+  }
+
+  /**
+   * Adds the stores that a later catalog has emptied, or has given a name with hidden rows.
+   *
+   * @param names all that it may have listed
+   * @param held the mask of the copy's stores
+   */
+  void hear(Catalog before, Catalog after, Stream<Term> names, long held) {
+    for (Store store : after.layout().stores()) {
+      if ((held & store.mask()) != 0 && after.emptiedVersion(store.id()) > before.version()) {
+        stores |= store.mask();
+        before.homes().claims().stream()
+            .filter(claim -> claim.store() == store.id())
+            .forEach(prefixes::add);
+      }
+    }
+    if (prefixes.isEmpty()) {
+      return;
+    }
+    for (GraphHomes.Claim claim : after.homes().claims()) {
+      if (!has(claim.store())
+          && prefixes.stream().anyMatch(old -> old.prefix().overlaps(claim.prefix()))) {
+        stores |= 1L << claim.store();
+      }
+    }
+    names
+        .filter(name -> prefixes.stream().anyMatch(old -> old.prefix().covers(name)))
+        .filter(name -> after.home(name) != GraphHomes.NONE && after.home(name) != before.home(name))
+        .forEach(name -> stores |= 1L << after.home(name));
+  }
+
+  /** The graphs that may be read at a catalog's version, or null for all. */
+  @Nullable Predicate<Term> shown(Catalog catalog) {
+    long hidden = stores;
+    GraphHomes homes = catalog.homes();
+    return hidden == 0
+        ? null
+        : graph -> homes.home(graph) != GraphHomes.NONE && (hidden >>> homes.home(graph) & 1) == 0;
+  }
+}
