@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.pcollections.PMap;
 import org.pcollections.TreePMap;
 
 /** The cluster as of one version. Immutable; successive versions share nearly everything. */
@@ -23,7 +22,7 @@ public final class Catalog {
   private final GraphHomes homes;
   private final Summary summary;
   private final Statistics statistics;
-  private final PMap<String, String> settings;
+  private final TreePMap<String, String> settings;
 
   private Catalog(
       long version,
@@ -32,7 +31,7 @@ public final class Catalog {
       GraphHomes homes,
       Summary summary,
       Statistics statistics,
-      PMap<String, String> settings) {
+      TreePMap<String, String> settings) {
     this.version = version;
     this.layout = layout;
     this.lastCommits = lastCommits;
@@ -148,6 +147,11 @@ public final class Catalog {
     return settings;
   }
 
+  boolean hasSettingsUnder(String prefix) {
+    String next = settings.ceilingKey(prefix);
+    return next != null && next.startsWith(prefix);
+  }
+
   /**
    * Tells this cluster's commits from those of one that was emptied and filled again, which has the
    * same versions. It is taken from the first commit that carried its data, and is null until then.
@@ -181,7 +185,7 @@ public final class Catalog {
 
   /** This version with these settings and no others. */
   public Catalog withOnly(List<Change.Setting> others) {
-    PMap<String, String> only = TreePMap.empty();
+    TreePMap<String, String> only = TreePMap.empty();
     for (Change.Setting setting : others) {
       only = only.plus(setting.key(), setting.value());
     }
@@ -201,7 +205,7 @@ public final class Catalog {
       newLastCommits[shard] = version + 1;
     }
     GraphHomes newHomes = homes.after(record, layout);
-    PMap<String, String> newSettings = settings;
+    TreePMap<String, String> newSettings = settings;
     for (CommitRecord.GraphHome home : record.graphs()) {
       if (home.graph().equals(CommitRecord.GraphHome.EMPTIED)) {
         newSettings = newSettings.plus(EMPTIED + home.store(), Long.toString(version + 1));
@@ -262,7 +266,7 @@ public final class Catalog {
     long[] lastCommits = new long[layout.shards().size()];
     Arrays.setAll(lastCommits, _ -> in.number());
     GraphHomes homes = GraphHomes.decode(in, layout.stores().size());
-    PMap<String, String> settings = TreePMap.empty();
+    TreePMap<String, String> settings = TreePMap.empty();
     for (int left = in.count(); left > 0; left--) {
       settings = settings.plus(in.string(), in.string());
     }

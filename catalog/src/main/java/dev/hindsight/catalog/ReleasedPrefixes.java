@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.pcollections.PMap;
+import org.pcollections.TreePMap;
 
 /** The last prefixes that stores have given up, kept among the settings for a rollback to claim. */
 public final class ReleasedPrefixes {
@@ -24,9 +24,9 @@ public final class ReleasedPrefixes {
   }
 
   /** The settings after a version that has emptied stores. */
-  static PMap<String, String> noting(
-      PMap<String, String> settings, GraphHomes before, GraphHomes after, long version) {
-    PMap<String, String> next = settings;
+  static TreePMap<String, String> noting(
+      TreePMap<String, String> settings, GraphHomes before, GraphHomes after, long version) {
+    TreePMap<String, String> next = settings;
     List<Claim> kept = after.claims();
     for (Claim claim : before.claims()) {
       next = kept.contains(claim) ? next : next.plus(key(claim), Long.toString(version));

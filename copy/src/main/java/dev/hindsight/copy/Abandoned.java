@@ -66,7 +66,8 @@ final class Abandoned {
     }
     names
         .filter(name -> prefixes.stream().anyMatch(old -> old.prefix().covers(name)))
-        .filter(name -> after.home(name) != GraphHomes.NONE && after.home(name) != before.home(name))
+        .filter(
+            name -> after.home(name) != GraphHomes.NONE && after.home(name) != before.home(name))
         .forEach(name -> stores |= 1L << after.home(name));
   }
 

@@ -1,7 +1,5 @@
 package dev.hindsight.copy;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -30,6 +28,8 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,12 +55,18 @@ final class Copy {
   /**
    * @param shown null for all graphs
    */
-  private record State(long version, ShardStore store, long ownVersion, Coverage coverage, @Nullable Predicate<Term> shown)
+  private record State(
+      long version,
+      ShardStore store,
+      long ownVersion,
+      Coverage coverage,
+      @Nullable Predicate<Term> shown)
       implements ServingCopy.State {
     @Override
     public @Nullable ShardView open(@Nullable Predicate<Term> graphs) {
       try {
-        return store.view(ownVersion, shown == null ? graphs : graphs == null ? shown : shown.and(graphs));
+        return store.view(
+            ownVersion, shown == null ? graphs : graphs == null ? shown : shown.and(graphs));
       } catch (HindsightException _) {
         return null;
       }
@@ -273,7 +279,8 @@ final class Copy {
     if (open != null && !ended) {
       states.set(
           (int) (heard.version() % VERSIONS_KEPT),
-          new State(heard.version(), open, open.appliedVersion(), coverage, abandoned.shown(heard)));
+          new State(
+              heard.version(), open, open.appliedVersion(), coverage, abandoned.shown(heard)));
     }
   }
 

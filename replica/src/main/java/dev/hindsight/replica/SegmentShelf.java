@@ -1,7 +1,5 @@
 package dev.hindsight.replica;
 
-import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -26,7 +24,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,9 +35,9 @@ import org.slf4j.LoggerFactory;
  * checked and synced, and never changes after that. Methods are for any thread, and may block.
  *
  * <p>A load's files stay while a write pins them. Otherwise they stay for a while after their last
- * use, for the load's commit and for peers that missed them. Losing those costs only time, so
- * those of a load that has been applied go sooner on a short disk. The empty file {@code applied}
- * marks such a load.
+ * use, for the load's commit and for peers that missed them. Losing those costs only time, so those
+ * of a load that has been applied go sooner on a short disk. The empty file {@code applied} marks
+ * such a load.
  */
 final class SegmentShelf {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentShelf.class);

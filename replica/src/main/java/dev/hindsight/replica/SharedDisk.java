@@ -50,9 +50,7 @@ final class SharedDisk {
         children(parent(parent(own)))
             .map(node -> node.resolve(parent(own).relativize(own)))
             .filter(this::isOnThisDisk);
-    return Stream.concat(Stream.of(own), beside)
-        .distinct()
-        .flatMap(SharedDisk::children);
+    return Stream.concat(Stream.of(own), beside).distinct().flatMap(SharedDisk::children);
   }
 
   private boolean isOnThisDisk(Path folder) {

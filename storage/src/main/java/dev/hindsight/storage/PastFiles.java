@@ -1,12 +1,10 @@
 package dev.hindsight.storage;
 
-import java.util.stream.Stream;
-import java.util.stream.LongStream;
-import java.util.List;
-import java.io.File;
 import static java.util.Objects.requireNonNullElse;
+
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Folders;
+import java.io.File;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.file.FileSystemException;
@@ -14,11 +12,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The folder of the layers that only earlier versions have: segments that were merged away, and

@@ -1,7 +1,5 @@
 package dev.hindsight.storage;
 
-import java.util.function.Supplier;
-import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Folders;
@@ -14,7 +12,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,7 +78,10 @@ public final class ShardStore implements AutoCloseable {
 
   private static ShardStore open(Path directory, Residence residence, Supplier<List<Path>> onDisk) {
     LongSupplier free = directory.toFile()::getUsableSpace;
-    return open(directory, residence, new PastVersions(directory, residence, System::nanoTime, free, onDisk));
+    return open(
+        directory,
+        residence,
+        new PastVersions(directory, residence, System::nanoTime, free, onDisk));
   }
 
   static ShardStore open(Path directory, Residence residence, PastVersions past) {

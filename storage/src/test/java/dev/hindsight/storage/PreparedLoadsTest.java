@@ -31,7 +31,8 @@ class PreparedLoadsTest {
   @TempDir Path scratch;
 
   private PastVersions past() {
-    return new PastVersions(scratch, Residence.BUDGETED, System::nanoTime, scratch.toFile()::getUsableSpace);
+    return new PastVersions(
+        scratch, Residence.BUDGETED, System::nanoTime, scratch.toFile()::getUsableSpace);
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +35,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,21 +126,51 @@ public final class BulkLoad {
     return new Feed(false);
   }
 
-  /** Inserts all that a shard held at a kept version. It blocks, and stops if the check throws. */
-  public void insertKept(Shard shard, long version, long lastCommit, Runnable check) {
+  /**
+   * Inserts all that a shard held at a kept version. A graph whose name the repair of {@link
+   * Strays} has since left with another store gets a new one. It blocks, and stops if the check
+   * throws.
+   */
+  public void insertKept(Shard shard, long version, Catalog now, Runnable check) {
     try {
       Path file = Files.createDirectories(folder).resolve("kept-" + shard.id());
-      new KeptReader(workshop.network(), shard, version, lastCommit, check).fetchInto(file);
+      new KeptReader(workshop.network(), shard, version, now.lastCommit(shard.id()), check)
+          .fetchInto(file);
       if (Files.size(file) == 0) {
         return;
       }
+      Predicate<Term> taken = Strays.takenSince(now, shard.store(), version);
+      Map<Term, Term> renamed = new HashMap<>();
       LoadStatistics held =
           SegmentCensus.of(
-              file, LoadContents.DETAILED_PREDICATES, graph -> enterKept(graph, shard.store()));
+              file,
+              LoadContents.DETAILED_PREDICATES,
+              graph -> {
+                if (taken.test(graph)) {
+                  renamed.put(graph, Strays.recovered(layout.store(shard.store()), graph));
+                }
+                enterKept(renamed.getOrDefault(graph, graph), shard.store());
+              });
+      if (!renamed.isEmpty()) {
+        insertRenamed(file, renamed, check);
+        return;
+      }
       held.predicates().keySet().forEach(name -> limits.predicate(shard.store(), name, false));
       ship(laneOf(shard, false), new SegmentBuilder.Built(List.of(file), held));
     } catch (IOException | UncheckedIOException cause) {
       throw Committer.notApplied(cause);
+    }
+  }
+
+  private void insertRenamed(Path file, Map<Term, Term> names, Runnable check) throws IOException {
+    try (Feed feed = inserter()) {
+      SegmentQuads.read(
+          file,
+          quad -> {
+            check.run();
+            Term graph = names.getOrDefault(quad.graph(), quad.graph());
+            feed.add(new Quad(quad.subject(), quad.predicate(), quad.object(), graph));
+          });
     }
   }
 

@@ -3,6 +3,7 @@ package dev.hindsight.writer;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -18,6 +19,7 @@ final class Homes {
   private final int newGraphStore;
   private final boolean namesStore;
   private final long yielding;
+  private final Write.Stores stores;
 
   /** Fails as {@code UNKNOWN_STORE} or {@code CONFLICT} if the catalog contradicts the write. */
   Homes(Catalog catalog, Write write) {
@@ -26,12 +28,21 @@ final class Homes {
     newGraphStore = name == null ? 0 : storeNamed(name);
     namesStore = name != null;
     yielding = write.stores().repair().yielding();
+    stores = write.stores();
     write.homes().forEach(this::assign);
+  }
+
+  /** What the catalog says, unless the graph may be a stray, which only its repair may write. */
+  private int settled(Term graph) {
+    if (stores.repair().tidied() == 0) {
+      Strays.requireNone(catalog, Strays.mayHold(catalog, graph), stores.allowed());
+    }
+    return catalog.home(graph);
   }
 
   private void assign(Term graph, String name) {
     int store = storeNamed(name);
-    int home = catalog.home(graph);
+    int home = settled(graph);
     if (home == NONE) {
       requireUnreserved(graph);
     } else if (home != store && (yielding >>> home & 1) == 0) {
@@ -61,7 +72,7 @@ final class Homes {
   /** The store that may hold quads of the graph, or {@link #NONE}. */
   int existing(Term graph) {
     Integer given = assigned.get(graph);
-    return given != null ? given : catalog.home(graph);
+    return given != null ? given : settled(graph);
   }
 
   /** Whether the write takes a graph from another store. */

@@ -1,19 +1,19 @@
 package dev.hindsight.conformance.http;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import dev.hindsight.catalog.LayoutChange;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.hindsight.conformance.http.OnSmallCluster.numbered;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.node.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What fits a gateway's memory gets a serving copy once queries come. */
 class CopyBuildingTest {

@@ -38,7 +38,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Graphs keep their stores through replacements, drops, backups and old catalogs. */
 @Timeout(180)
@@ -237,25 +236,81 @@ class GraphHomesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aStoreThatGaveAStrayBackCanBeRolledBackToBeforeThat() throws Exception {
     claim();
     insert(client, "", "urn:doc:1").ok();
     losePrefixesOfB();
+    insert(client, "", "urn:kept").ok();
     long good = version(insert(client, "", "urn:doc:1"));
     client.send("POST", "/load?store=a", "text/turtle", OnSmallCluster.numbered(3000)).ok();
     restart();
     client.send("POST", "/rollback?store=a&to=" + good).ok();
+    assertEquals(List.of("urn:doc:1", "urn:kept", "urn:recovered:a:urn%3Adoc%3A1"), graphs());
+    assertEquals(List.of(2L, 1L), List.of(quadsOf(client, "a"), quadsOf(client, "b")));
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void otherStoresAreServedWhileOneCannotBeSearched() {
+  void soCanOneWhoseStrayGotAnotherName() throws Exception {
+    cluster.ledger().amend(new LayoutChange.AddStore("lab", List.of(List.of("b")))).join();
     claim();
     insert(client, "", "urn:doc:1").ok();
     losePrefixesOfB();
+    long good = version(insert(client, "store=lab", "urn:doc:1"));
+    client.send("POST", "/load?store=b", "text/turtle", OnSmallCluster.numbered(3000)).ok();
+    restart();
+    client.send("POST", "/rollback?store=b&to=" + good).ok();
+    assertEquals(List.of("urn:doc:1", "urn:recovered:b:urn%3Adoc%3A1"), graphs());
+    assertEquals(List.of(1L, 1L), List.of(quadsOf(client, "b"), quadsOf(client, "lab")));
+  }
+
+  @Test
+  void aGraphThatWasMadeAgainElsewhereStillStopsARollback() {
+    claim();
+    long good = version(insert(client, "", "urn:doc:1"));
+    replaceB("<urn:wrong> <urn:p> <urn:o> .");
+    insert(client, "", "urn:doc:1").ok();
+    assertEquals(409, client.send("POST", "/rollback?store=b&to=" + good).status());
+  }
+
+  private List<String> graphs() {
+    return client.rows("SELECT ?g { GRAPH ?g { ?s ?p ?o } }");
+  }
+
+  @Test
+  void otherStoresAreServedWhileOneCannotBeSearched() {
+    cluster.ledger().amend(new LayoutChange.AddStore("lab", List.of(List.of("a")))).join();
+    claim();
+    insert(client, "", "urn:doc:1").ok();
+    insert(client, "", "urn:doc:2").ok();
+    losePrefixesOfB();
+    insert(client, "", "urn:doc:2").ok();
+    insert(client, "store=lab", "urn:lab").ok();
     cluster.networks.stop("b");
-    cluster.unreadyGateway(null, List.of(), List.of()).get("/data?store=a").ok();
+    Client later = cluster.unreadyGateway(null, List.of(), List.of());
+    later.get("/data?store=a").ok();
+    later.get("/data?graph=urn:lab").ok();
+    later.update("INSERT DATA { <urn:a> <urn:q> 1 . GRAPH <urn:lab> { <urn:b> <urn:q> 2 } }").ok();
+    assertEquals(List.of("urn:a", "urn:b"), later.rows("SELECT ?s { ?s <urn:q> ?o }"));
+    assertEquals(2, quadsOf(later, "lab"));
+
+    for (String graph : List.of("urn:doc:1", "urn:doc:2")) {
+      String ask = Client.encode("ASK { GRAPH <" + graph + "> { ?s ?p ?o } }");
+      for (Client.Reply refusal :
+          List.of(
+              later.get("/sparql?query=" + ask),
+              later.get("/data?graph=" + graph),
+              later.send("HEAD", "/data?graph=" + graph),
+              later.send("DELETE", "/data?graph=" + graph),
+              later.send("PUT", "/data?graph=" + graph, "text/turtle", "<urn:a> <urn:q> 1 ."),
+              later.send("POST", "/load?graph=" + graph, "text/turtle", "<urn:a> <urn:q> 1 ."),
+              later.update("DROP GRAPH <" + graph + ">"),
+              later.update("DROP SILENT GRAPH <" + graph + ">"),
+              later.update("DELETE DATA { GRAPH <" + graph + "> { <urn:s> <urn:p> <urn:o> } }"),
+              later.send("POST", "/claim?store=lab&prefix=urn:doc:"),
+              insert(later, "", graph))) {
+        assertEquals(503, refusal.status(), refusal::body);
+      }
+    }
   }
 
   @Test
@@ -271,7 +326,8 @@ class GraphHomesTest {
       assertEquals("503 NOT_READY", refusal.problem());
       assertTrue(refusal.body().contains("store b"), refusal.body());
     } while (System.nanoTime() - start < 61_000_000_000L);
-    assertEquals(503, later.get("/ready?stores=any").status());
+    assertEquals(503, later.get("/ready").status());
+    later.get("/ready?stores=any").ok();
   }
 
   @Test

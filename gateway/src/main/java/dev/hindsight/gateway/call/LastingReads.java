@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -75,6 +76,7 @@ public final class LastingReads implements QueryRunner {
   private IdentityHashMap<Shard, Long> unconfirmed(Query query) {
     Catalog catalog = query.catalog();
     long waived = confirmations.waived();
+    long unrepaired = Strays.putOff(catalog);
     IdentityHashMap<Shard, Long> commits = new IdentityHashMap<>(4);
     for (Reach reach : reaches.get(query.shape().id(), _ -> Reach.of(query.shape()))) {
       long stores = reach.stores(query, waived);
@@ -82,6 +84,9 @@ public final class LastingReads implements QueryRunner {
         throw new HindsightException(
             ErrorCode.STORE_UNREACHABLE,
             Waivers.explain(catalog.layout().store(Long.numberOfTrailingZeros(stores & waived))));
+      }
+      if (unrepaired != 0) {
+        Strays.requireNone(catalog, reach.strayStores(query, unrepaired), query.stores());
       }
       Term subject = Reach.term(reach.subject(), query);
       Term predicate = Reach.term(reach.predicate(), query);

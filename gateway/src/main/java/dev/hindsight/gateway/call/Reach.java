@@ -4,6 +4,8 @@ import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.Shape;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.Term;
 import dev.hindsight.query.Query;
 import java.util.LinkedHashSet;
@@ -62,11 +64,7 @@ record Reach(Operand subject, Operand predicate, @Nullable Operand graph) {
    * @param unknown those that may hold graphs of which the catalog knows nothing
    */
   long stores(Query query, long unknown) {
-    Term named = graph == null ? null : term(graph, query);
-    List<Term> graphs =
-        named != null
-            ? List.of(named)
-            : graph == null ? query.dataset().defaultGraphs() : query.dataset().namedGraphs();
+    List<Term> graphs = graphs(query);
     if (graphs == null) {
       return query.stores() & query.catalog().layout().allStores();
     }
@@ -76,6 +74,29 @@ record Reach(Operand subject, Operand predicate, @Nullable Operand graph) {
       stores |= home < 0 ? unknown : 1L << home;
     }
     return query.stores() & stores;
+  }
+
+  /** Those of some stores whose {@link Strays} it may match. */
+  long strayStores(Query query, long among) {
+    Catalog catalog = query.catalog();
+    Term wanted = term(predicate, query);
+    long stores =
+        among & query.stores() & (wanted == null ? among : catalog.summary().stores(wanted));
+    List<Term> graphs = graphs(query);
+    return graphs == null || stores == 0
+        ? stores
+        : stores
+            & graphs.stream()
+                .mapToLong(each -> Strays.mayHold(catalog, each))
+                .reduce(0, (some, more) -> some | more);
+  }
+
+  /** Null for all. */
+  private @Nullable List<Term> graphs(Query query) {
+    Term named = graph == null ? null : term(graph, query);
+    return named != null
+        ? List.of(named)
+        : graph == null ? query.dataset().defaultGraphs() : query.dataset().namedGraphs();
   }
 
   /** Null for a variable. */

@@ -6,6 +6,7 @@ import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -109,6 +110,7 @@ final class GraphRoutes {
               .formatted(GraphPrefix.MAX_BYTES));
     }
     Commits commits = beginUpload(call, WriteKind.CLAIM);
+    Strays.requireNone(call.catalog(), Strays.putOff(call.catalog()), call.rights().read());
     long version =
         prefix == null
             ? GraphClaim.run(call, commits, blank(label))
@@ -208,7 +210,9 @@ final class GraphRoutes {
   }
 
   private static void requireExisting(Call call, Term graph) {
-    if (!exists(call, graph)) {
+    // A store that was waived, or awaits its repair, may hold a graph that seems to have no home.
+    boolean homeless = call.catalog().home(graph) < 0;
+    if (!(homeless ? new Lookups(call, null).hasTriples(graph) : exists(call, graph))) {
       throw new HindsightException(ErrorCode.NOT_FOUND, "there is no graph " + graph);
     }
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -81,7 +82,13 @@ public final class Readiness {
                   store ->
                       store.name() + (isReadable(store) ? " takes no writes" : " is unreachable"))
               .collect(Collectors.joining("; store "));
-      return down.isEmpty() ? null : "store " + down;
+      if (!down.isEmpty()) {
+        return "store " + down;
+      }
+      return Strays.suspects(catalog).stream()
+          .findFirst()
+          .map(store -> "store " + store.name() + " has graphs to repair after an upgrade")
+          .orElse(null);
     }
 
     private Stream<Shard> shards(Store store) {

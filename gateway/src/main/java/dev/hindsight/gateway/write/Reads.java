@@ -3,6 +3,7 @@ package dev.hindsight.gateway.write;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.access.Rights;
@@ -55,6 +56,8 @@ final class Reads {
    * clearing in part.
    */
   GraphHomes graphNames(long stores) {
+    Strays.requireNone(
+        call.catalog(), Strays.putOff(call.catalog()) & stores, call.rights().read());
     if (stores == Rights.ALL) {
       pending.readGraphNames();
     } else {
@@ -76,6 +79,7 @@ final class Reads {
     if (home != GraphHomes.NONE && GraphHomes.isOwn(graph)) {
       return true;
     }
+    Strays.requireNone(call.catalog(), Strays.mayHold(call.catalog(), graph), call.rights().read());
     Quad proof = home == GraphHomes.NONE ? null : new Lookups(call, null).anyQuad(graph);
     ReadSet.Entry read =
         proof == null

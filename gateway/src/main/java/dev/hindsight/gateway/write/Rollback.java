@@ -56,8 +56,7 @@ public final class Rollback {
       Runnable reader =
           () -> {
             for (Shard shard = shards.poll(); shard != null; shard = shards.poll()) {
-              load.insertKept(
-                  shard, version, catalog.lastCommit(shard.id()), call.deadline()::check);
+              load.insertKept(shard, version, catalog, call.deadline()::check);
             }
           };
       Fiber.await(

@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.write;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Dataset;
@@ -9,6 +8,7 @@ import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
@@ -24,7 +24,6 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.Write;
 import io.netty.util.concurrent.EventExecutor;
-import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,7 +42,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives a home to the graphs that release 0.2.0 left without one when it replaced a store. It reads
- * each such store once, and the catalog then notes that it is done.
+ * each such store once, and the catalog then notes that it is done. Requests wait for that, unless
+ * it keeps failing and is put off: see {@link Strays}.
  */
 public final class StrayGraphs {
   private static final Logger LOG = LoggerFactory.getLogger(StrayGraphs.class);
@@ -53,9 +53,7 @@ public final class StrayGraphs {
   private static final Duration REQUEST_PATIENCE = Duration.ofSeconds(20);
   private static final Duration POLL = Duration.ofMillis(200);
 
-  /** Marks a store that keeps its strays, since the catalog has no room for their names. */
-  private static final String SEARCHED = "searched/v1/";
-
+  private static final int FAILURES_BEFORE_PUTTING_OFF = 3;
   private static final long RETRY_SECONDS = 2;
   private static final int BATCH_QUADS = 4096;
 
@@ -70,6 +68,8 @@ public final class StrayGraphs {
 
   /** The mask of the stores that are dealt with. */
   private long done;
+
+  private final Map<Store, Integer> failures = new HashMap<>();
 
   /**
    * Starts the search.
@@ -99,7 +99,11 @@ public final class StrayGraphs {
     if (open) {
       return;
     }
+    // Writes are judged by the latest catalog, which must not be from before a repair.
     Catalog catalog = backend.ledger().latest();
+    if (catalog != null && Strays.putOff(catalog) != 0) {
+      catalog = exchange.await(backend.ledger().snapshot());
+    }
     while (catalog == null || !isOpen(catalog)) {
       if (System.nanoTime() - exchange.arrivalNanos() > REQUEST_PATIENCE.toNanos()) {
         throw new HindsightException(ErrorCode.NOT_READY, explain(catalog, seesAll.getAsBoolean()));
@@ -115,24 +119,17 @@ public final class StrayGraphs {
     String general = "stores are being searched for graphs after an upgrade";
     return catalog == null || !naming
         ? general
-        : suspects(catalog).stream()
+        : Strays.suspects(catalog).stream()
             .map(store -> "store " + store.name())
             .collect(Collectors.joining(", ", general + ": ", obstacle));
   }
 
   private boolean isOpen(Catalog catalog) {
-    if (!open
-        && suspects(catalog).stream()
-            .allMatch(store -> catalog.settings().containsKey(SEARCHED + store.id()))) {
+    if (!open && Strays.suspects(catalog).isEmpty()) {
       open = true;
     }
-    return open;
-  }
-
-  private List<Store> suspects(Catalog catalog) {
-    return catalog.layout().liveStores().stream()
-        .filter(store -> catalog.mayHoldStrays(store.id()))
-        .toList();
+    return open
+        || Strays.suspects(catalog).stream().allMatch(store -> Strays.isPutOff(catalog, store));
   }
 
   private void searchIn(long seconds) {
@@ -151,8 +148,9 @@ public final class StrayGraphs {
 
   private boolean search() {
     boolean finished = true;
-    for (Store store : suspects(snapshot())) {
-      if ((done & store.mask()) != 0) {
+    Catalog catalog = snapshot();
+    for (Store store : catalog.layout().liveStores()) {
+      if (!catalog.mayHoldStrays(store.id()) || (done & store.mask()) != 0) {
         continue;
       }
       try {
@@ -166,7 +164,7 @@ public final class StrayGraphs {
           // The catalog has no room for the names. Waiting for that would stop the cluster for
           // good.
           LOG.warn("Store {} keeps its strays: {}", store.name(), failure.getMessage());
-          markSearched(store);
+          Fiber.await(backend.ledger().amend(Strays.givingUp(store)));
           done |= store.mask();
           continue;
         }
@@ -176,13 +174,20 @@ public final class StrayGraphs {
           LOG.warn("Store {} cannot be searched for graphs yet{}", store.name(), cause);
         }
         finished = false;
+        if (failures.merge(store, 1, Integer::sum) >= FAILURES_BEFORE_PUTTING_OFF) {
+          putOff(store);
+        }
       }
     }
     return finished;
   }
 
-  private void markSearched(Store store) {
-    Fiber.await(backend.ledger().amend(new Change.Setting(SEARCHED + store.id(), "true")));
+  private void putOff(Store store) {
+    Change.Setting note = Strays.puttingOff(store, found.getOrDefault(store, List.of()));
+    String noted = snapshot().settings().get(note.key());
+    if (noted == null || noted.length() < note.value().length()) {
+      Fiber.await(backend.ledger().amend(note));
+    }
   }
 
   private Catalog snapshot() {
@@ -192,7 +197,8 @@ public final class StrayGraphs {
   /**
    * A stray's name may since have gone to another store. Writes that were meant for the stray went
    * to the default store, and join it. What someone has put into any other must not change its
-   * readers, and so that stray gets a new name.
+   * readers, and so that stray gets a new name. So it does once that store's graph has been served,
+   * even as empty.
    */
   private void repair(Store store, List<Term> strays, Catalog catalog) {
     Map<Term, String> homes = new HashMap<>();
@@ -202,10 +208,10 @@ public final class StrayGraphs {
     for (Term stray : strays) {
       Term graph = stray;
       int holder = catalog.home(stray);
-      if (holder > 0 && holder != store.id() && holdsTriples(stray, catalog)) {
-        graph =
-            Term.iri(
-                "urn:recovered:" + store.name() + ":" + URLEncoder.encode(stray.text(), UTF_8));
+      if (holder > 0
+          && holder != store.id()
+          && (Strays.isPutOff(catalog, store) || holdsTriples(stray, catalog))) {
+        graph = Strays.recovered(store, stray);
         renamed.put(stray, graph);
       }
       homes.put(graph, store.name());
@@ -342,7 +348,7 @@ public final class StrayGraphs {
                 parsed.shape(),
                 parsed.parameters(),
                 dataset,
-                catalog,
+                Strays.putOff(catalog) == 0 ? catalog : Strays.forRepair(catalog),
                 stores,
                 deadline,
                 true,

@@ -5,8 +5,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * Syncs a byte each second that the log rests, so that a frozen disk shows before a write fails.
- * A slow sync is followed by another at once, since it counts until a quicker one has ended.
+ * Syncs a byte each second that the log rests, so that a frozen disk shows before a write fails. A
+ * slow sync is followed by another at once, since it counts until a quicker one has ended.
  */
 final class DiskPulse implements AutoCloseable {
   private static final long REST_MILLIS = 1_000;
