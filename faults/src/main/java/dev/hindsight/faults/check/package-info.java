@@ -10,7 +10,7 @@
  *       acknowledged write has one, a refused write none, and what it read is the state just before
  *       it.
  *   <li>Explicit, prompt: Each error has a documented code. A gateway that was not itself hit
- *       responds within 5 s of the deadline, and gives a 429 within 3 s.
+ *       responds within 5 s of the deadline, and gives a 429 within 1 s.
  *   <li>Available: While only a minority is hit, it fails nothing except with 429, or a load whose
  *       shard is split. Some query and some write succeed in every 10 s.
  *   <li>Recovers: No node stops unasked, and all serve within two minutes of a fault's end.

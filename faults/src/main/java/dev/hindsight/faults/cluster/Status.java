@@ -53,7 +53,11 @@ public record Status(List<URI> gateways, List<Node> nodes) {
     return stores().stream().allMatch(store -> canSpare(store, failed));
   }
 
-  /** The same for the ledger and the shards of one store. */
+  public List<String> storesLostWith(Collection<String> failed) {
+    return stores().stream().filter(store -> !canSpare(store, failed)).sorted().toList();
+  }
+
+  /** Whether the ledger and the shards of one store keep a majority without these nodes. */
   public boolean canSpare(String store, Collection<String> failed) {
     return Stream.concat(
             Stream.of(withRole("ledger")),

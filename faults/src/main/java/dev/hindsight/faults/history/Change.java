@@ -17,10 +17,15 @@ public sealed interface Change {
   }
 
   /**
-   * A bulk delete has no room for one, and a graph's or a store's would go when that is replaced.
+   * A bulk delete has no room for one, and a graph's or a store's would go when that is replaced. A
+   * receipt would also take a write to a shard that it must not touch.
    */
   default boolean leavesReceipt() {
-    return !(this instanceof Unload || this instanceof Graph || this instanceof Restock);
+    return !(this instanceof Unload
+        || this instanceof Graph
+        || this instanceof Restock
+        || this instanceof Memo
+        || this instanceof Nothing);
   }
 
   /** Entries with consecutive numbers, which are added together and removed together. */
@@ -95,6 +100,12 @@ public sealed interface Change {
 
   /** Adds one long text and removes another, unless its number is 0. */
   record Ballast(long added, long removed) implements Change {}
+
+  /** Adds one triple, so to one shard, with a predicate that no other write has. */
+  record Memo(long number, String store) implements Change {}
+
+  /** An update that matches nothing, so that no shard's log has its idempotency key. */
+  record Nothing() implements Change {}
 
   /** Adds one to a counter. */
   record Increment(int counter) implements Change {}

@@ -50,6 +50,8 @@ public record View(Shape shape, long key, int hidden) {
     ROLL,
     /** A predicate that nobody writes, so that no store is asked. */
     NOTHING,
+    /** The one triple that has a memo's predicate. */
+    MEMO,
     /** The triples of one named graph. */
     GRAPH,
     /** The same by the Graph Store Protocol. */

@@ -65,7 +65,9 @@ public enum Fault {
   WAIVE,
   OLD_LEDGER_AND_EMPTY_VOTER,
   LEDGER_MISHAP,
-  RELAYS_DOWN;
+  RELAYS_DOWN,
+  UNSYNCED_AND_LOST_LEDGER,
+  MOVED_AND_LOST_LEDGER;
 
   /** They spoil the planners' links, which must carry nothing else. */
   public boolean needsOwnPlanners() {

@@ -79,6 +79,8 @@ final class Injection {
       case OVERRIDE -> ledger().override();
       case WAIVE -> ledger().waive();
       case OLD_LEDGER_AND_EMPTY_VOTER -> ledger().rollBackWithAnEmptyVoter();
+      case UNSYNCED_AND_LOST_LEDGER -> new AimedLedgerLosses(ledger()).loseASeenCommit();
+      case MOVED_AND_LOST_LEDGER -> new AimedLedgerLosses(ledger()).loseTheFirstNodes();
       case LEDGER_MISHAP -> new LedgerMishap(operator(), workload, status, random).run();
       case RELAYS_DOWN -> {
         // If there are two tiers, the first relays are the upper one.

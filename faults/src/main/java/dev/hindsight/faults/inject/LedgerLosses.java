@@ -7,6 +7,8 @@ import dev.hindsight.faults.cluster.NodeFolder;
 import dev.hindsight.faults.cluster.Status;
 import dev.hindsight.faults.load.Workload;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -108,7 +110,7 @@ record LedgerLosses(Operator operator, Workload workload, Status status, Splitta
     return nodes.stream().filter(node -> !absent.contains(node)).toList();
   }
 
-  private void askOfNoStore() throws InterruptedException {
+  void askOfNoStore() throws InterruptedException {
     for (int question = 0; question < QUESTIONS; question++) {
       workload.askOfNoStore();
       Thread.sleep(500);
@@ -191,6 +193,31 @@ record LedgerLosses(Operator operator, Workload workload, Status status, Splitta
     cluster().start(gone);
   }
 
+  /**
+   * Rebuilds without the nodes that are late, and waives the stores that cannot do without them.
+   */
+  void rebuildWithout(List<String> late) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of("ledger-rebuild"));
+    late.forEach(node -> command.add("--without=" + node));
+    status.storesLostWith(late).forEach(store -> command.add("--waive=" + store));
+    run(command.toArray(String[]::new));
+  }
+
+  /** A majority of a shard's voters, with as few ledger members as can be. */
+  List<String> mostVoters(Status.Shard shard) {
+    List<String> voters = status.voters(shard);
+    return voters.stream()
+        .sorted(Comparator.comparing(status.withRole("ledger")::contains))
+        .limit(voters.size() / 2 + 1)
+        .toList();
+  }
+
+  /** Whether the ledger, a gateway and some store, as the ledger's witness, outlast these nodes. */
+  boolean goesOnWithout(List<String> nodes) {
+    return !nodes.containsAll(status.withRole("gateway"))
+        && status.stores().stream().anyMatch(store -> status.canSpare(store, nodes));
+  }
+
   /** One member, if there are three or more and the stores can do without its node. */
   List<String> spare(List<String> members) {
     return Choices.shuffled(members, random).stream()
@@ -225,7 +252,7 @@ record LedgerLosses(Operator operator, Workload workload, Status status, Splitta
     }
   }
 
-  private void rebuild(List<String> stopped) throws IOException, InterruptedException {
+  void rebuild(List<String> stopped) throws IOException, InterruptedException {
     start(stopped, List.of());
     run("ledger-rebuild");
   }

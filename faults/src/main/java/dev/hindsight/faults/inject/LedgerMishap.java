@@ -7,8 +7,6 @@ import dev.hindsight.faults.cluster.Status;
 import dev.hindsight.faults.load.Workload;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -158,6 +156,9 @@ final class LedgerMishap {
     if (draw.before == Before.ONLY_COMMITS_TO_NO_SHARD) {
       ledger.kill(Fault.LEDGER_MISHAP, victims);
     } else {
+      for (String store : workload.requests().stores()) {
+        workload.memos().leave(store);
+      }
       ledger.killAmidWrites(Fault.LEDGER_MISHAP, victims);
     }
   }
@@ -176,25 +177,14 @@ final class LedgerMishap {
                   .filter(status::canSpare);
           case STORE ->
               Choices.shuffled(status.shards(), random).stream()
-                  .map(this::mostVoters)
-                  .filter(nodes -> !nodes.containsAll(status.withRole("gateway")))
-                  .filter(
-                      nodes -> status.stores().stream().anyMatch(s -> status.canSpare(s, nodes)));
+                  .map(ledger::mostVoters)
+                  .filter(ledger::goesOnWithout);
         };
     return choices.findFirst().orElse(List.of());
   }
 
-  /** With as few ledger members as can be. */
-  private List<String> mostVoters(Status.Shard shard) {
-    List<String> voters = status.voters(shard);
-    return voters.stream()
-        .sorted(Comparator.comparing(members::contains))
-        .limit(voters.size() / 2 + 1)
-        .toList();
-  }
-
   private List<String> goneStores() {
-    return status.stores().stream().filter(s -> !status.canSpare(s, late)).sorted().toList();
+    return status.storesLostWith(late);
   }
 
   /** For a ledger that has lost nothing. Four of five members start by themselves. */
@@ -213,6 +203,7 @@ final class LedgerMishap {
   private void resumeInVain() throws InterruptedException {
     try {
       ledger.run(resumption());
+      workload.memos().readEverywhere();
     } catch (IOException refused) {
       // As it should be. Had the ledger resumed, the rebuild would now fail.
       operator.log().accept(String.valueOf(refused.getMessage()));
@@ -220,10 +211,8 @@ final class LedgerMishap {
   }
 
   private void rebuild() throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(List.of("ledger-rebuild"));
-    late.forEach(node -> command.add("--without=" + node));
-    goneStores().forEach(store -> command.add("--waive=" + store));
-    ledger.run(command.toArray(String[]::new));
+    ledger.rebuildWithout(late);
+    workload.memos().readEverywhere();
   }
 
   /** The manual says that a waived store which knows more than the ledger needs another rebuild. */

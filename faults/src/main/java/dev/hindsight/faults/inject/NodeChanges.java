@@ -56,9 +56,19 @@ record NodeChanges(Operator operator, Workload workload, Status status, Splittab
   /** Moves all of a node's copies to a new node, and back. */
   void drain() throws IOException, InterruptedException {
     String drained = Choices.any(status.names(node -> !node.shards().isEmpty()), random);
+    String added = moveOff(drained);
+    Thread.sleep(IN_USE);
+    moveBack(drained, added);
+  }
+
+  /** Gives the new node that has taken its copies. */
+  String moveOff(String drained) throws IOException, InterruptedException {
     String added = add("add-node");
     operator.run("drain", drained, "--on", added);
-    Thread.sleep(IN_USE);
+    return added;
+  }
+
+  void moveBack(String drained, String added) throws IOException, InterruptedException {
     operator.run("drain", added, "--on", drained);
     operator.run("remove-node", added);
   }
@@ -73,13 +83,13 @@ record NodeChanges(Operator operator, Workload workload, Status status, Splittab
     operator.run("remove-node", added);
   }
 
-  /** Gives the name of the node that the command adds. */
+  /** Gives the name of the node that the command adds, which comes last. */
   private String add(String command) throws IOException, InterruptedException {
     operator.run(command);
     return operator
         .cluster()
         .status()
         .names(node -> !status.names().contains(node.name()))
-        .getFirst();
+        .getLast();
   }
 }

@@ -143,6 +143,22 @@ final class Recorder {
 
   Write write(int firstGateway, Change change, Repeat repeat) throws InterruptedException {
     long id = writeIds.incrementAndGet();
+    Write write = new Write(id, change, attempts(firstGateway, id, change, repeat));
+    writes.add(write);
+    return write;
+  }
+
+  /** Sends a write that had a key again, and adds that to its record. */
+  void repeat(Write first) throws InterruptedException {
+    List<Exchange> attempts = new ArrayList<>(first.attempts());
+    attempts.addAll(
+        attempts(gateways.choose(), first.id(), first.change(), Repeat.UNTIL_ACKNOWLEDGED));
+    writes.remove(first);
+    writes.add(new Write(first.id(), first.change(), List.copyOf(attempts)));
+  }
+
+  private List<Exchange> attempts(int firstGateway, long id, Change change, Repeat repeat)
+      throws InterruptedException {
     Request request = request(id, change, repeat);
     List<Exchange> attempts = new ArrayList<>();
     int acknowledgementsWanted = repeat == Repeat.ALSO_AFTER_ACKNOWLEDGED ? 2 : 1;
@@ -155,9 +171,7 @@ final class Recorder {
       }
       Thread.sleep(ThreadLocalRandom.current().nextInt(1000 * attempts.size()));
     }
-    Write write = new Write(id, change, List.copyOf(attempts));
-    writes.add(write);
-    return write;
+    return List.copyOf(attempts);
   }
 
   /** Sends a write that must be refused. Any trace of it makes an answer wrong. */

@@ -65,6 +65,7 @@ public final class Workload implements AutoCloseable {
   private final CancelClient cancels;
   private final RunClock clock;
   private final HomesClient homes;
+  private final Memos memos;
   private final Questions questions;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Streams streams;
@@ -94,6 +95,7 @@ public final class Workload implements AutoCloseable {
     tokens = new TokenClient(gateways, requests);
     cancels = new CancelClient(gateways, requests, clock);
     homes = new HomesClient(gateways, requests);
+    memos = new Memos(gateways, recorder, threads);
     questions = new Questions(clock);
     streams = new Streams(clock, seed, threads);
   }
@@ -248,6 +250,7 @@ public final class Workload implements AutoCloseable {
   /** Makes the kinds of commit that change no shard, of which at least one is acknowledged. */
   public void commitToNoShard() throws IOException, InterruptedException {
     tokens.makeAndRevoke();
+    memos.useAKey();
     homes.settle(false);
     for (int tries = 1; !homes.settle(true); tries++) {
       if (tries == CLAIM_TRIES) {
@@ -255,6 +258,10 @@ public final class Workload implements AutoCloseable {
       }
       Thread.sleep(1000);
     }
+  }
+
+  public Memos memos() {
+    return memos;
   }
 
   public CopyWatch copies() {
@@ -382,12 +389,14 @@ public final class Workload implements AutoCloseable {
     LastRead last = new LastRead(gateways, recorder, clock);
     List<View> views = new ArrayList<>(Entries.everything());
     views.add(View.BALLAST);
+    views.addAll(memos.everything());
     List<Integer> unreadGateways = last.fromEachGateway(views);
     views.addAll(graphs.everything(Shape.GRAPH));
     views.addAll(graphs.everything(Shape.GRAPH_GET));
     List<String> receipts = last.fromTheStores(views);
     if (receipts != null) {
       rights.revokeTokens();
+      memos.repeatKeys();
     }
     return new History(
         setting,

@@ -70,7 +70,9 @@ public final class Effects {
       case Change.Enlist(int group) -> effects.add(new View(Shape.CELL, group), Digest.ofNumber(1));
       case Change.Restock(_, Range before, Range after, _) ->
           effects.add(View.STOCK, Stock.rows(after).minus(Stock.rows(before)));
-      case Change.Audit _ -> {}
+      case Change.Memo(long number, _) ->
+          effects.row(new View(Shape.MEMO, number), "memo/" + number, 1);
+      case Change.Audit _, Change.Nothing _ -> {}
       case Change.Graph(_, int graph, Change.Contents before, Change.Contents after) -> {
         Digest difference = Graphs.rows(after).minus(Graphs.rows(before));
         effects.add(new View(Shape.GRAPH, graph), difference);
@@ -93,6 +95,8 @@ public final class Effects {
           Change.LoadRoll _,
           Change.Retag _,
           Change.Ballast _,
+          Change.Memo _,
+          Change.Nothing _,
           Change.Restock _,
           Change.Swap _,
           Change.Load _,
@@ -105,7 +109,7 @@ public final class Effects {
   /** What one row of CSV, with the run's prefix taken out of it, adds to an answer's digest. */
   public static Digest ofRow(View view, String row) {
     return switch (view.shape()) {
-      case JOIN, PARTS, ENTRY, SCAN, ROLL, HOMES, REACH, BALLAST, STOCK, NOTHING ->
+      case JOIN, PARTS, ENTRY, SCAN, ROLL, HOMES, REACH, BALLAST, STOCK, NOTHING, MEMO ->
           Digest.ofRow(row);
       case COUNT, COUNT_EXISTS, UNCITED, CELL, FORK, RARE_FORK, NARROW_FORK, TAGS ->
           Digest.ofNumber(Long.parseLong(row));

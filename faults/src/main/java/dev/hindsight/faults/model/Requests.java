@@ -81,6 +81,7 @@ public final class Requests {
       case GRAPH -> expand("SELECT ?s ?p ?o {GRAPH <~graph/%d> {?s ?p ?o}}".formatted(key));
       case GRAPH_GET -> "";
       case NOTHING -> expand("SELECT ?s {?s <~nothing> ?o}");
+      case MEMO -> expand("SELECT ?s {?s <~memo/%d> ?o}".formatted(key));
       case ROLL -> expand(Roll.QUERY);
       case FORK -> expand("SELECT (COUNT(*) AS ?n) " + Forks.WIDE.pattern(key));
       case NARROW_FORK -> expand("SELECT (COUNT(*) AS ?n) " + Forks.NARROW.pattern(key));
@@ -144,6 +145,10 @@ public final class Requests {
                   .formatted(
                       block(List.of(quad((int) removed, Ballast.triple(removed)))),
                       block(List.of(quad((int) added, Ballast.triple(added)), receipt)));
+          case Change.Memo(long number, String store) ->
+              "INSERT DATA "
+                  + block(List.of(new Quad(store, "<~memo/%1$d> <~memo/%1$d> 1".formatted(number))));
+          case Change.Nothing _ -> "DELETE WHERE {?s <~nothing> ?o}";
           case Change.Restock restock -> Stock.body(restock);
           case Change.Load(Range added) -> lines(with(receipt, quads(added)));
           case Change.Unload(Range removed) -> lines(quads(removed));
