@@ -1,5 +1,7 @@
 package dev.hindsight.cli.admin;
 
+import static java.util.function.Predicate.not;
+
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.cli.client.TextTable;
@@ -15,6 +17,7 @@ import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.TextFiles;
 import dev.hindsight.replica.LedgerRebuild;
+import dev.hindsight.replica.NewestLayout;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -163,6 +166,11 @@ final class LedgerCommands {
       without.forEach(config::node);
       AdminClient operator = changer.operator();
       awaitMembers(changer);
+      Layout layout =
+          NewestLayout.among(
+              operator.network(),
+              config.namesWith(Role.REPLICA).stream().filter(not(without::contains)).toList(),
+              operator.lastKnownLayout(Map.of()));
       // If this command dies once the ledger is rebuilt, nobody else has the one token that works.
       Path kept = changer.cluster().folder().resolve(TOKEN_FILE);
       // An earlier run's may be that one still, or may have been revoked since.
@@ -180,7 +188,7 @@ final class LedgerCommands {
             LedgerRebuild.run(
                 operator.network(),
                 config.namesWith(Role.LEDGER),
-                operator.lastKnownLayout(Map.of()),
+                layout,
                 new LedgerRebuild.Absent(Set.copyOf(without), known(waived, changer)),
                 settings);
       } catch (HindsightException failure) {
