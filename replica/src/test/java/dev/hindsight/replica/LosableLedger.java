@@ -12,7 +12,6 @@ import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.Eras;
-import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
@@ -37,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** A simulated ledger whose disks can be emptied or put back, and its operator's commands. */
 final class LosableLedger implements StoppedLedger {
 
-  private static final String NAME = "ledger";
+  private static final long TIMEOUT_MILLIS = 3_000;
 
   /** A copy of the disks, with the command that took each version. */
   record Disks(byte[] state, Map<Long, Command> versions) {}
@@ -86,8 +85,8 @@ final class LosableLedger implements StoppedLedger {
   }
 
   private void start(@Nullable Command ofOperator) {
-    Host host = simulator.boot(NAME);
-    execute(new Command.Open(LossStorm.FIRST_LAYOUT));
+    Host host = simulator.boot(SimulatedClient.LEDGER);
+    execute(new Command.Open(storm.firstLayout));
     if (storm.keeps(Rule.ERAS)) {
       execute(new Command.Begin(simulator.random.nextLong() | 1));
     }
@@ -98,7 +97,8 @@ final class LosableLedger implements StoppedLedger {
         new SimulatedMember(
             state,
             this::execute,
-            ReplicaServer.witnesses(storm.network(host), LossStorm.NODES),
+            ReplicaServer.witnesses(
+                storm.network(host), storm.keeps(Rule.OUTSIDERS) ? LossStorm.NODES : List.of()),
             host,
             ofOperator);
     member = life;
@@ -145,37 +145,27 @@ final class LosableLedger implements StoppedLedger {
   }
 
   /** A client in one run of a process. */
-  final class Client implements LedgerClient {
-    private final Host host;
+  final class Client extends SimulatedClient {
     private final List<CommitListener> listeners = new ArrayList<>();
-    private Catalog latest;
     private Command last;
     private Map<Long, Command> followed = Map.of();
 
     Client(Host host) {
-      this.host = host;
+      super(simulator, host);
     }
 
-    private <T> CompletableFuture<T> ask(
-        ErrorCode silence, BooleanSupplier answers, Supplier<CompletableFuture<T>> handler) {
-      return simulator.call(
-          host,
-          NAME,
-          "request",
-          3_000,
-          silence,
-          () ->
-              answers.getAsBoolean()
-                  ? handler.get()
-                  : CompletableFuture.failedFuture(
-                      new HindsightException(ErrorCode.LEDGER_UNREACHABLE, "it is waiting")));
+    private static <T> CompletableFuture<T> waiting() {
+      return CompletableFuture.failedFuture(
+          new HindsightException(ErrorCode.LEDGER_UNREACHABLE, "it is waiting"));
     }
 
     private <T> CompletableFuture<T> lookUp(BooleanSupplier answers, Supplier<T> handler) {
-      return ask(
-          ErrorCode.LEDGER_UNREACHABLE,
-          answers,
-          () -> CompletableFuture.supplyAsync(handler, Runnable::run));
+      return lookUp(
+          TIMEOUT_MILLIS,
+          () ->
+              answers.getAsBoolean()
+                  ? CompletableFuture.supplyAsync(handler, Runnable::run)
+                  : waiting());
     }
 
     @Override
@@ -215,26 +205,34 @@ final class LosableLedger implements StoppedLedger {
     }
 
     @Override
-    public Catalog latest() {
-      return latest;
-    }
-
-    @Override
     public CompletableFuture<Outcome> submit(Command command) {
       // The client's own choice of an id is not from the seed.
       Command seeded =
           command instanceof Command.Amend(WriteId id, Change change)
               ? new Command.Amend(new WriteId(id.begin(), simulator.random.nextLong(), 0), change)
               : command;
-      return ask(
-          ErrorCode.WRITE_OUTCOME_UNKNOWN,
-          LosableLedger.this::isReady,
-          () -> member.submit(seeded, storm.keeps(Rule.NOTARY)));
+      return send(
+          seeded,
+          TIMEOUT_MILLIS,
+          () -> isReady() ? member.submit(seeded, storm.keeps(Rule.NOTARY)) : waiting());
     }
 
     @Override
     public CompletableFuture<ShardCommits> commits(int shard, long after, long epoch, long wait) {
-      return lookUp(LosableLedger.this::isReady, () -> state.commits(shard, after));
+      return lookUp(LosableLedger.this::isReady, () -> state.commits(shard, after))
+          .thenApply(commits -> storm.keeps(Rule.GAPS) ? commits : withoutGaps(commits));
+    }
+
+    private static ShardCommits withoutGaps(ShardCommits all) {
+      return new ShardCommits(
+          all.links(),
+          all.lastCommit(),
+          all.truncatedThrough(),
+          all.layoutEpoch(),
+          all.floor(),
+          all.confirmed(),
+          List.of(),
+          all.carried());
     }
 
     @Override
@@ -245,24 +243,17 @@ final class LosableLedger implements StoppedLedger {
     @Override
     public CompletableFuture<Dossier> dossier(Dossier.Request request) {
       return lookUp(
-          () -> {
-            member.hear(request.node(), request.testimony());
-            return isReady() && catalog().version() >= request.leastVersion();
-          },
-          () -> state.dossier(request).get());
-    }
-
-    @Override
-    public CompletableFuture<byte[]> keys(long version) {
-      throw new UnsupportedOperationException("only backups ask");
+              () -> {
+                member.hear(request.node(), request.testimony());
+                return isReady() && catalog().version() >= request.leastVersion();
+              },
+              () -> state.dossier(request).get())
+          .thenApply(dossier -> storm.keeps(Rule.KEYS) ? dossier : dossier.with(null));
     }
 
     @Override
     public void listen(CommitListener listener) {
       listeners.add(listener);
     }
-
-    @Override
-    public void close() {}
   }
 }

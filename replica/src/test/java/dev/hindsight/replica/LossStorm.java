@@ -6,16 +6,15 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.WriteId;
-import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Waivers;
+import dev.hindsight.replica.AimedLosses.Aim;
 import dev.hindsight.replica.Simulator.Host;
 import dev.hindsight.wire.Network;
-import dev.hindsight.wire.Service;
 import dev.hindsight.writer.Committer;
 import dev.hindsight.writer.Confirmations;
 import dev.hindsight.writer.TestConfirmations;
@@ -32,6 +31,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -44,54 +44,68 @@ final class LossStorm {
   enum Rule {
     NONE,
     ROLL_CALL,
+    OUTSIDERS(Aim.FIRST_NODE_LOST),
     FILLING,
     NOTARY,
     ERAS,
-
+    MARKS(Aim.REBUILD_UNHEARD),
+    GAPS(Aim.COMMIT_DROPPED),
     CONFIRMED_ID,
     PROOFS,
+    KEYS,
     KEPT_LOGS,
-
     LASTING_READS,
-    HOLDS
+    HOLDS;
+
+    /** What a storm needs to meet it. */
+    final Aim aim;
+
+    Rule() {
+      this(Aim.NOTHING);
+    }
+
+    Rule(Aim aim) {
+      this.aim = aim;
+    }
   }
 
   private static final int STEPS = 120;
-  private static final int STORES = 3;
+  static final int STORES = 3;
   static final List<String> NODES =
       List.of("a0", "a1", "a2", "b0", "b1", "b2", "c0", "c1", "c2", "spare");
-  static final Layout FIRST_LAYOUT =
-      IntStream.range(0, STORES)
-          .mapToObj(
-              store ->
-                  new LayoutChange.AddStore(
-                      "s" + store, List.of(NODES.subList(3 * store, 3 * store + 3))))
-          .reduce(Layout.EMPTY, Layout::with, (first, _) -> first);
 
-  private record Gateway(LedgerClient ledger, Committer committer, Confirmations confirmations) {}
+  record Gateway(LedgerClient ledger, Committer committer, Confirmations confirmations) {}
 
   final Simulator simulator;
+  final Layout firstLayout;
   final LosableLedger ledger;
   final List<String> broken = new ArrayList<>();
 
   /** How often each thing has happened. */
   final Map<String, Integer> counts = new TreeMap<>();
 
+  final LossRecord record = new LossRecord();
+  final Map<String, SimulatedNode> nodes = new TreeMap<>();
+  final Gateway[] gateways = new Gateway[2];
   private final Rule without;
+  private final Aim aim;
   private final Random random;
-  private final LossRecord record = new LossRecord();
-  private final Map<String, SimulatedNode> nodes = new TreeMap<>();
-  private final Gateway[] gateways = new Gateway[2];
   private final List<LosableLedger.Disks> copies = new ArrayList<>();
 
-  LossStorm(long seed, Rule without) {
+  LossStorm(long seed, Rule without, Aim aim) {
     this.without = without;
+    this.aim = aim;
+    firstLayout =
+        IntStream.range(0, STORES)
+            .mapToObj(
+                store -> new LayoutChange.AddStore("s" + store, List.of(aim.firstVoters(store))))
+            .reduce(Layout.EMPTY, Layout::with, (first, _) -> first);
     simulator = new Simulator(seed);
     random = simulator.random;
     ledger = new LosableLedger(this);
     NODES.forEach(name -> nodes.put(name, new SimulatedNode(this, name)));
     nodes.values().forEach(SimulatedNode::start);
-    IntStream.range(0, gateways.length).forEach(this::startGateway);
+    startGateways();
     simulator.run(2_000);
     simulator.slowShare = random.nextDouble(0.05);
   }
@@ -105,33 +119,13 @@ final class LossStorm {
   }
 
   Network network(Host host) {
-    return new Network() {
-      @Override
-      public String self() {
-        return host.name;
-      }
+    return new SimulatedNetwork(simulator, host, 2_500, host.name.equals("operator"), this::handle);
+  }
 
-      @Override
-      public CompletableFuture<byte[]> call(
-          String node, Service service, byte[] message, long timeoutMillis) {
-        Decoder in = new Decoder(message);
-        int shard = in.natural();
-        ReplicaRequest request = ReplicaRequest.decode(in);
-        CompletableFuture<byte[]> reply =
-            simulator.call(
-                host,
-                node,
-                request,
-                Math.min(timeoutMillis, 2_500),
-                ErrorCode.NODE_UNREACHABLE,
-                () -> nodes.get(node).handle(shard, request));
-        // The operator's command blocks.
-        while (host.name.equals("operator") && !reply.isDone()) {
-          simulator.run(1);
-        }
-        return reply;
-      }
-    };
+  private CompletableFuture<byte[]> handle(String node, int shard, ReplicaRequest request) {
+    return request instanceof ReplicaRequest.Note && !keeps(Rule.MARKS)
+        ? CompletableFuture.completedFuture(new byte[0])
+        : nodes.get(node).handle(shard, request);
   }
 
   SimulatedDisk lender(String node, int shard) {
@@ -148,6 +142,10 @@ final class LossStorm {
         .allMatch(folder -> folder != null && folder.isServing());
   }
 
+  void startGateways() {
+    IntStream.range(0, gateways.length).forEach(this::startGateway);
+  }
+
   private void startGateway(int number) {
     Host host = simulator.boot("g" + number);
     LedgerClient client = ledger.new Client(host);
@@ -160,6 +158,8 @@ final class LossStorm {
 
   /** Gives the promises that were broken. */
   List<String> run() {
+    AimedLosses aimed = new AimedLosses(this, aim);
+    aimed.before();
     for (int step = 0; step < STEPS; step++) {
       switch (random.nextInt(25)) {
         case 0, 1 -> loseLedger();
@@ -172,16 +172,21 @@ final class LossStorm {
       }
       simulator.run(random.nextInt(random.nextInt(10) == 0 ? 1_500 : 15));
     }
+    heal();
+    aimed.after();
+    check();
+    return broken;
+  }
+
+  void heal() {
     simulator.lose = _ -> false;
     simulator.slowShare = 0;
     nodes.values().stream().filter(node -> !node.isUp()).forEach(SimulatedNode::start);
     for (int round = 0; round < 4; round++) {
       Arrays.stream(gateways).forEach(gateway -> gateway.ledger.snapshot());
       simulator.run(12_000);
-      rebuild(LedgerRebuild.Absent.NONE, FIRST_LAYOUT);
+      rebuild(LedgerRebuild.Absent.NONE, firstLayout);
     }
-    check();
-    return broken;
   }
 
   private void check() {
@@ -211,7 +216,7 @@ final class LossStorm {
     return list.get(random.nextInt(list.size()));
   }
 
-  private void request(boolean ofQuads) {
+  void request(boolean ofQuads) {
     Gateway gateway = gateways[random.nextInt(gateways.length)];
     switch (random.nextInt(ofQuads ? 2 : 0, 12)) {
       case 0 -> record.claim(random.nextInt(STORES), change -> submit(gateway, change));
@@ -271,14 +276,16 @@ final class LossStorm {
       case 0 -> node.kill();
       case 1 -> storeOf(name).forEach(other -> nodes.get(other).kill());
       case 2 -> simulator.lose = message -> message.to().equals(name);
-      case 3 ->
-          simulator.lose =
-              message ->
-                  message.to().charAt(0) == name.charAt(0)
-                      && !(message.body() instanceof ReplicaRequest.Stage);
+      case 3 -> deafen(storeOf(name)::contains);
       case 4 -> startGateway(random.nextInt(gateways.length));
       default -> wipe(name);
     }
+  }
+
+  /** These nodes stage writes, and hear nothing else. */
+  void deafen(Predicate<String> deaf) {
+    simulator.lose =
+        message -> deaf.test(message.to()) && !(message.body() instanceof ReplicaRequest.Stage);
   }
 
   private static List<String> storeOf(String name) {
@@ -289,10 +296,18 @@ final class LossStorm {
   private void wipe(String name) {
     if (isWhole()) {
       count("empty replicas");
-      nodes.get(name).kill();
-      nodes.put(name, new SimulatedNode(this, name));
-      nodes.get(name).start();
+      startEmpty(name);
     }
+  }
+
+  void startEmpty(String name) {
+    nodes.get(name).kill();
+    nodes.put(name, new SimulatedNode(this, name));
+    nodes.get(name).start();
+  }
+
+  static List<String> nodesOf(int store) {
+    return NODES.subList(3 * store, 3 * store + 3);
   }
 
   private boolean isWhole() {
@@ -361,11 +376,10 @@ final class LossStorm {
     }
     int victim = random.nextInt(STORES);
     boolean alone = random.nextInt(3) == 0;
-    List<String> store = new ArrayList<>(storeOf(NODES.get(3 * victim)));
+    List<String> store = new ArrayList<>(nodesOf(victim));
     Collections.shuffle(store, random);
     List<String> deaf = store.subList(0, Math.min(random.nextInt(5), store.size()));
-    simulator.lose =
-        message -> deaf.contains(message.to()) && !(message.body() instanceof ReplicaRequest.Stage);
+    deafen(deaf::contains);
     for (int more = random.nextInt(8); more > 0; more--) {
       if (alone) {
         record.write(random, IntStream.of(victim), gateways[0].committer);
@@ -409,7 +423,7 @@ final class LossStorm {
     Layout layout =
         nodes.values().stream()
             .map(SimulatedNode::layout)
-            .reduce(FIRST_LAYOUT, (a, b) -> b.epoch() > a.epoch() ? b : a);
+            .reduce(firstLayout, (a, b) -> b.epoch() > a.epoch() ? b : a);
     Set<String> down = new TreeSet<>(NODES);
     down.removeIf(name -> nodes.get(name).isUp());
     Set<String> gone = new TreeSet<>();
@@ -446,12 +460,17 @@ final class LossStorm {
     }
   }
 
-  private void rebuild(LedgerRebuild.Absent absent, Layout known) {
+  void rebuild(LedgerRebuild.Absent absent, Layout known) {
+    rebuild(absent, _ -> known);
+  }
+
+  void rebuild(LedgerRebuild.Absent absent, Function<Network, Layout> known) {
+    Network network = network(simulator.boot("operator"));
     try {
       LedgerRebuild.run(
-          network(simulator.boot("operator")),
+          network,
           ledger,
-          known,
+          known.apply(network),
           absent,
           List.of(new Change.Setting("policy", "new")));
       count(absent.stores().isEmpty() ? "rebuilds" : "waivers");

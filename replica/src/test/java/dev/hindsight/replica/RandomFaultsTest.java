@@ -3,6 +3,7 @@ package dev.hindsight.replica;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.replica.AimedLosses.Aim;
 import dev.hindsight.replica.SimulatedCluster.Route;
 import dev.hindsight.replica.SimulatedCluster.Rule;
 import dev.hindsight.replica.SimulatedDisk.Platter;
@@ -57,7 +58,7 @@ class RandomFaultsTest {
     Map<String, Integer> counts = new TreeMap<>();
     int seeds = Integer.getInteger("seeds", 100);
     for (long seed = 0; seed < seeds; seed++) {
-      LossStorm storm = new LossStorm(seed, LossStorm.Rule.NONE);
+      LossStorm storm = new LossStorm(seed, LossStorm.Rule.NONE, Aim.NOTHING);
       assertEquals(List.of(), storm.run(), "seed " + seed);
       storm.counts.forEach((event, count) -> counts.merge(event, count, Integer::sum));
     }
@@ -77,14 +78,22 @@ class RandomFaultsTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = "NOTHING", mode = EnumSource.Mode.EXCLUDE)
+  void noAimedLossOfTheLedgerBreaksAPromise(Aim aim) {
+    for (long seed = 0; seed < Integer.getInteger("seeds", 20); seed++) {
+      assertEquals(List.of(), new LossStorm(seed, LossStorm.Rule.NONE, aim).run(), "seed " + seed);
+    }
+  }
+
+  @ParameterizedTest
   @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
   void withoutAnyOneRuleALossOfTheLedgerBreaksAPromise(LossStorm.Rule rule) {
     assertTrue(
         LongStream.range(0, 1_000)
             .anyMatch(
                 seed ->
-                    !new LossStorm(seed, rule).run().isEmpty()
-                        && new LossStorm(seed, LossStorm.Rule.NONE).run().isEmpty()));
+                    !new LossStorm(seed, rule, rule.aim).run().isEmpty()
+                        && new LossStorm(seed, LossStorm.Rule.NONE, rule.aim).run().isEmpty()));
   }
 
   private static final class Storm {

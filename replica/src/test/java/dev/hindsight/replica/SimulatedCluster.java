@@ -16,7 +16,6 @@ import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Command.Holder;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.Dossier;
-import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.ShardCommits.Link;
@@ -24,7 +23,6 @@ import dev.hindsight.ledger.member.Courier;
 import dev.hindsight.replica.SimulatedDisk.Platter;
 import dev.hindsight.replica.Simulator.Host;
 import dev.hindsight.wire.Network;
-import dev.hindsight.wire.Service;
 import dev.hindsight.writer.Committer;
 import dev.hindsight.writer.LeaderCourier;
 import dev.hindsight.writer.Write;
@@ -66,7 +64,7 @@ final class SimulatedCluster {
 
   static final List<List<String>> VOTERS = List.of(List.of("a", "b", "c"), List.of("x", "y", "z"));
   static final List<String> NODES = List.of("a", "b", "c", "f", "x", "y", "z");
-  static final String LEDGER = "ledger";
+  static final String LEDGER = SimulatedClient.LEDGER;
 
   /** One replica's machine. */
   static final class Node {
@@ -113,7 +111,7 @@ final class SimulatedCluster {
                     : Layout.EMPTY.with(new LayoutChange.AddStore("s0", VOTERS)))
                 .with(new LayoutChange.AddFollower(0, "f")));
     Host leader = simulator.boot(LEDGER);
-    courier = new LeaderCourier(new Wire(leader), leader, NODES.size());
+    courier = new LeaderCourier(network(leader), leader, NODES.size());
     leader.every(1_000, () -> ledger.submit(new Command.Tick()));
     NODES.forEach(name -> nodes.put(name, new Node()));
     NODES.forEach(this::start);
@@ -131,7 +129,7 @@ final class SimulatedCluster {
     gateways.put(
         name,
         new Committer(
-            new Wire(host),
+            network(host),
             new Remote(host),
             _ -> route != Route.STAGED,
             host,
@@ -160,7 +158,7 @@ final class SimulatedCluster {
     node.disk = new SimulatedDisk(simulator, host, node.platter, (peer, _) -> nodes.get(peer).disk);
     node.replica =
         new Replica(
-            new Surroundings(new Wire(host), new Remote(host), host),
+            new Surroundings(network(host), new Remote(host), host),
             ledger.latest().layout(),
             shardOf(name),
             node.disk,
@@ -320,7 +318,8 @@ final class SimulatedCluster {
     }
   }
 
-  private CompletableFuture<byte[]> deliver(String name, ReplicaRequest request) {
+  private CompletableFuture<byte[]> deliver(String name, int shard, ReplicaRequest request) {
+    assertEquals(shardOf(name), shard);
     Node node = nodes.get(name);
     if (without == Rule.HANDING_OVER_WHILE_RECOVERING
         && request instanceof ReplicaRequest.Pull
@@ -365,44 +364,17 @@ final class SimulatedCluster {
     return CompletableFuture.completedFuture(outcome);
   }
 
-  private final class Wire implements Network {
-    private final Host host;
-
-    Wire(Host host) {
-      this.host = host;
-    }
-
-    @Override
-    public String self() {
-      return host.name;
-    }
-
-    @Override
-    public CompletableFuture<byte[]> call(
-        String node, Service service, byte[] message, long timeoutMillis) {
-      Decoder in = new Decoder(message);
-      assertEquals(shardOf(node), in.natural());
-      ReplicaRequest request = ReplicaRequest.decode(in);
-      return simulator.call(
-          host,
-          node,
-          request,
-          Math.min(timeoutMillis, 2_000),
-          ErrorCode.NODE_UNREACHABLE,
-          () -> deliver(node, request));
-    }
+  private Network network(Host host) {
+    return new SimulatedNetwork(simulator, host, 2_000, false, this::deliver);
   }
 
-  private final class Remote implements LedgerClient {
-    private final Host host;
-    private Catalog latest;
-
+  private final class Remote extends SimulatedClient {
     Remote(Host host) {
-      this.host = host;
+      super(simulator, host);
     }
 
     private <T> CompletableFuture<T> lookUp(Supplier<CompletableFuture<T>> handler) {
-      return simulator.call(host, LEDGER, "look-up", 500, ErrorCode.LEDGER_UNREACHABLE, handler);
+      return lookUp(500, handler);
     }
 
     @Override
@@ -411,22 +383,14 @@ final class SimulatedCluster {
     }
 
     @Override
-    public Catalog latest() {
-      return latest;
-    }
-
-    @Override
     public CompletableFuture<Outcome> submit(Command command) {
       Executor delay =
           command instanceof Command.Commit && commitDelayMillis > 0
               ? task -> simulator.host(LEDGER).after(commitDelayMillis, task)
               : Runnable::run;
-      return simulator.call(
-          host,
-          LEDGER,
+      return send(
           command,
           500 + commitDelayMillis,
-          ErrorCode.WRITE_OUTCOME_UNKNOWN,
           () ->
               CompletableFuture.completedFuture(command)
                   .thenComposeAsync(SimulatedCluster.this::execute, delay));
@@ -448,16 +412,8 @@ final class SimulatedCluster {
     }
 
     @Override
-    public CompletableFuture<byte[]> keys(long version) {
-      throw new UnsupportedOperationException("only backups ask");
-    }
-
-    @Override
     public void listen(CommitListener listener) {
       ledger.listen(listener);
     }
-
-    @Override
-    public void close() {}
   }
 }

@@ -17,6 +17,8 @@ final class Simulator {
   /** What a test may pick to lose. */
   record Message(String from, String to, Object body) {}
 
+  static final String REPLY = "reply";
+
   private record Event(long millis, long order, Host host, Runnable task) {}
 
   /** One run of one process. Nothing happens in it once it is dead, or while it is paused. */
@@ -118,7 +120,7 @@ final class Simulator {
                   .get()
                   .whenComplete(
                       (reply, failure) -> {
-                        if (!lose.test(new Message(to, from.name, "reply"))) {
+                        if (!lose.test(new Message(to, from.name, REPLY))) {
                           from.after(
                               delay(),
                               failure == null

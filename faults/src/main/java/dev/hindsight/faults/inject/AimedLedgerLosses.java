@@ -106,7 +106,8 @@ final class AimedLedgerLosses {
     NodeChanges nodes =
         new NodeChanges(ledger.operator(), ledger.workload(), status, ledger.random());
     Map<String, String> heirs = new LinkedHashMap<>();
-    for (String node : status.names(each -> !each.shards().isEmpty() || !each.follows().isEmpty())) {
+    for (String node :
+        status.names(each -> !each.shards().isEmpty() || !each.follows().isEmpty())) {
       heirs.put(node, nodes.moveOff(node));
     }
     List<String> added = List.copyOf(heirs.values());

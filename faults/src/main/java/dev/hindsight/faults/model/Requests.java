@@ -147,7 +147,8 @@ public final class Requests {
                       block(List.of(quad((int) added, Ballast.triple(added)), receipt)));
           case Change.Memo(long number, String store) ->
               "INSERT DATA "
-                  + block(List.of(new Quad(store, "<~memo/%1$d> <~memo/%1$d> 1".formatted(number))));
+                  + block(
+                      List.of(new Quad(store, "<~memo/%1$d> <~memo/%1$d> 1".formatted(number))));
           case Change.Nothing _ -> "DELETE WHERE {?s <~nothing> ?o}";
           case Change.Restock restock -> Stock.body(restock);
           case Change.Load(Range added) -> lines(with(receipt, quads(added)));
