@@ -15,6 +15,7 @@ import dev.hindsight.core.Encoder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,7 @@ public record Dossier(
   public static final Dossier EMPTY =
       new Dossier(Mark.NONE, Layout.EMPTY, Map.of(), List.of(), new byte[0], List.of(), null, null);
 
-  /** Settings with such keys outlive a rebuild, which ends all others but holds and waivers. */
+  /** Settings with such keys outlive a rebuild, which ends all others but those of waivers. */
   public static final String LASTING_PREFIX = "revoked-root/";
 
   /**
@@ -159,7 +160,7 @@ public record Dossier(
         .map(RootHashes::afterRebuild)
         .filter(
             setting ->
-                Stream.of(LASTING_PREFIX, Hold.PREFIX, Waivers.KEY)
+                Stream.of(LASTING_PREFIX, Hold.PREFIX, Waivers.KEY, Weighed.KEY)
                     .anyMatch(setting.key()::startsWith))
         .distinct()
         .toList();
@@ -167,7 +168,49 @@ public record Dossier(
 
   /** Whether a store has been waived, whose last commits the ledger may then not know. */
   public boolean hasWaivers() {
-    return lasting.stream().anyMatch(setting -> setting.key().startsWith(Waivers.KEY));
+    return Waivers.in(layout, lastingByKey()) != 0;
+  }
+
+  private Map<String, String> lastingByKey() {
+    return lasting.stream().collect(Collectors.toMap(Change.Setting::key, Change.Setting::value));
+  }
+
+  /** The version that its homes are as of. In a waiver that lies before its mark. */
+  public long homesAt() {
+    Weighed weighed = hasWaivers() ? Weighed.in(lastingByKey()) : null;
+    return weighed == null ? mark.version() : weighed.through();
+  }
+
+  /**
+   * This answer of the ledger as a node keeps it in place of an earlier one. A waiver that began
+   * with no rebuild has no record of its homes' version, so the node carries its own over.
+   */
+  public Dossier succeeding(Dossier kept) {
+    if (!hasWaivers()) {
+      return this;
+    }
+    Weighed rebuilt = requireNonNullElse(Weighed.in(lastingByKey()), new Weighed(0, 0));
+    long own = kept.homesAt();
+    Weighed weighed = own < rebuilt.before() ? rebuilt : new Weighed(own, rebuilt.before());
+    return new Dossier(
+        mark,
+        layout,
+        drops,
+        Stream.concat(carriedOn(), Stream.of(weighed.asSetting())).toList(),
+        allHomes,
+        moreHomes,
+        proofs,
+        keys);
+  }
+
+  /** The settings that a rebuild takes over. */
+  public Stream<Change.Setting> carriedOn() {
+    return lasting.stream().filter(setting -> !setting.key().equals(Weighed.KEY));
+  }
+
+  /** Those of them that never end, so that a rebuild takes them from every dossier. */
+  public List<Change.Setting> permanent() {
+    return lasting.stream().filter(setting -> setting.key().startsWith(LASTING_PREFIX)).toList();
   }
 
   public static Map<Integer, Long> dropsIn(Catalog catalog) {
@@ -185,8 +228,8 @@ public record Dossier(
     return out.toBytes();
   }
 
-  /** Null unless it has all homes. */
-  public @Nullable GraphHomes homes() {
+  /** The homes in the stores that a layout has too. Null unless it has all homes. */
+  public @Nullable GraphHomes homesIn(Layout later) {
     if (allHomes.length == 0) {
       return null;
     }
@@ -194,7 +237,16 @@ public record Dossier(
     for (byte[] more : moreHomes) {
       catalog = catalog.apply(CommitRecord.decode(new Decoder(more)));
     }
-    return catalog.homes();
+    Predicate<Store> known =
+        store ->
+            store.id() < later.stores().size()
+                && later.store(store.id()).name().equals(store.name());
+    return layout.stores().stream().allMatch(known)
+        ? catalog.homes()
+        : GraphHomes.of(
+            catalog.homes().entries().stream()
+                .filter(home -> known.test(layout.store(home.store())))
+                .toList());
   }
 
   /** The encoding runs to the end of its input, so nothing may follow it. */

@@ -2,6 +2,9 @@ package dev.hindsight.ledger;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import java.nio.ByteBuffer;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -34,6 +37,28 @@ public record KeyTable(Mark through, boolean all, byte[] keys) {
       }
     }
     return out.toBytes();
+  }
+
+  /**
+   * Its keys, after those of another table whose writes changed no store. Any other key of that
+   * table may be of a write that was dropped.
+   */
+  public byte[] withStorelessOf(KeyTable other) {
+    Set<ByteBuffer> own =
+        IntStream.range(0, keys.length / KEY_BYTES)
+            .mapToObj(this::name)
+            .collect(Collectors.toSet());
+    long[] stores = storesOf(other.keys);
+    Encoder out = new Encoder();
+    IntStream.range(0, stores.length)
+        .filter(key -> stores[key] == 0 && !own.contains(other.name(key)))
+        .forEach(key -> out.raw(other.keys, key * KEY_BYTES, KEY_BYTES));
+    out.raw(keys, 0, keys.length);
+    return out.toBytes();
+  }
+
+  private ByteBuffer name(int key) {
+    return ByteBuffer.wrap(keys, key * KEY_BYTES, 2 * Long.BYTES);
   }
 
   public static byte[] ofBare(byte[] bare, long stores) {

@@ -34,10 +34,10 @@ public sealed interface Outcome {
    */
   record Incarnation(long incarnation, long lastCommit, long floor) implements Outcome {}
 
-  /** It has this version, but no store could note that, so it would not outlive the ledger. */
+  /** It has this version, but no store could note that, or not the one that it concerns. */
   record Unwitnessed(long version) implements Outcome {
     public String message() {
-      return "it is in force as version %d, but not yet safe without the ledger: no store answers"
+      return "it is in force as version %d, but not yet safe without the ledger: no store answers that could note it"
           .formatted(version);
     }
   }

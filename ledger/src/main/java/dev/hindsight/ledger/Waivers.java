@@ -2,7 +2,9 @@ package dev.hindsight.ledger;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Store;
+import java.util.Map;
 
 /**
  * The shards that the ledger went on without hearing from. The catalog may lack their last commits,
@@ -16,9 +18,13 @@ public final class Waivers {
 
   /** The mask of the waived stores. One that has been dropped since is not among them. */
   public static long in(Catalog catalog) {
+    return in(catalog.layout(), catalog.settings());
+  }
+
+  static long in(Layout layout, Map<String, String> settings) {
     long stores = 0;
-    for (Store store : catalog.layout().liveStores()) {
-      if (firstShard(catalog, store.id()).equals(catalog.settings().get(KEY + store.id()))) {
+    for (Store store : layout.liveStores()) {
+      if (firstShard(layout, store.id()).equals(settings.get(KEY + store.id()))) {
         stores |= store.mask();
       }
     }
@@ -35,12 +41,12 @@ public final class Waivers {
   }
 
   public static Change.Setting setting(Catalog catalog, int store, boolean waived) {
-    return new Change.Setting(KEY + store, waived ? firstShard(catalog, store) : "");
+    return new Change.Setting(KEY + store, waived ? firstShard(catalog.layout(), store) : "");
   }
 
   /** It tells a store from a later one of the same name. */
-  private static String firstShard(Catalog catalog, int store) {
-    return Integer.toString(catalog.layout().shardsOf(store).getFirst().id());
+  private static String firstShard(Layout layout, int store) {
+    return Integer.toString(layout.shardsOf(store).getFirst().id());
   }
 
   public static String explain(Store store) {

@@ -95,6 +95,11 @@ final class DossierFiles {
     return kept.mark();
   }
 
+  synchronized DossierSummary summary() {
+    return DossierSummary.of(
+        kept, homesBase != null, furthest.version(), provenAt, keys.through().version());
+  }
+
   /** {@link Mark#NONE} if it has no homes. */
   synchronized Mark homesThrough() {
     return homesBase == null ? Mark.NONE : kept.mark();
@@ -103,10 +108,6 @@ final class DossierFiles {
   /** What is written again with each change. */
   long addedBytes() {
     return kept.moreHomes().stream().mapToLong(homes -> homes.length).sum();
-  }
-
-  synchronized long provenAt() {
-    return provenAt;
   }
 
   synchronized void note(Mark mark) throws IOException {
@@ -118,7 +119,8 @@ final class DossierFiles {
   /**
    * Takes the ledger's answer to a request for the homes after {@link #homesThrough}, or for all.
    */
-  synchronized void note(Dossier answer) throws IOException {
+  synchronized void note(Dossier given) throws IOException {
+    Dossier answer = given.succeeding(kept);
     Folders.create(folder);
     Dossier.Proofs proofs = answer.proofs();
     if (proofs != null && answer.hasWaivers()) {

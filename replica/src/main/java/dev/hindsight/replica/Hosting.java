@@ -6,7 +6,6 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Eras;
-import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.Testimony;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.protocol.ReplicaRequest;
@@ -250,13 +249,7 @@ final class Hosting implements AutoCloseable {
         found.add(inventory(Integer.parseInt(name.substring(PREFIX.length())), survey));
       }
     }
-    return new LedgerRebuild.Answer(
-        layouts.newest(),
-        dossier.furthest().version(),
-        dossier.homesThrough().equals(Mark.NONE) ? -1 : dossier.noted().version(),
-        dossier.provenAt(),
-        dossier.keys().through().version(),
-        found);
+    return new LedgerRebuild.Answer(layouts.newest(), dossier.summary(), found);
   }
 
   private Inventory inventory(int shard, ReplicaRequest.Survey survey) throws IOException {

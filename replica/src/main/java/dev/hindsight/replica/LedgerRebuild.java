@@ -22,6 +22,7 @@ import dev.hindsight.ledger.Hold;
 import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.ShardCommits.Link;
+import dev.hindsight.ledger.Weighed;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.client.LedgerAdmin.ReplicaReport;
 import dev.hindsight.ledger.client.Restoration;
@@ -40,6 +41,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -50,30 +52,12 @@ import org.jspecify.annotations.Nullable;
 public final class LedgerRebuild {
   private static final long SURVEY_MILLIS = TimeUnit.MINUTES.toMillis(30);
 
-  /**
-   * A node's answer. It need not know a layout, since the ledger is down.
-   *
-   * @param furthest the version of the furthest mark that it has noted
-   * @param notedAt the version of its dossier, or -1 if it has none
-   * @param provenAt that of the dossier's proofs
-   * @param keyedAt that of its idempotency keys
-   */
-  record Answer(
-      Layout layout,
-      long furthest,
-      long notedAt,
-      long provenAt,
-      long keyedAt,
-      List<Inventory> shards) {
+  /** A node's answer. It need not know a layout, since the ledger is down. */
+  record Answer(Layout layout, DossierSummary dossier, List<Inventory> shards) {
     byte[] encode() {
       Encoder out = new Encoder();
       layout.encode(out);
-      return out.number(furthest)
-          .signed(notedAt)
-          .number(provenAt)
-          .number(keyedAt)
-          .list(shards, (_, shard) -> shard.encode(out))
-          .toBytes();
+      return dossier.encode(out).list(shards, (_, shard) -> shard.encode(out)).toBytes();
     }
 
     Witnesses.Logs logs() {
@@ -85,13 +69,7 @@ public final class LedgerRebuild {
 
     static Answer decode(byte[] reply) {
       Decoder in = new Decoder(reply);
-      return new Answer(
-          Layout.decode(in),
-          in.number(),
-          in.signed(),
-          in.number(),
-          in.number(),
-          in.list(Inventory::decode));
+      return new Answer(Layout.decode(in), DossierSummary.decode(in), in.list(Inventory::decode));
     }
   }
 
@@ -148,7 +126,7 @@ public final class LedgerRebuild {
     do {
       asked = layout;
       answers = survey(new ReplicaRequest.Survey(false, false, List.of()));
-      dossier = newest(answers, Answer::notedAt);
+      dossier = newest(answers, DossierSummary::notedAt);
       layout =
           Stream.concat(
                   Stream.of(layout, dossier.layout()),
@@ -157,8 +135,11 @@ public final class LedgerRebuild {
     } while (layout != asked);
     long survived = admin.stoppedAt(reports(answers).toList());
     Dossier.Proofs proofs =
-        requireNonNullElse(newest(answers, Answer::provenAt).proofs(), Dossier.Proofs.NONE);
-    KeyTable keys = requireNonNullElse(newest(answers, Answer::keyedAt).keys(), KeyTable.NONE);
+        requireNonNullElse(newest(answers, DossierSummary::provenAt).proofs(), Dossier.Proofs.NONE);
+    KeyTable keys =
+        requireNonNullElse(newest(answers, DossierSummary::keyedAt).keys(), KeyTable.NONE);
+    // A store that is back from a waiver may know later homes than the newest dossier does.
+    Dossier ofHomes = dossier.hasWaivers() ? newest(answers, DossierSummary::homesAt) : dossier;
     Mark mark =
         admin.markAfter(
             LongStream.concat(
@@ -166,7 +147,9 @@ public final class LedgerRebuild {
                         .flatMapToLong(
                             answer ->
                                 LongStream.of(
-                                    answer.furthest(), answer.provenAt(), answer.layout().epoch())),
+                                    answer.dossier().furthest(),
+                                    answer.dossier().provenAt(),
+                                    answer.layout().epoch())),
                     reports(answers).mapToLong(ReplicaReport::applied))
                 .max()
                 .orElse(0));
@@ -210,12 +193,14 @@ public final class LedgerRebuild {
                 Hold.among(dossier.lasting()),
                 absent.equals(Absent.NONE) ? Long.MAX_VALUE : survived)
             .command(
-                contents(layout, shards, dossier.homes()),
-                settings.isEmpty()
-                    ? settings
-                    : Stream.concat(dossier.lasting().stream(), settings.stream()).toList(),
+                contents(layout, shards, ofHomes.homesIn(layout)),
+                settings(
+                    settings, dossier, answers, new Weighed(ofHomes.homesAt(), mark.version())),
                 new Command.Renewal(
-                    mark, dossier.drops(), List.copyOf(absent.stores()), keys.keys())),
+                    mark,
+                    dossier.drops(),
+                    List.copyOf(absent.stores()),
+                    keys.withStorelessOf(requireNonNullElse(ofHomes.keys(), KeyTable.NONE)))),
         reports);
     return (long) staged.size() - committed.size();
   }
@@ -224,9 +209,27 @@ public final class LedgerRebuild {
     return shard < layout.shards().size() && absent.covers(layout, layout.shard(shard));
   }
 
-  private Dossier newest(Map<String, Answer> answers, ToLongFunction<Answer> version) {
+  /** The given ones, and those that outlive a rebuild. */
+  private List<Change.Setting> settings(
+      List<Change.Setting> given, Dossier newest, Map<String, Answer> answers, Weighed weighed) {
+    return given.isEmpty()
+        ? given
+        : Stream.of(
+                newest.carriedOn(),
+                answers.values().stream().flatMap(answer -> answer.dossier().permanent().stream()),
+                Stream.of(weighed.asSetting()),
+                given.stream())
+            .flatMap(Function.identity())
+            .distinct()
+            .toList();
+  }
+
+  private Dossier newest(Map<String, Answer> answers, ToLongFunction<DossierSummary> version) {
     return answers.entrySet().stream()
-        .max(Map.Entry.comparingByValue(Comparator.comparingLong(version)))
+        .max(
+            Comparator.comparing(
+                answer -> answer.getValue().dossier(),
+                Comparator.comparingLong(version).thenComparingLong(DossierSummary::notedAt)))
         .map(
             best ->
                 Dossier.decode(

@@ -57,7 +57,7 @@ final class LossRecord {
   private final List<Sent> writes = new ArrayList<>();
   private final Set<String> seen = new HashSet<>();
 
-  /** By key or name, the versions of what rested on dossiers alone when a client was told of it. */
+  /** By key, the versions of the writes that rested on dossiers alone when a query saw them. */
   private final Map<String, Long> noted = new HashMap<>();
 
   private final Map<String, Predicate<Catalog>> facts = new TreeMap<>();
@@ -100,15 +100,14 @@ final class LossRecord {
   }
 
   /**
-   * Nothing can save what only the dossiers of waived stores have, which is a known issue. The
-   * others have all up to this version.
+   * An unacknowledged write that a query saw is dropped if only the dossiers of waived stores prove
+   * it, which is a known issue. The others have all up to this version.
    */
   void waive(long notedByOthers) {
     noted.forEach(
         (name, version) -> {
           if (version > notedByOthers) {
             seen.remove(name);
-            facts.remove(name);
           }
         });
   }
@@ -147,7 +146,6 @@ final class LossRecord {
           if (outcome instanceof Outcome.Committed commit) {
             acknowledge(commit.version(), before);
             facts.put(name, holds);
-            noted.put(name, commit.version());
           }
         });
   }

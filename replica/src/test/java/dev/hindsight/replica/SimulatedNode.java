@@ -242,6 +242,7 @@ final class SimulatedNode {
               boolean all = answer.allHomes().length > 0;
               dossier =
                   answer
+                      .succeeding(dossier)
                       .with(
                           all ? answer.allHomes() : dossier.allHomes(),
                           all
@@ -303,10 +304,12 @@ final class SimulatedNode {
         });
     return new LedgerRebuild.Answer(
             layout,
-            furthest.version(),
-            dossier == Dossier.EMPTY ? -1 : dossier.mark().version(),
-            requireNonNullElse(dossier.proofs(), Dossier.Proofs.NONE).version(),
-            requireNonNullElse(dossier.keys(), KeyTable.NONE).through().version(),
+            DossierSummary.of(
+                dossier,
+                dossier != Dossier.EMPTY,
+                furthest.version(),
+                requireNonNullElse(dossier.proofs(), Dossier.Proofs.NONE).version(),
+                requireNonNullElse(dossier.keys(), KeyTable.NONE).through().version()),
             found)
         .encode();
   }

@@ -38,7 +38,7 @@ record Frame(Kind kind, int service, int id, byte[] body) {
 
   /** Names the protocol version, the cluster and the node that the caller means to reach. */
   static Frame hello(String cluster, String callee) {
-    return new Frame(Kind.HELLO, 0, 0, ("hindsight 5 " + cluster + " " + callee).getBytes(UTF_8));
+    return new Frame(Kind.HELLO, 0, 0, ("hindsight 6 " + cluster + " " + callee).getBytes(UTF_8));
   }
 
   static Frame failure(int id, HindsightException failure) {

@@ -4,63 +4,42 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecordBuilder;
-import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.Command.Holder;
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.ledger.NoMajority;
-import dev.hindsight.ledger.Outcome;
-import dev.hindsight.ledger.member.Courier;
 import dev.hindsight.wire.Network;
-import dev.hindsight.writer.protocol.ShardBatch;
 import dev.hindsight.writer.protocol.Timers;
 import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Stages and commits writes. It does no I/O of its own, so a simulation can drive it.
  *
- * <pre>
- * split --> stage --> commit --> announce, confirm, acknowledge
- *   ^         |         |  \--> no answer --> abort --> committed | not applied | unknown
- *   +---------+---------+  no majority, stale holders, stale epoch, moved graph
- * </pre>
- *
- * <p>While the process is busy, a small write's first round skips the staging: its record carries
- * all of it, and the ledger's leader may announce and confirm it too.
- *
- * <p>Each round has an id of its own, and the next begins only when the last one's id is certain
- * never to commit. So a write applies at most once. A load also outwaits a ledger that takes
- * nothing, and offers it the same commit again.
+ * <p>Each write is an {@link Attempt}. This holds what they share.
  */
 public final class Committer {
-  private static final long PATIENCE_MILLIS = 3_000;
-  private static final long ANSWER_MILLIS = 10_000;
-  private static final long LOAD_APPLYING_MILLIS = 300_000;
-  private static final long LAST_BACK_OFF_MILLIS = 200;
+  static final long PATIENCE_MILLIS = 3_000;
+  static final long ANSWER_MILLIS = 10_000;
 
-  private final Network network;
-  private final LedgerClient ledger;
-  private final Timers timers;
-  private final CopyHolders copies;
+  final Network network;
+  final LedgerClient ledger;
+  final Timers timers;
+  final CopyHolders copies;
+  final Laggards laggards = new Laggards();
+  final AnsweringShards answering = new AnsweringShards();
+  final WritesInFlight admission = new WritesInFlight();
+  final KnownCatalog catalogs;
+  final Acknowledgements acknowledgements;
+  volatile ObjLongConsumer<int[]> onConfirmed = (_, _) -> {};
   private final long origin;
   private final AtomicLong sequence = new AtomicLong();
-  private final Laggards laggards = new Laggards();
-  private final AnsweringShards answering = new AnsweringShards();
   private final WritePacing patience;
-  private final WritesInFlight admission = new WritesInFlight();
-  private final KnownCatalog catalogs;
-  private volatile ObjLongConsumer<int[]> onConfirmed = (_, _) -> {};
 
   /** The origin must be random. */
   public Committer(
@@ -72,6 +51,7 @@ public final class Committer {
     this.origin = origin;
     patience = new WritePacing(ledger.isRelayed(), timers.nowMillis());
     catalogs = new KnownCatalog(ledger, timers);
+    acknowledgements = new Acknowledgements(network, ledger, timers, laggards);
   }
 
   /** It is told the shards and the version of each write before that is acknowledged. */
@@ -83,10 +63,9 @@ public final class Committer {
   public CompletableFuture<Long> commit(Write write) {
     boolean busy = patience.isBusy(timers.nowMillis());
     boolean patient = patience.enter(timers.nowMillis());
-    Attempt attempt =
-        new Attempt(write, _ -> {}, PATIENCE_MILLIS, ANSWER_MILLIS, Runnable::run, patient);
-    attempt.maySkipStaging = busy;
-    CompletableFuture<Long> result = start(attempt);
+    CompletableFuture<Long> result =
+        new Attempt(this, write, _ -> {}, PATIENCE_MILLIS, ANSWER_MILLIS, Runnable::run, patient)
+            .start(busy);
     result.whenComplete((_, _) -> patience.leave(timers.nowMillis()));
     return result;
   }
@@ -104,14 +83,15 @@ public final class Committer {
       long patienceMillis,
       long answerMillis,
       Executor splitter) {
-    return start(
-        new Attempt(
+    return new Attempt(
+            this,
             write,
             addition,
             patienceMillis,
             Math.max(ANSWER_MILLIS, answerMillis),
             splitter,
-            false));
+            false)
+        .start(false);
   }
 
   /** Commits a record that changes no data, with a load's patience. */
@@ -125,14 +105,8 @@ public final class Committer {
         splitter);
   }
 
-  private CompletableFuture<Long> start(Attempt attempt) {
-    Catalog known = catalogs.recent();
-    if (known == null) {
-      attempt.refresh();
-    } else {
-      attempt.splitter.execute(() -> attempt.begin(known, false));
-    }
-    return attempt.result;
+  WriteId newId(Catalog catalog) {
+    return new WriteId(catalog.version(), origin, sequence.incrementAndGet());
   }
 
   KnownCatalog catalogs() {
@@ -143,45 +117,9 @@ public final class Committer {
     return laggards;
   }
 
-  /**
-   * The version of the write that had this idempotency key, if any, once that can be acknowledged.
-   */
+  /** See {@link Acknowledgements#recall}. */
   CompletableFuture<OptionalLong> recall(String idempotencyKey) {
-    return ledger
-        .submit(new Command.Recall(idempotencyKey))
-        .thenCompose(
-            outcome ->
-                switch (outcome) {
-                  case Outcome.Duplicate first -> confirm(first).thenApply(OptionalLong::of);
-                  case Outcome.Refused(Outcome.Reason reason, String message)
-                      when reason == Outcome.Reason.INVALID ->
-                      throw new HindsightException(ErrorCode.BAD_REQUEST, message);
-                  default -> CompletableFuture.completedFuture(OptionalLong.empty());
-                });
-  }
-
-  /** The gateway of the first try may have died before it could confirm it. */
-  private CompletableFuture<Long> confirm(Outcome.Duplicate first) {
-    int[] shards = first.unconfirmedShards().stream().mapToInt(Integer::intValue).toArray();
-    return confirm(first.version(), null, shards, null, ANSWER_MILLIS, false);
-  }
-
-  private CompletableFuture<Long> confirm(
-      long version,
-      @Nullable WriteId id,
-      int[] shards,
-      @Nullable Layout layout,
-      long answerMillis,
-      boolean patient) {
-    // A voter waits only some seconds for a commit, and may take longer to apply a load.
-    long patienceMillis =
-        answerMillis > ANSWER_MILLIS
-            ? Math.min(answerMillis, LOAD_APPLYING_MILLIS)
-            : PATIENCE_MILLIS;
-    Majorities.Limits limits =
-        new Majorities.Limits(timers.nowMillis() + patienceMillis, ANSWER_MILLIS, patient);
-    return new Confirmation(network, ledger, timers, laggards, version, id, shards, limits)
-        .run(layout);
+    return acknowledgements.recall(idempotencyKey);
   }
 
   /** Gives a failure before any commit the code that says so. Causes in the request keep theirs. */
@@ -195,334 +133,5 @@ public final class Committer {
         ? cause
         : new HindsightException(
             ErrorCode.WRITE_NOT_APPLIED, "the write was not applied: " + told.getMessage(), cause);
-  }
-
-  /** One id of a write, once it is ready to commit. An unstaged write has no staging. */
-  private record Round(@Nullable Staging staging, Layout layout, Command.Commit command) {
-    void announce(Network network, Outcome.Committed commit) {
-      if (staging == null) {
-        LeaderCourier.announce(network, layout, new Courier.Parcel(command.record(), commit));
-      } else {
-        staging.announce(commit);
-      }
-    }
-
-    void discard() {
-      if (staging != null) {
-        staging.discard();
-      }
-    }
-  }
-
-  /** One write. Its steps follow one another, so it needs no lock. */
-  private final class Attempt {
-    final CompletableFuture<Long> result = new CompletableFuture<>();
-    private final Write write;
-    private final Executor splitter;
-    private final Consumer<SplitWrite> addition;
-    private final long deadlineMillis;
-    private final long answerMillis;
-    private final long patienceMillis;
-    private final boolean patient;
-    private long lastOfferMillis;
-    private boolean maySkipStaging;
-    private boolean admitted;
-    private int rounds;
-
-    Attempt(
-        Write write,
-        Consumer<SplitWrite> addition,
-        long patienceMillis,
-        long answerMillis,
-        Executor splitter,
-        boolean patient) {
-      this.patient = patient;
-      this.answerMillis = answerMillis;
-      this.write = write;
-      this.splitter = splitter;
-      this.addition = addition;
-      this.patienceMillis = patienceMillis;
-      long now = timers.nowMillis();
-      deadlineMillis = now + patienceMillis;
-      // An offer needs time for its answer, so a small write gets no second one.
-      lastOfferMillis = now + answerMillis - ANSWER_MILLIS;
-    }
-
-    /**
-     * The longer an update takes from its reads to its commit, the more often it must run again.
-     */
-    private boolean isPatientBeforeCommit() {
-      return patient && write.reads() == null;
-    }
-
-    private boolean isCancelled() {
-      return write.cancelled().getAsBoolean();
-    }
-
-    private void endCancelled() {
-      recallOrGiveUp(new HindsightException(ErrorCode.CANCELLED, "the write was cancelled"));
-    }
-
-    /** Repeats a step later, if the ledger certainly did not take it and there is time. */
-    private boolean offersAgain(Throwable failure, Runnable step) {
-      ErrorCode code = HindsightException.of(failure).code();
-      if (code != ErrorCode.LEDGER_UNREACHABLE && code != ErrorCode.STORE_UNREACHABLE) {
-        return false;
-      }
-      long now = timers.nowMillis();
-      lastOfferMillis = Math.min(lastOfferMillis, now + patienceMillis);
-      if (now + LAST_BACK_OFF_MILLIS > lastOfferMillis) {
-        return false;
-      }
-      timers.after(LAST_BACK_OFF_MILLIS, step);
-      return true;
-    }
-
-    void refresh() {
-      catalogs
-          .snapshot()
-          .whenComplete(
-              (catalog, failure) -> {
-                if (failure == null) {
-                  splitter.execute(() -> begin(catalog, true));
-                } else if (isCancelled() || !offersAgain(failure, this::refresh)) {
-                  giveUp(failure);
-                }
-              });
-    }
-
-    void begin(Catalog catalog, boolean fresh) {
-      if (isCancelled()) {
-        endCancelled();
-        return;
-      }
-      WriteId id = new WriteId(catalog.version(), origin, sequence.incrementAndGet());
-      SplitWrite split;
-      try {
-        split = new SplitWrite(catalog, write);
-        addition.accept(split);
-        split.requireUnheld();
-
-        admit(catalog.layout(), split.stores());
-      } catch (RuntimeException failure) {
-        // Whatever an old catalog has against the write may no longer hold.
-        if (!fresh && HindsightException.of(failure).code() != ErrorCode.OVERLOADED) {
-          refresh();
-        } else {
-          giveUp(failure);
-        }
-        return;
-      }
-
-      List<ShardBatch> carried = split.carried(copies);
-      if (maySkipStaging
-          && rounds == 0
-          && split.fitsInRecord(carried)
-          && answering.relyOn(split.shards(), timers.nowMillis())) {
-        submit(new Round(null, split.layout(), command(split, id, carried, List.of())));
-      } else {
-        stage(split, id, carried);
-      }
-    }
-
-    private void stage(SplitWrite split, WriteId id, List<ShardBatch> carried) {
-      Staging staging =
-          new Staging(
-              network,
-              timers,
-              laggards,
-              split,
-              id,
-              new Majorities.Limits(deadlineMillis, answerMillis, isPatientBeforeCommit()));
-      CompletableFuture<List<Holder>> staged = staging.start();
-      if (carried.stream().anyMatch(part -> part.batch().hasFiles())) {
-        CompletableFuture<?> expected = copies.expect(carried);
-        staged = staged.thenCompose(holders -> expected.thenApply(_ -> holders));
-      }
-      staged
-          .thenApplyAsync(holders -> command(split, id, carried, holders), splitter)
-          .whenComplete(
-              (command, failure) -> {
-                if (isCancelled()) {
-                  staging.discard();
-                  endCancelled();
-                } else if (failure == null) {
-                  submit(new Round(staging, split.layout(), command));
-                } else {
-                  staging.discard();
-                  retry(HindsightException.of(failure));
-                }
-              });
-    }
-
-    private void admit(Layout layout, long stores) {
-      if (!admitted) {
-        long bytes = write.quadBytes();
-        admission.enter(layout, stores, bytes);
-        admitted = true;
-        result.whenComplete((_, _) -> admission.leave(stores, bytes));
-      }
-    }
-
-    private Command.Commit command(
-        SplitWrite split, WriteId id, List<ShardBatch> carried, List<Holder> holders) {
-      return new Command.Commit(
-          split.record(id).carrying(ShardBatch.encode(carried)),
-          split.layout().epoch(),
-          holders,
-          write.reads(),
-          write.idempotencyKey(),
-          List.copyOf(split.homeless()));
-    }
-
-    private void submit(Round round) {
-      (isPatientBeforeCommit()
-              ? ledger.submitPatiently(round.command)
-              : ledger.submit(round.command))
-          .whenComplete(
-              (outcome, failure) -> {
-                if (failure == null) {
-                  conclude(round, outcome);
-                  return;
-                }
-                if (!isCancelled() && offersAgain(failure, () -> submit(round))) {
-                  return;
-                }
-                HindsightException cause = HindsightException.of(failure);
-                if (cause.code() == ErrorCode.LEDGER_UNREACHABLE
-                    || cause.code() == ErrorCode.OVERLOADED) {
-                  round.discard();
-                  giveUp(cause);
-                } else if (reason(cause) instanceof NoMajority && answerMillis == ANSWER_MILLIS) {
-                  // It would be in vain to wait for this, which may still keep a late copy out.
-                  ledger.submit(new Command.Abort(round.command.record().id()));
-                  unknown(cause.getMessage());
-                } else {
-                  settle(round, cause);
-                }
-              });
-    }
-
-    /** Makes an unknown outcome known, if the ledger can be reached after all. */
-    private void settle(Round round, HindsightException cause) {
-      ledger
-          .submit(new Command.Abort(round.command.record().id()))
-          .whenComplete(
-              (outcome, failure) -> {
-                if (outcome instanceof Outcome.Committed
-                    || (outcome instanceof Outcome.Refused refused
-                        && refused.reason() == Outcome.Reason.ABORTED)) {
-                  conclude(round, outcome);
-                } else if (failure == null
-                    || !offersAgain(reason(failure), () -> settle(round, cause))) {
-                  unknown(cause.getMessage());
-                }
-              });
-    }
-
-    private static Throwable reason(Throwable failure) {
-      return HindsightException.of(failure).getCause() instanceof NoMajority lacking
-          ? lacking
-          : failure;
-    }
-
-    private void conclude(Round round, Outcome outcome) {
-      int[] shards = round.command.record().shards();
-      switch (outcome) {
-        case Outcome.Delivered(long version) ->
-            endWith(shards, CompletableFuture.completedFuture(version));
-        case Outcome.Committed commit -> {
-          try {
-            round.announce(network, commit);
-          } finally {
-            endWith(
-                shards,
-                confirm(
-                    commit.version(),
-                    round.command.record().id(),
-                    shards,
-                    round.layout,
-                    answerMillis,
-                    patient));
-          }
-        }
-        case Outcome.Duplicate first -> {
-          round.discard();
-          endWith(confirm(first));
-        }
-        case Outcome.Refused(Outcome.Reason reason, String message) -> {
-          round.discard();
-          switch (reason) {
-            case READ_CHANGED -> giveUp(new ReadsChanged(message));
-            case INVALID -> giveUp(new HindsightException(ErrorCode.BAD_REQUEST, message));
-            default -> retry(new HindsightException(ErrorCode.NOT_READY, message));
-          }
-        }
-        case Outcome.Unwitnessed unsafe -> unknown(unsafe.message());
-        default -> unknown("the ledger answered " + outcome);
-      }
-    }
-
-    private void retry(HindsightException cause) {
-      // A first refusal may only mean an old catalog, however long it took to come.
-      if (cause.code() == ErrorCode.OVERLOADED
-          || (timers.nowMillis() >= deadlineMillis
-              && (rounds > 0 || cause.code() == ErrorCode.STORE_UNREACHABLE))) {
-        recallOrGiveUp(cause);
-      } else if (rounds++ == 0) {
-        refresh();
-      } else {
-        timers.after(Math.min(LAST_BACK_OFF_MILLIS, 10L * rounds * rounds), this::refresh);
-      }
-    }
-
-    /** A repeat of a write that has committed needs no store. */
-    private void recallOrGiveUp(HindsightException cause) {
-      if (write.idempotencyKey().isEmpty() || cause.code() == ErrorCode.OVERLOADED) {
-        giveUp(cause);
-        return;
-      }
-      ledger
-          .submit(new Command.Recall(write.idempotencyKey()))
-          .whenComplete(
-              (outcome, _) -> {
-                if (outcome instanceof Outcome.Duplicate first) {
-                  endWith(confirm(first));
-                } else {
-                  giveUp(cause);
-                }
-              });
-    }
-
-    private void endWith(int[] shards, CompletableFuture<Long> confirmed) {
-      endWith(
-          confirmed.thenApply(
-              version -> {
-                answering.confirmed(shards, timers.nowMillis());
-                onConfirmed.accept(shards, version);
-                return version;
-              }));
-    }
-
-    private void endWith(CompletableFuture<Long> confirmed) {
-      confirmed.whenComplete(
-          (version, failure) -> {
-            if (failure == null) {
-              result.complete(version);
-            } else {
-              result.completeExceptionally(failure);
-            }
-          });
-    }
-
-    private void giveUp(Throwable cause) {
-      result.completeExceptionally(notApplied(cause));
-    }
-
-    private void unknown(String why) {
-      result.completeExceptionally(
-          new HindsightException(
-              ErrorCode.WRITE_OUTCOME_UNKNOWN, "the write may or may not be applied: " + why));
-    }
   }
 }

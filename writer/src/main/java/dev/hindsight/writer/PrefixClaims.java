@@ -47,14 +47,14 @@ final class PrefixClaims {
       if (claims.isEmpty()) {
         return catalog;
       }
-      Fiber.await(claim(claims));
+      Fiber.await(claim(claims, Write.EMPTY));
     }
   }
 
-  /** Commits some claims, and gives the version. */
-  CompletableFuture<Long> claim(List<GraphHomes.Claim> claims) {
+  /** Commits some claims with a write of no quads, and gives the version. */
+  CompletableFuture<Long> claim(List<GraphHomes.Claim> claims, Write rest) {
     return committer.commit(
-        Write.EMPTY,
+        rest,
         split ->
             split.describe(
                 (catalog, record) -> {

@@ -104,7 +104,12 @@ public final class Writer implements AutoCloseable {
 
   /** Makes a store the home of all new graphs under a prefix. It fails like {@link #write}. */
   public CompletableFuture<Long> claim(GraphHomes.Claim claim) {
-    return claims.claim(List.of(claim));
+    return claim(claim, "");
+  }
+
+  /** The same under an idempotency key. */
+  public CompletableFuture<Long> claim(GraphHomes.Claim claim, String key) {
+    return claims.claim(List.of(claim), Write.EMPTY.withIdempotencyKey(key));
   }
 
   /**

@@ -26,7 +26,6 @@ import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
-import dev.hindsight.ledger.Waivers;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.replica.LedgerRebuild;
 import dev.hindsight.storage.ShardChange;
@@ -74,7 +73,7 @@ class LostHistoryTest {
     Files.move(folder.resolve("old"), folder.resolve("ledger"));
   }
 
-  private static LedgerAdmin admin(SmallCluster cluster) {
+  static LedgerAdmin admin(SmallCluster cluster) {
     return new LedgerAdmin(cluster.networks.start("admin"), HUB);
   }
 
@@ -97,7 +96,7 @@ class LostHistoryTest {
     rebuild(cluster, SmallCluster.LAYOUT);
   }
 
-  private static Catalog catalog(SmallCluster cluster) {
+  static Catalog catalog(SmallCluster cluster) {
     return cluster.ledger().snapshot().join();
   }
 
@@ -340,30 +339,6 @@ class LostHistoryTest {
       List.of("a", "b").forEach(cluster.networks::stop);
       assertEquals(503, client.send("DELETE", "/tokens/ann").status());
       assertEquals(503, client.send("DELETE", "/tokens/ann").status());
-    }
-  }
-
-  /** The other store would have had it within ten seconds of its return. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aClaimThatOnlyAWaivedStoreNotedComesBackWithIt() throws Exception {
-    try (SmallCluster cluster = new SmallCluster(folder)) {
-      Client client = cluster.gateway();
-      cluster.networks.isolate("a");
-      client.send("POST", "/claim?store=b&prefix=urn:patient:").ok();
-    }
-    loseLedger();
-    try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
-      LedgerRebuild.run(
-          cluster.networks.start("rebuilder"),
-          HUB,
-          SmallCluster.LAYOUT,
-          new LedgerRebuild.Absent(Set.of(), Set.of("b")),
-          List.of());
-    }
-    try (SmallCluster cluster = new SmallCluster(folder)) {
-      SmallCluster.await(() -> !asksForRebuild(cluster) && Waivers.in(catalog(cluster)) == 0);
-      assertEquals(1, catalog(cluster).home(Term.iri("urn:patient:9")));
     }
   }
 

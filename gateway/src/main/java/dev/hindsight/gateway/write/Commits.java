@@ -37,7 +37,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -345,9 +344,7 @@ public final class Commits {
     call.rights().requireAdmin();
     call.exchange().notes().putAll(Map.of("store", store.name(), "prefix", prefix.toString()));
     GraphHomes.Claim claim = new GraphHomes.Claim(prefix, store.id());
-    AtomicLong version = new AtomicLong();
-    return once(() -> version.set(decide(() -> call.backend().writer().claim(claim))))
-        .orElseGet(version::get);
+    return unlessRepeated(() -> decide(() -> call.backend().writer().claim(claim, key)));
   }
 
   /**

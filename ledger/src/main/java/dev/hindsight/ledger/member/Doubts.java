@@ -42,7 +42,7 @@ final class Doubts {
 
   /** Says whether the node seems to know more. For any thread. */
   boolean weigh(String node, Testimony testimony) {
-    boolean more = machine.read(LedgerState::standing).lacks(testimony);
+    boolean more = machine.read(LedgerState::standing).lacks(node, testimony);
     if (more) {
       put(node, new Command.Objection(node, testimony));
     }

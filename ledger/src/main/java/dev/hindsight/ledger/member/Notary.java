@@ -5,6 +5,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Testimony;
+import dev.hindsight.ledger.state.Concern;
 import dev.hindsight.ledger.state.LedgerState;
 import dev.hindsight.ledger.state.Standing;
 import java.util.ArrayList;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds back the leader's answer to a <i>fact</i> until a majority of some shard has noted it in a
  * {@link Dossier}. A roll call and a rebuild hear a majority of every shard, so they meet it, and
- * any one store that is up will do. One round serves all who wait. Thread-safe.
+ * any one store that is up will do. A store's homes must also be noted by that store, since the
+ * others may be lost for good. Thread-safe.
  */
 final class Notary {
   private static final int SHARDS_ASKED_FIRST = 4;
@@ -30,9 +32,8 @@ final class Notary {
   private final Witnesses witnesses;
   private final AppliedState machine;
   private final Executor later;
-  private volatile long notedThrough;
-  private boolean asking;
-  private @Nullable CompletableFuture<Boolean> next;
+  private final Rounds ofAnyStore = new Rounds(-1);
+  private final Map<Integer, Rounds> ofStores = new ConcurrentHashMap<>();
 
   Notary(Witnesses witnesses, AppliedState machine) {
     this(
@@ -57,12 +58,24 @@ final class Notary {
           case Outcome.Duplicate first -> first.version();
           default -> 0;
         };
-    if (version <= notedThrough || !machine.read(state -> state.mayBeFact(version))) {
+    Concern concern = version == 0 ? null : machine.read(state -> state.concernOf(version));
+    if (concern == null) {
       return outcome;
     }
-    return outcome.thenCombine(
-        note(),
-        (told, noted) -> noted || !needsWitness(command) ? told : new Outcome.Unwitnessed(version));
+    CompletableFuture<Boolean> safe =
+        ofAnyStore.reach(version).thenApply(noted -> noted || !needsWitness(command));
+    for (long rest = concern.stores(); rest != 0; rest &= rest - 1) {
+      boolean needed = (concern.unwritten() & Long.lowestOneBit(rest)) != 0;
+      // Other commands share the answer, so a silent store is not waited for. The writer asks
+      // again.
+      CompletableFuture<Boolean> noted =
+          ofStores
+              .computeIfAbsent(Long.numberOfTrailingZeros(rest), store -> new Rounds(1L << store))
+              .reach(version)
+              .applyToEither(CompletableFuture.supplyAsync(() -> false, later), inTime -> inTime);
+      safe = safe.thenCombine(noted, (others, own) -> others && (own || !needed));
+    }
+    return outcome.thenCombine(safe, (told, may) -> may ? told : new Outcome.Unwitnessed(version));
   }
 
   /**
@@ -79,44 +92,57 @@ final class Notary {
 
   /** Sees to the facts that nobody waits for, or that found no store. */
   void catchUp() {
-    if (machine.read(LedgerState::lastFact) > notedThrough) {
-      note();
-    }
+    ofAnyStore.reach(machine.read(LedgerState::lastFact));
   }
 
-  /** Whether all facts so far have been noted. */
-  private CompletableFuture<Boolean> note() {
-    CompletableFuture<Boolean> noted;
-    synchronized (this) {
-      noted = next == null ? new CompletableFuture<>() : next;
-      next = noted;
-    }
-    beginRound();
-    return noted;
-  }
+  /** Asks the shards of some stores. One round is out at a time, and serves all who wait. */
+  private final class Rounds {
+    private final long stores;
+    private volatile long notedThrough;
+    private boolean asking;
+    private @Nullable CompletableFuture<Boolean> next;
 
-  private void beginRound() {
-    CompletableFuture<Boolean> noted;
-    synchronized (this) {
-      if (asking || next == null) {
-        return;
+    Rounds(long stores) {
+      this.stores = stores;
+    }
+
+    /** Whether the facts through a version have been noted. */
+    CompletableFuture<Boolean> reach(long version) {
+      if (version <= notedThrough) {
+        return CompletableFuture.completedFuture(true);
       }
-      asking = true;
-      noted = next;
-      next = null;
+      CompletableFuture<Boolean> noted;
+      synchronized (this) {
+        noted = next == null ? new CompletableFuture<>() : next;
+        next = noted;
+      }
+      beginRound();
+      return noted;
     }
-    Round round = machine.read(state -> new Round(state.standing(), state.lastFact()));
-    round
-        .run()
-        .thenAccept(
-            enough -> {
-              synchronized (this) {
-                notedThrough = enough ? round.fact : notedThrough;
-                asking = false;
-              }
-              noted.complete(enough);
-              beginRound();
-            });
+
+    private void beginRound() {
+      CompletableFuture<Boolean> noted;
+      synchronized (this) {
+        if (asking || next == null) {
+          return;
+        }
+        asking = true;
+        noted = next;
+        next = null;
+      }
+      Round round = machine.read(state -> new Round(state.standing(), state.lastFact()));
+      round
+          .run(stores)
+          .thenAccept(
+              enough -> {
+                synchronized (this) {
+                  notedThrough = enough ? round.fact : notedThrough;
+                  asking = false;
+                }
+                noted.complete(enough);
+                beginRound();
+              });
+    }
   }
 
   private final class Round {
@@ -130,10 +156,11 @@ final class Notary {
       this.fact = fact;
     }
 
-    CompletableFuture<Boolean> run() {
+    CompletableFuture<Boolean> run(long stores) {
       // Each store's first shard comes first.
       List<Shard> shards =
           ledger.catalog().layout().shards().stream()
+              .filter(shard -> (stores >>> shard.store() & 1) != 0)
               .filter(shard -> !shard.retired() && !ledger.isWaived(shard))
               .sorted(Comparator.comparingLong(Shard::fromKey))
               .toList();

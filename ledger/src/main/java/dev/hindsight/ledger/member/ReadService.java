@@ -9,7 +9,6 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Dossier;
-import dev.hindsight.ledger.Eras;
 import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.protocol.Feed;
@@ -19,7 +18,9 @@ import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Pacer;
 import dev.hindsight.ledger.state.Codec;
+import dev.hindsight.ledger.state.LedgerState;
 import dev.hindsight.ledger.state.ShardHistory;
+import dev.hindsight.ledger.state.Standing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -153,9 +154,10 @@ final class ReadService {
 
   /** A node is never given less than it has noted. */
   CompletableFuture<byte[]> dossier(Dossier.Request request) {
-    Catalog applied = machine.catalog();
-    if (applied.version() < request.leastVersion()
-        || !Eras.of(applied).includes(request.testimony().mark(), applied.version())) {
+    // Its answer takes the place of all that the node has noted.
+    Standing applied = machine.read(LedgerState::standing);
+    if (applied.catalog().version() < request.leastVersion()
+        || applied.lacks(request.node(), request.testimony().mark())) {
       throw new HindsightException(
           ErrorCode.NOT_READY, "the member knows less than " + request.node());
     }

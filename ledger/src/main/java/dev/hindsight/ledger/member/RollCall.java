@@ -74,7 +74,7 @@ final class RollCall {
   /** The nodes that seem to know more than the ledger. */
   List<Command.Objection> objections(Standing ledger) {
     return heard.entrySet().stream()
-        .filter(answer -> ledger.lacks(answer.getValue()))
+        .filter(answer -> ledger.lacks(answer.getKey(), answer.getValue()))
         .map(answer -> new Command.Objection(answer.getKey(), answer.getValue()))
         .toList();
   }

@@ -23,9 +23,11 @@ final class Facts {
 
   private static final int MOST_KEPT = 16_384;
   private static final long MOST_BYTES = 16 << 20;
-  private static final byte[] NO_HOMES = {};
+  private static final Fact PLAIN = new Fact(new byte[0], Concern.NONE);
 
-  private final TreeMap<Long, byte[]> homesByVersion = new TreeMap<>();
+  private record Fact(byte[] homes, Concern concern) {}
+
+  private final TreeMap<Long, Fact> byVersion = new TreeMap<>();
   private long forgottenThrough;
   private long last;
   private long lastKeyed;
@@ -48,7 +50,7 @@ final class Facts {
   void keyed(long version) {
     lastKeyed = version;
     if (last < version) {
-      add(version, NO_HOMES);
+      add(version, PLAIN);
     }
   }
 
@@ -64,38 +66,42 @@ final class Facts {
   /** Notes a change if it is a fact. */
   void weigh(Change change, Catalog before, Catalog after) {
     lastProving = change.equals(Dossier.PROVE) ? after.version() : lastProving;
-    if (change instanceof CommitRecord record && after.homes() != before.homes()) {
-      Encoder out = new Encoder();
-      new CommitRecord(record.id(), new int[0], record.graphs(), List.of(), 0).encode(out);
-      add(after.version(), out.toBytes());
-    } else if (switch (change) {
-      case CommitRecord record -> record.shards().length == 0;
-      case Change.Setting setting -> PASSING.stream().noneMatch(setting.key()::startsWith);
-      case LayoutChange _ -> true;
-    }) {
-      add(after.version(), NO_HOMES);
+    switch (change) {
+      case CommitRecord record when after.homes() != before.homes() -> {
+        Encoder out = new Encoder();
+        new CommitRecord(record.id(), new int[0], record.graphs(), List.of(), 0).encode(out);
+        add(after.version(), new Fact(out.toBytes(), Concern.of(record, after.layout())));
+      }
+      case CommitRecord record when record.shards().length == 0 ->
+          add(after.version(), new Fact(PLAIN.homes, Concern.of(record, after.layout())));
+      case CommitRecord _ -> {}
+      case Change.Setting setting when PASSING.stream().anyMatch(setting.key()::startsWith) -> {}
+      case Change.Setting _, LayoutChange _ -> add(after.version(), PLAIN);
     }
   }
 
-  private void add(long version, byte[] homes) {
+  private void add(long version, Fact fact) {
     last = version;
-    while (homesByVersion.size() >= MOST_KEPT || bytes > MOST_BYTES) {
-      forgottenThrough = homesByVersion.firstKey();
-      bytes -= homesByVersion.pollFirstEntry().getValue().length;
+    while (byVersion.size() >= MOST_KEPT || bytes > MOST_BYTES) {
+      forgottenThrough = byVersion.firstKey();
+      bytes -= byVersion.pollFirstEntry().getValue().homes.length;
     }
-    homesByVersion.put(version, homes);
-    bytes += homes.length;
+    byVersion.put(version, fact);
+    bytes += fact.homes.length;
   }
 
-  boolean mayInclude(long version) {
-    return version <= forgottenThrough || homesByVersion.containsKey(version);
+  /** Null if the version is certainly no fact. */
+  @Nullable Concern concernOf(long version) {
+    Fact fact = byVersion.getOrDefault(version, version <= forgottenThrough ? PLAIN : null);
+    return fact == null ? null : fact.concern;
   }
 
   /** The records that changed homes after a version, or null if they are forgotten. */
   @Nullable List<byte[]> homesAfter(long version) {
     return version < forgottenThrough
         ? null
-        : homesByVersion.tailMap(version, false).values().stream()
+        : byVersion.tailMap(version, false).values().stream()
+            .map(Fact::homes)
             .filter(homes -> homes.length > 0)
             .toList();
   }

@@ -25,6 +25,7 @@ import dev.hindsight.ledger.Waivers;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ledger's state machine. It has no clock, randomness or I/O: the same commands in the same
@@ -89,8 +90,9 @@ public final class LedgerState {
     return books.facts.last();
   }
 
-  public boolean mayBeFact(long version) {
-    return books.facts.mayInclude(version);
+  /** Null if the version is certainly no fact. */
+  public @Nullable Concern concernOf(long version) {
+    return books.facts.concernOf(version);
   }
 
   /** What it gives does the slow part, on any thread. */

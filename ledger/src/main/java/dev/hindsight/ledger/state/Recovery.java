@@ -59,7 +59,7 @@ final class Recovery {
   }
 
   Outcome object(String node, Testimony testimony) {
-    if (books.standing().lacks(testimony)) {
+    if (books.standing().lacks(node, testimony)) {
       objector = objector.isEmpty() ? node : objector;
       objectedThrough = Math.max(objectedThrough, testimony.furthest());
     }

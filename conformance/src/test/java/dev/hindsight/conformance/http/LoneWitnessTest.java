@@ -1,0 +1,168 @@
+package dev.hindsight.conformance.http;
+
+import static dev.hindsight.conformance.http.LostHistoryTest.admin;
+import static dev.hindsight.conformance.http.LostHistoryTest.catalog;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.conformance.TestFolders;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.Term;
+import dev.hindsight.ledger.Dossier;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.Waivers;
+import dev.hindsight.ledger.client.LedgerAdmin;
+import dev.hindsight.ledger.protocol.MemberStatus;
+import dev.hindsight.replica.LedgerRebuild;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What one store alone has noted, when the ledger is lost and that store is waived. */
+@Timeout(240)
+class LoneWitnessTest {
+  private static final String UPDATE = "application/sparql-update";
+  private static final String CLAIM = "/claim?store=b&prefix=urn:patient:";
+  private static final Change.Setting REVOKED =
+      new Change.Setting(Dossier.LASTING_PREFIX + "v1/hash", "revoked");
+
+  @TempDir Path folder;
+
+  private static void rebuild(SmallCluster cluster, String... waived) {
+    LedgerRebuild.run(
+        cluster.networks.start("rebuilder"),
+        List.of("hub"),
+        SmallCluster.LAYOUT,
+        new LedgerRebuild.Absent(Set.of(), Set.of(waived)),
+        List.of(new Change.Setting("new", "set")));
+  }
+
+  /** Once it is acknowledged, that store's dossier is of the present ledger. */
+  private static void haveNoted(SmallCluster cluster) {
+    cluster.ledger().amend(new Change.Setting("noted", "yes")).join();
+  }
+
+  private void loseLedgerAndWaiveB() throws Exception {
+    Folders.delete(folder.resolve("ledger"));
+    try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
+      rebuild(cluster, "b");
+      haveNoted(cluster);
+    }
+  }
+
+  /** Does what the ledger asks for, if anything, and says whether that was a rebuild. */
+  private static boolean endWaiver(SmallCluster cluster) {
+    LedgerAdmin admin = admin(cluster);
+    LedgerClient ledger = cluster.ledger();
+    BooleanSupplier asks =
+        () ->
+            admin.statuses().stream()
+                .map(MemberStatus::state)
+                .anyMatch(state -> state.contains("a rebuild"));
+    SmallCluster.await(
+        () ->
+            asks.getAsBoolean()
+                || ledger
+                    .snapshot()
+                    .handle((now, _) -> now != null && Waivers.in(now) == 0)
+                    .join());
+    boolean asked = asks.getAsBoolean();
+    if (asked) {
+      rebuild(cluster);
+    }
+    return asked;
+  }
+
+  private static List<Integer> homes(Catalog catalog, String... graphs) {
+    return Stream.of(graphs).map(Term::iri).map(catalog::home).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"one rebuild", "two rebuilds", "an old ledger"})
+  void whatOnlyAWaivedStoreNotedComesBackWithIt(String way) throws Exception {
+    String mark =
+        "INSERT { <urn:s> <urn:marked> 1 } WHERE { GRAPH <urn:store:b> { ?s <urn:p> 1 } }";
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      client.send("POST", "/claim?store=a&prefix=urn:public:").ok();
+      cluster.networks.isolate("a");
+      haveNoted(cluster);
+      TestFolders.copy(folder.resolve("ledger"), folder.resolve("old"));
+      client.send("POST", CLAIM).ok();
+      client.send("POST", "/update?store=b", UPDATE, "CREATE GRAPH <urn:created>").ok();
+      client.with("Idempotency-Key", "matches nothing").update(mark).ok();
+      cluster.ledger().amend(REVOKED).join();
+    }
+    if (way.equals("an old ledger")) {
+      Folders.delete(folder.resolve("ledger"));
+      Files.move(folder.resolve("old"), folder.resolve("ledger"));
+      try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
+        admin(cluster).override(Set.of("b"));
+        haveNoted(cluster);
+      }
+    } else {
+      loseLedgerAndWaiveB();
+    }
+    if (way.equals("two rebuilds")) {
+      loseLedgerAndWaiveB();
+    }
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      endWaiver(cluster);
+      Catalog catalog = catalog(cluster);
+      assertEquals(
+          List.of(0, 1, 1), homes(catalog, "urn:public:9", "urn:patient:9", "urn:created"));
+      assertEquals(REVOKED.value(), catalog.settings().get(REVOKED.key()));
+      Client client = cluster.gateway();
+      client.update("INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:p> 1 } }").ok();
+      client.with("Idempotency-Key", "matches nothing").update(mark).ok();
+      assertEquals(List.of(), client.rows("SELECT ?o { ?s <urn:marked> ?o }"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWaivedStoreThatKnowsLessTakesNothingAway(boolean lostAgain) throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      client.send("POST", CLAIM).ok();
+      cluster.networks.isolate("b");
+      client.send("POST", "/claim?store=a&prefix=urn:public:").ok();
+    }
+    loseLedgerAndWaiveB();
+    if (lostAgain) {
+      Folders.delete(folder.resolve("ledger"));
+    }
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      assertEquals(lostAgain, endWaiver(cluster));
+      assertEquals(List.of(0, 1), homes(catalog(cluster), "urn:public:9", "urn:patient:9"));
+    }
+  }
+
+  /** The other store could be lost for good with the ledger, while this one has lost nothing. */
+  @Test
+  void aHomeIsNotAcknowledgedUntilItsOwnStoreHasNotedIt() throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      cluster.networks.stop("b");
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertEquals(503, client.with("Idempotency-Key", "k").send("POST", CLAIM).status());
+      }
+      assertEquals(
+          503, client.send("POST", "/update?store=b", UPDATE, "CREATE GRAPH <urn:new>").status());
+      client.send("POST", "/claim?store=a&prefix=urn:public:").ok();
+      client.update("CREATE GRAPH <urn:open>").ok();
+    }
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      cluster.gateway().with("Idempotency-Key", "k").send("POST", CLAIM).ok();
+    }
+  }
+}

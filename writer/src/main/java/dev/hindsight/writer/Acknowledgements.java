@@ -1,0 +1,66 @@
+package dev.hindsight.writer;
+
+import static dev.hindsight.writer.Committer.ANSWER_MILLIS;
+import static dev.hindsight.writer.Committer.PATIENCE_MILLIS;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.wire.Network;
+import dev.hindsight.writer.protocol.Timers;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Waits until a committed write, or a repeat of one, may be acknowledged. */
+record Acknowledgements(Network network, LedgerClient ledger, Timers timers, Laggards laggards) {
+  private static final long LOAD_APPLYING_MILLIS = 300_000;
+
+  /**
+   * The version of the write that had this idempotency key, if any, once that can be acknowledged.
+   */
+  CompletableFuture<OptionalLong> recall(String idempotencyKey) {
+    return ledger
+        .submit(new Command.Recall(idempotencyKey))
+        .thenCompose(
+            outcome ->
+                switch (outcome) {
+                  case Outcome.Duplicate first -> confirm(first).thenApply(OptionalLong::of);
+                  case Outcome.Refused(Outcome.Reason reason, String message)
+                      when reason == Outcome.Reason.INVALID ->
+                      throw new HindsightException(ErrorCode.BAD_REQUEST, message);
+                  case Outcome.Unwitnessed unsafe ->
+                      throw new HindsightException(
+                          ErrorCode.WRITE_OUTCOME_UNKNOWN, unsafe.message());
+                  default -> CompletableFuture.completedFuture(OptionalLong.empty());
+                });
+  }
+
+  /** The gateway of the first try may have died before it could confirm it. */
+  CompletableFuture<Long> confirm(Outcome.Duplicate first) {
+    int[] shards = first.unconfirmedShards().stream().mapToInt(Integer::intValue).toArray();
+    return confirm(first.version(), null, shards, null, ANSWER_MILLIS, false);
+  }
+
+  CompletableFuture<Long> confirm(
+      long version,
+      @Nullable WriteId id,
+      int[] shards,
+      @Nullable Layout layout,
+      long answerMillis,
+      boolean patient) {
+    // A voter waits only some seconds for a commit, and may take longer to apply a load.
+    long patienceMillis =
+        answerMillis > ANSWER_MILLIS
+            ? Math.min(answerMillis, LOAD_APPLYING_MILLIS)
+            : PATIENCE_MILLIS;
+    Majorities.Limits limits =
+        new Majorities.Limits(timers.nowMillis() + patienceMillis, ANSWER_MILLIS, patient);
+    return new Confirmation(network, ledger, timers, laggards, version, id, shards, limits)
+        .run(layout);
+  }
+}

@@ -1,0 +1,410 @@
+package dev.hindsight.writer;
+
+import static dev.hindsight.writer.Committer.ANSWER_MILLIS;
+import static dev.hindsight.writer.Committer.notApplied;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Command.Holder;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.NoMajority;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.member.Courier;
+import dev.hindsight.wire.Network;
+import dev.hindsight.writer.protocol.ShardBatch;
+import dev.hindsight.writer.protocol.Timers;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One write. Its steps follow one another, so it needs no lock.
+ *
+ * <pre>
+ * split --> stage --> commit --> announce, confirm, acknowledge
+ *   ^         |         |  \--> no answer --> abort --> committed | not applied | unknown
+ *   +---------+---------+  no majority, stale holders, stale epoch, moved graph
+ * </pre>
+ *
+ * <p>While the process is busy, a small write's first round skips the staging: its record carries
+ * all of it, and the ledger's leader may announce and confirm it too.
+ *
+ * <p>Each round has an id of its own, and the next begins only when the last one's id is certain
+ * never to commit. So a write applies at most once. A load also outwaits a ledger that takes
+ * nothing, and offers it the same commit again.
+ */
+final class Attempt {
+  private static final long LAST_BACK_OFF_MILLIS = 200;
+
+  /** One id of a write, once it is ready to commit. An unstaged write has no staging. */
+  private record Round(@Nullable Staging staging, Layout layout, Command.Commit command) {
+    void announce(Network network, Outcome.Committed commit) {
+      if (staging == null) {
+        LeaderCourier.announce(network, layout, new Courier.Parcel(command.record(), commit));
+      } else {
+        staging.announce(commit);
+      }
+    }
+
+    void discard() {
+      if (staging != null) {
+        staging.discard();
+      }
+    }
+  }
+
+  private final CompletableFuture<Long> result = new CompletableFuture<>();
+  private final Committer shared;
+  private final LedgerClient ledger;
+  private final Timers timers;
+  private final Write write;
+  private final Executor splitter;
+  private final Consumer<SplitWrite> addition;
+  private final long deadlineMillis;
+  private final long answerMillis;
+  private final long patienceMillis;
+  private final boolean patient;
+  private long lastOfferMillis;
+  private boolean maySkipStaging;
+  private boolean admitted;
+  private int rounds;
+
+  Attempt(
+      Committer shared,
+      Write write,
+      Consumer<SplitWrite> addition,
+      long patienceMillis,
+      long answerMillis,
+      Executor splitter,
+      boolean patient) {
+    this.shared = shared;
+    ledger = shared.ledger;
+    timers = shared.timers;
+    this.patient = patient;
+    this.answerMillis = answerMillis;
+    this.write = write;
+    this.splitter = splitter;
+    this.addition = addition;
+    this.patienceMillis = patienceMillis;
+    long now = timers.nowMillis();
+    deadlineMillis = now + patienceMillis;
+    // An offer needs time for its answer, so a small write gets no second one.
+    lastOfferMillis = now + answerMillis - ANSWER_MILLIS;
+  }
+
+  /** The longer an update takes from its reads to its commit, the more often it must run again. */
+  private boolean isPatientBeforeCommit() {
+    return patient && write.reads() == null;
+  }
+
+  private boolean isCancelled() {
+    return write.cancelled().getAsBoolean();
+  }
+
+  private void endCancelled() {
+    recallOrGiveUp(new HindsightException(ErrorCode.CANCELLED, "the write was cancelled"));
+  }
+
+  /** Repeats a step later, if the ledger certainly did not take it and there is time. */
+  private boolean offersAgain(Throwable failure, Runnable step) {
+    ErrorCode code = HindsightException.of(failure).code();
+    if (code != ErrorCode.LEDGER_UNREACHABLE && code != ErrorCode.STORE_UNREACHABLE) {
+      return false;
+    }
+    long now = timers.nowMillis();
+    lastOfferMillis = Math.min(lastOfferMillis, now + patienceMillis);
+    if (now + LAST_BACK_OFF_MILLIS > lastOfferMillis) {
+      return false;
+    }
+    timers.after(LAST_BACK_OFF_MILLIS, step);
+    return true;
+  }
+
+  /** {@code busy} lets a small write skip the staging. */
+  CompletableFuture<Long> start(boolean busy) {
+    maySkipStaging = busy;
+    Catalog known = shared.catalogs.recent();
+    if (known == null) {
+      refresh();
+    } else {
+      splitter.execute(() -> begin(known, false));
+    }
+    return result;
+  }
+
+  private void refresh() {
+    shared
+        .catalogs
+        .snapshot()
+        .whenComplete(
+            (catalog, failure) -> {
+              if (failure == null) {
+                splitter.execute(() -> begin(catalog, true));
+              } else if (isCancelled() || !offersAgain(failure, this::refresh)) {
+                giveUp(failure);
+              }
+            });
+  }
+
+  private void begin(Catalog catalog, boolean fresh) {
+    if (isCancelled()) {
+      endCancelled();
+      return;
+    }
+    WriteId id = shared.newId(catalog);
+    SplitWrite split;
+    try {
+      split = new SplitWrite(catalog, write);
+      addition.accept(split);
+      split.requireUnheld();
+
+      admit(catalog.layout(), split.stores());
+    } catch (RuntimeException failure) {
+      // Whatever an old catalog has against the write may no longer hold.
+      if (!fresh && HindsightException.of(failure).code() != ErrorCode.OVERLOADED) {
+        refresh();
+      } else {
+        giveUp(failure);
+      }
+      return;
+    }
+
+    List<ShardBatch> carried = split.carried(shared.copies);
+    if (maySkipStaging
+        && rounds == 0
+        && split.fitsInRecord(carried)
+        && shared.answering.relyOn(split.shards(), timers.nowMillis())) {
+      submit(new Round(null, split.layout(), command(split, id, carried, List.of())));
+    } else {
+      stage(split, id, carried);
+    }
+  }
+
+  private void stage(SplitWrite split, WriteId id, List<ShardBatch> carried) {
+    Staging staging =
+        new Staging(
+            shared.network,
+            timers,
+            shared.laggards,
+            split,
+            id,
+            new Majorities.Limits(deadlineMillis, answerMillis, isPatientBeforeCommit()));
+    CompletableFuture<List<Holder>> staged = staging.start();
+    if (carried.stream().anyMatch(part -> part.batch().hasFiles())) {
+      CompletableFuture<?> expected = shared.copies.expect(carried);
+      staged = staged.thenCompose(holders -> expected.thenApply(_ -> holders));
+    }
+    staged
+        .thenApplyAsync(holders -> command(split, id, carried, holders), splitter)
+        .whenComplete(
+            (command, failure) -> {
+              if (isCancelled()) {
+                staging.discard();
+                endCancelled();
+              } else if (failure == null) {
+                submit(new Round(staging, split.layout(), command));
+              } else {
+                staging.discard();
+                retry(HindsightException.of(failure));
+              }
+            });
+  }
+
+  private void admit(Layout layout, long stores) {
+    if (!admitted) {
+      long bytes = write.quadBytes();
+      shared.admission.enter(layout, stores, bytes);
+      admitted = true;
+      result.whenComplete((_, _) -> shared.admission.leave(stores, bytes));
+    }
+  }
+
+  private Command.Commit command(
+      SplitWrite split, WriteId id, List<ShardBatch> carried, List<Holder> holders) {
+    return new Command.Commit(
+        split.record(id).carrying(ShardBatch.encode(carried)),
+        split.layout().epoch(),
+        holders,
+        write.reads(),
+        write.idempotencyKey(),
+        List.copyOf(split.homeless()));
+  }
+
+  private void submit(Round round) {
+    (isPatientBeforeCommit() ? ledger.submitPatiently(round.command) : ledger.submit(round.command))
+        .whenComplete(
+            (outcome, failure) -> {
+              if (failure == null) {
+                conclude(round, outcome);
+                return;
+              }
+              if (!isCancelled() && offersAgain(failure, () -> submit(round))) {
+                return;
+              }
+              HindsightException cause = HindsightException.of(failure);
+              if (cause.code() == ErrorCode.LEDGER_UNREACHABLE
+                  || cause.code() == ErrorCode.OVERLOADED) {
+                round.discard();
+                giveUp(cause);
+              } else if (reason(cause) instanceof NoMajority && answerMillis == ANSWER_MILLIS) {
+                // It would be in vain to wait for this, which may still keep a late copy out.
+                ledger.submit(new Command.Abort(round.command.record().id()));
+                unknown(cause.getMessage());
+              } else {
+                settle(round, cause);
+              }
+            });
+  }
+
+  /** Makes an unknown outcome known, if the ledger can be reached after all. */
+  private void settle(Round round, HindsightException cause) {
+    ledger
+        .submit(new Command.Abort(round.command.record().id()))
+        .whenComplete(
+            (outcome, failure) -> {
+              if (outcome instanceof Outcome.Committed
+                  || (outcome instanceof Outcome.Refused refused
+                      && refused.reason() == Outcome.Reason.ABORTED)) {
+                conclude(round, outcome);
+              } else if (failure == null
+                  || !offersAgain(reason(failure), () -> settle(round, cause))) {
+                unknown(cause.getMessage());
+              }
+            });
+  }
+
+  private static Throwable reason(Throwable failure) {
+    return HindsightException.of(failure).getCause() instanceof NoMajority lacking
+        ? lacking
+        : failure;
+  }
+
+  private void conclude(Round round, Outcome outcome) {
+    int[] shards = round.command.record().shards();
+    switch (outcome) {
+      case Outcome.Delivered(long version) ->
+          endWith(shards, CompletableFuture.completedFuture(version));
+      case Outcome.Committed commit -> {
+        try {
+          round.announce(shared.network, commit);
+        } finally {
+          endWith(
+              shards,
+              shared.acknowledgements.confirm(
+                  commit.version(),
+                  round.command.record().id(),
+                  shards,
+                  round.layout,
+                  answerMillis,
+                  patient));
+        }
+      }
+      case Outcome.Duplicate first -> {
+        round.discard();
+        endWith(shared.acknowledgements.confirm(first));
+      }
+      case Outcome.Refused(Outcome.Reason reason, String message) -> {
+        round.discard();
+        switch (reason) {
+          case READ_CHANGED -> giveUp(new ReadsChanged(message));
+          case INVALID -> giveUp(new HindsightException(ErrorCode.BAD_REQUEST, message));
+          default -> retry(new HindsightException(ErrorCode.NOT_READY, message));
+        }
+      }
+      case Outcome.Unwitnessed unsafe -> awaitWitness(round, unsafe);
+      default -> unknown("the ledger answered " + outcome);
+    }
+  }
+
+  /** It has committed, so only its witnesses are asked again. */
+  private void awaitWitness(Round round, Outcome.Unwitnessed unsafe) {
+    if (timers.nowMillis() >= deadlineMillis || isCancelled()) {
+      unknown(unsafe.message());
+      return;
+    }
+    timers.after(
+        LAST_BACK_OFF_MILLIS,
+        () ->
+            ledger
+                .submit(round.command)
+                .whenComplete(
+                    (outcome, _) -> {
+                      if (outcome instanceof Outcome.Committed
+                          || outcome instanceof Outcome.Duplicate) {
+                        conclude(round, outcome);
+                      } else {
+                        awaitWitness(round, unsafe);
+                      }
+                    }));
+  }
+
+  private void retry(HindsightException cause) {
+    // A first refusal may only mean an old catalog, however long it took to come.
+    if (cause.code() == ErrorCode.OVERLOADED
+        || (timers.nowMillis() >= deadlineMillis
+            && (rounds > 0 || cause.code() == ErrorCode.STORE_UNREACHABLE))) {
+      recallOrGiveUp(cause);
+    } else if (rounds++ == 0) {
+      refresh();
+    } else {
+      timers.after(Math.min(LAST_BACK_OFF_MILLIS, 10L * rounds * rounds), this::refresh);
+    }
+  }
+
+  /** A repeat of a write that has committed needs no store. */
+  private void recallOrGiveUp(HindsightException cause) {
+    if (write.idempotencyKey().isEmpty() || cause.code() == ErrorCode.OVERLOADED) {
+      giveUp(cause);
+      return;
+    }
+    ledger
+        .submit(new Command.Recall(write.idempotencyKey()))
+        .whenComplete(
+            (outcome, _) -> {
+              if (outcome instanceof Outcome.Duplicate first) {
+                endWith(shared.acknowledgements.confirm(first));
+              } else if (outcome instanceof Outcome.Unwitnessed unsafe) {
+                unknown(unsafe.message());
+              } else {
+                giveUp(cause);
+              }
+            });
+  }
+
+  private void endWith(int[] shards, CompletableFuture<Long> confirmed) {
+    endWith(
+        confirmed.thenApply(
+            version -> {
+              shared.answering.confirmed(shards, timers.nowMillis());
+              shared.onConfirmed.accept(shards, version);
+              return version;
+            }));
+  }
+
+  private void endWith(CompletableFuture<Long> confirmed) {
+    confirmed.whenComplete(
+        (version, failure) -> {
+          if (failure == null) {
+            result.complete(version);
+          } else {
+            result.completeExceptionally(failure);
+          }
+        });
+  }
+
+  private void giveUp(Throwable cause) {
+    result.completeExceptionally(notApplied(cause));
+  }
+
+  private void unknown(String why) {
+    result.completeExceptionally(
+        new HindsightException(
+            ErrorCode.WRITE_OUTCOME_UNKNOWN, "the write may or may not be applied: " + why));
+  }
+}
