@@ -100,8 +100,15 @@ public record Dossier(
 
     /** With those of earlier proofs that lie before a version. */
     public Proofs and(Proofs earlier, long before) {
+      return and(earlier, 0, before);
+    }
+
+    /** With those of earlier proofs that lie between two versions. */
+    public Proofs and(Proofs earlier, long from, long before) {
       List<ShardCommits.Link> kept =
-          earlier.links.stream().filter(link -> link.version() < before).toList();
+          earlier.links.stream()
+              .filter(link -> link.version() >= from && link.version() < before)
+              .toList();
       Map<WriteId, byte[]> all = new HashMap<>(earlier.carried);
       all.keySet().retainAll(kept.stream().map(ShardCommits.Link::id).collect(Collectors.toSet()));
       all.putAll(carried);
@@ -189,9 +196,10 @@ public record Dossier(
     if (!hasWaivers()) {
       return this;
     }
-    Weighed rebuilt = requireNonNullElse(Weighed.in(lastingByKey()), new Weighed(0, 0));
+    Weighed rebuilt = requireNonNullElse(Weighed.in(lastingByKey()), new Weighed(0, 0, false));
     long own = kept.homesAt();
-    Weighed weighed = own < rebuilt.before() ? rebuilt : new Weighed(own, rebuilt.before());
+    Weighed weighed =
+        own < rebuilt.before() ? rebuilt : new Weighed(own, rebuilt.before(), rebuilt.owing());
     return new Dossier(
         mark,
         layout,

@@ -36,6 +36,11 @@ public final class Eras {
     }
   }
 
+  /** Whether a version is at or after another, with no operator's command between them. */
+  public static boolean follows(long version, long earlier) {
+    return version >= earlier && version - earlier < GAP / 4;
+  }
+
   public static Eras of(Catalog catalog) {
     return parse(catalog.settings().getOrDefault(KEY, ""));
   }

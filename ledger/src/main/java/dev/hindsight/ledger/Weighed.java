@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param through the homes are as of this version
  * @param before the versions of the lost histories lie before this one
+ * @param owing whether it knew of commits that may be a waived store's. It kept their idempotency
+ *     keys, and only another rebuild can finish them
  */
-public record Weighed(long through, long before) {
+public record Weighed(long through, long before, boolean owing) {
   static final String KEY = "weighed/v1";
 
   public static @Nullable Weighed in(Map<String, String> settings) {
@@ -20,12 +22,12 @@ public record Weighed(long through, long before) {
     if (value == null) {
       return null;
     }
-    int space = value.indexOf(' ');
+    String[] parts = value.split(" ", 3);
     return new Weighed(
-        Long.parseLong(value.substring(0, space)), Long.parseLong(value.substring(space + 1)));
+        Long.parseLong(parts[0]), Long.parseLong(parts[1]), Boolean.parseBoolean(parts[2]));
   }
 
   public Change.Setting asSetting() {
-    return new Change.Setting(KEY, through + " " + before);
+    return new Change.Setting(KEY, through + " " + before + " " + owing);
   }
 }

@@ -18,6 +18,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Dossier;
+import dev.hindsight.ledger.Eras;
 import dev.hindsight.ledger.Hold;
 import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Mark;
@@ -134,12 +135,11 @@ public final class LedgerRebuild {
               .reduce(layout, (best, other) -> other.epoch() > best.epoch() ? other : best);
     } while (layout != asked);
     long survived = admin.stoppedAt(reports(answers).toList());
-    Dossier.Proofs proofs =
-        requireNonNullElse(newest(answers, DossierSummary::provenAt).proofs(), Dossier.Proofs.NONE);
     KeyTable keys =
         requireNonNullElse(newest(answers, DossierSummary::keyedAt).keys(), KeyTable.NONE);
     // A store that is back from a waiver may know later homes than the newest dossier does.
     Dossier ofHomes = dossier.hasWaivers() ? newest(answers, DossierSummary::homesAt) : dossier;
+    Dossier.Proofs proofs = proofs(answers, dossier, ofHomes.homesAt());
     Mark mark =
         admin.markAfter(
             LongStream.concat(
@@ -185,17 +185,22 @@ public final class LedgerRebuild {
             .filter(shard -> !isWaived(shard.report().shard()))
             .map(shard -> shard.report(links))
             .toList();
+    Weighed weighed =
+        new Weighed(
+            ofHomes.homesAt(),
+            mark.version(),
+            !absent.stores().isEmpty() && !proofs.links().isEmpty());
     admin.rebuild(
         new Restoration(
                 layout,
                 reports,
                 links,
                 Hold.among(dossier.lasting()),
-                absent.equals(Absent.NONE) ? Long.MAX_VALUE : survived)
+                survived,
+                absent.equals(Absent.NONE))
             .command(
                 contents(layout, shards, ofHomes.homesIn(layout)),
-                settings(
-                    settings, dossier, answers, new Weighed(ofHomes.homesAt(), mark.version())),
+                settings(settings, dossier, answers, weighed),
                 new Command.Renewal(
                     mark,
                     dossier.drops(),
@@ -207,6 +212,27 @@ public final class LedgerRebuild {
 
   private boolean isWaived(int shard) {
     return shard < layout.shards().size() && absent.covers(layout, layout.shard(shard));
+  }
+
+  /**
+   * The newest. Through a waiver each node also keeps those that it had before, so any may have the
+   * only proof of a commit of that store.
+   */
+  private Dossier.Proofs proofs(Map<String, Answer> answers, Dossier newest, long waivedAt) {
+    Dossier.Proofs proofs =
+        requireNonNullElse(newest(answers, DossierSummary::provenAt).proofs(), Dossier.Proofs.NONE);
+    for (String node : newest.hasWaivers() ? answers.keySet() : Set.<String>of()) {
+      proofs =
+          proofs.and(
+              requireNonNullElse(read(node).proofs(), Dossier.Proofs.NONE),
+              waivedAt - Eras.GAP / 4,
+              newest.layout().epoch());
+    }
+    return proofs;
+  }
+
+  private Dossier read(String node) {
+    return Dossier.decode(new Decoder(Fiber.await(call(node, new ReplicaRequest.ReadDossier()))));
   }
 
   /** The given ones, and those that outlive a rebuild. */
@@ -230,11 +256,7 @@ public final class LedgerRebuild {
             Comparator.comparing(
                 answer -> answer.getValue().dossier(),
                 Comparator.comparingLong(version).thenComparingLong(DossierSummary::notedAt)))
-        .map(
-            best ->
-                Dossier.decode(
-                    new Decoder(
-                        Fiber.await(call(best.getKey(), new ReplicaRequest.ReadDossier())))))
+        .map(best -> read(best.getKey()))
         .orElse(Dossier.EMPTY);
   }
 

@@ -15,6 +15,7 @@ import dev.hindsight.ledger.Waivers;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.replica.LedgerRebuild;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one store alone has noted, when the ledger is lost and that store is waived. */
 @Timeout(240)
@@ -49,6 +51,11 @@ class LoneWitnessTest {
   /** Once it is acknowledged, that store's dossier is of the present ledger. */
   private static void haveNoted(SmallCluster cluster) {
     cluster.ledger().amend(new Change.Setting("noted", "yes")).join();
+  }
+
+  private void putLedgerBack() throws IOException {
+    Folders.delete(folder.resolve("ledger"));
+    Files.move(folder.resolve("old"), folder.resolve("ledger"));
   }
 
   private void loseLedgerAndWaiveB() throws Exception {
@@ -103,8 +110,7 @@ class LoneWitnessTest {
       cluster.ledger().amend(REVOKED).join();
     }
     if (way.equals("an old ledger")) {
-      Folders.delete(folder.resolve("ledger"));
-      Files.move(folder.resolve("old"), folder.resolve("ledger"));
+      putLedgerBack();
       try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
         admin(cluster).override(Set.of("b"));
         haveNoted(cluster);
@@ -144,6 +150,56 @@ class LoneWitnessTest {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       assertEquals(lostAgain, endWaiver(cluster));
       assertEquals(List.of(0, 1), homes(catalog(cluster), "urn:public:9", "urn:patient:9"));
+    }
+  }
+
+  /** Its replica has nothing that the surviving log lacks, so only the proofs tell. */
+  @Test
+  void aWaivedStoreGetsTheWriteThatAnotherProved() throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      cluster.gateway().update("INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:p> 1 } }").ok();
+      cluster.networks.stop("b");
+      haveNoted(cluster);
+      TestFolders.copy(folder.resolve("ledger"), folder.resolve("old"));
+      commitAndProve(cluster);
+    }
+    putLedgerBack();
+    try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
+      rebuild(cluster, "b");
+      haveNoted(cluster);
+    }
+    assertTheWriteIsThereAfterTheWaiver();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aWriteThatOnlyAWaivedStoreProvedComesBackWithIt() throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      cluster.gateway().update("INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:p> 1 } }").ok();
+      cluster.networks.stop("b");
+      commitAndProve(cluster);
+    }
+    Folders.delete(folder.resolve("ledger"));
+    try (SmallCluster cluster = new SmallCluster(folder, List.of("b"))) {
+      rebuild(cluster, "a");
+      Client client = cluster.unreadyGateway(null, List.of(), List.of());
+      SmallCluster.await(() -> client.get("/ready?stores=any").status() == 200);
+      client.update("INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:q> 2 } }").ok();
+    }
+    assertTheWriteIsThereAfterTheWaiver();
+  }
+
+  /** From then on a query may see the write. */
+  private static void commitAndProve(SmallCluster cluster) {
+    LostHistoryTest.commitInTheLedgerAlone(cluster);
+    cluster.ledger().amend(Dossier.PROVE).join();
+  }
+
+  private void assertTheWriteIsThereAfterTheWaiver() throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      endWaiver(cluster);
+      assertEquals(
+          List.of("1", "urn:unsafe"), cluster.gateway().rows("SELECT ?o { ?s <urn:p> ?o }"));
     }
   }
 

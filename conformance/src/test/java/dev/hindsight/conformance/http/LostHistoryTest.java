@@ -505,6 +505,31 @@ class LostHistoryTest {
     }
   }
 
+  /** Adds the object {@code urn:unsafe} to store b, and tells no replica. */
+  static void commitInTheLedgerAlone(SmallCluster cluster) {
+    LedgerClient ledger = cluster.ledger();
+    Layout layout = SmallCluster.LAYOUT;
+    Quad quad =
+        new Quad(
+            Term.iri("urn:s"), Term.iri("urn:p"), Term.iri("urn:unsafe"), layout.store(1).graph());
+    Shard shard = layout.shardFor(1, quad.subject().hash());
+    Encoder change = new Encoder();
+    ShardChange.of(List.of(), List.of(), List.of(quad)).encode(change);
+    CommitRecord record =
+        CommitRecord.builder()
+            .insert(shard, quad)
+            .build(new WriteId(ledger.snapshot().join().version(), 1, 1))
+            .carrying(
+                ShardBatch.encode(
+                    List.of(
+                        new ShardBatch(
+                            shard.id(),
+                            new WritePart(change.toBytes(), List.of(), List.of(), "")))));
+    assertInstanceOf(
+        Outcome.Committed.class,
+        ledger.submit(new Command.Commit(record, layout.epoch(), List.of(), null, "")).join());
+  }
+
   /**
    * The write is in the ledger and in the serving copy, and its one replica has not heard of it.
    */
@@ -525,31 +550,7 @@ class LostHistoryTest {
                           .get("/sparql?cache=off&query=" + Client.encode(ALL))
                           .header("Hindsight-Served")));
       (anotherStoreIsUp ? List.of("b") : List.of("a", "b")).forEach(cluster.networks::stop);
-      LedgerClient ledger = cluster.ledger();
-      Layout layout = SmallCluster.LAYOUT;
-      Quad quad =
-          new Quad(
-              Term.iri("urn:s"),
-              Term.iri("urn:p"),
-              Term.iri("urn:unsafe"),
-              layout.store(1).graph());
-      Shard shard = layout.shardFor(1, quad.subject().hash());
-      Encoder change = new Encoder();
-      ShardChange.of(List.of(), List.of(), List.of(quad)).encode(change);
-      CommitRecord record =
-          CommitRecord.builder()
-              .insert(shard, quad)
-              .build(new WriteId(ledger.snapshot().join().version(), 1, 1))
-              .carrying(
-                  ShardBatch.encode(
-                      List.of(
-                          new ShardBatch(
-                              shard.id(),
-                              new WritePart(change.toBytes(), List.of(), List.of(), "")))));
-      assertInstanceOf(
-          Outcome.Committed.class,
-          ledger.submit(new Command.Commit(record, layout.epoch(), List.of(), null, "")).join());
-
+      commitInTheLedgerAlone(cluster);
       if (!anotherStoreIsUp) {
         assertEquals("503 STORE_UNREACHABLE", client.query(ALL).problem());
         assertEquals(List.of("1"), client.rows("SELECT ?o { ?s <urn:r> ?o }"));

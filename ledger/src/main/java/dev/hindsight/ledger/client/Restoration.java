@@ -25,18 +25,25 @@ import java.util.stream.Collectors;
  * @param layout the newest that any replica knows
  * @param commits those that any log or dossier proves, of the writes that some replica has staged
  * @param holds those of the last dossier
- * @param unsureAfter if some nodes or stores were not asked, the last version of the members; and
- *     else {@code Long.MAX_VALUE}
+ * @param survived the last version of the members
+ * @param allAsked whether no node or store was left out
  */
 public record Restoration(
     Layout layout,
     List<ReplicaReport> replicas,
     List<Link> commits,
     List<Hold> holds,
-    long unsureAfter) {
+    long survived,
+    boolean allAsked) {
 
   /** They travel in one message. Older ones come from a dossier. */
   private static final int MOST_KEYS = 100_000;
+
+  /**
+   * A write commits within fewer versions of its beginning. A new version for it differs from its
+   * first by a multiple of this, so a later rebuild can tell the first.
+   */
+  private static final long STRIDE = 1 << 20;
 
   /**
    * With every commit that some replica applied.
@@ -70,7 +77,8 @@ public record Restoration(
   /**
    * A write that one shard has applied is committed on each shard that still has it staged. It gets
    * a version that no history has used if it was held, since the shard has gone on. So it does if a
-   * later rebuild may find more commits, or two replicas could reach one version by different ways.
+   * later rebuild may find more commits, or two replicas could reach one version by different ways,
+   * and if the surviving log has skipped past it, and may have given the shard other commits.
    */
   private Command.Tail tail(int shard, List<ReplicaReport> copies, long unused) {
     long base = copies.stream().mapToLong(ReplicaReport::applied).max().orElseThrow();
@@ -85,14 +93,25 @@ public record Restoration(
         .forEach(hold -> heldAfter.put(hold.id(), hold.after()));
     TreeMap<Long, WriteId> due = new TreeMap<>();
     long late = unused;
-    for (Link commit : commits.stream().sorted(Comparator.comparingLong(Link::version)).toList()) {
-      if (commit.version() > heldAfter.getOrDefault(commit.id(), base)
-          && open.remove(commit.id())) {
-        due.put(
-            commit.version() > unsureAfter || heldAfter.containsKey(commit.id())
-                ? ++late
-                : commit.version(),
-            commit.id());
+    for (Link commit :
+        commits.stream()
+            .sorted(
+                Comparator.comparingLong(Restoration::firstVersion)
+                    .thenComparingLong(Link::version))
+            .toList()) {
+      long version = commit.version();
+      // A replica that an earlier rebuild left out may have applied it, and trimmed its log since.
+      if (version > heldAfter.getOrDefault(commit.id(), base)
+          && open.remove(commit.id())
+          && !Eras.follows(base, firstVersion(commit))) {
+        if (late > unused
+            || heldAfter.containsKey(commit.id())
+            || !allAsked
+            || (version <= survived && !Eras.follows(survived, version))) {
+          late += 1 + Math.floorMod(version - late - 1, STRIDE);
+          version = late;
+        }
+        due.put(version, commit.id());
       }
     }
     List<Link> links = new ArrayList<>();
@@ -100,6 +119,10 @@ public record Restoration(
         (version, id) ->
             links.add(new Link(version, links.isEmpty() ? base : links.getLast().version(), id)));
     return new Command.Tail(shard, base, links);
+  }
+
+  private static long firstVersion(Link commit) {
+    return commit.id().begin() + Math.floorMod(commit.version() - commit.id().begin(), STRIDE);
   }
 
   private List<Command.UsedKey> newestKeys() {

@@ -10,6 +10,7 @@ import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.Testimony;
 import dev.hindsight.ledger.Waivers;
+import dev.hindsight.ledger.Weighed;
 import dev.hindsight.ledger.state.Standing;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,11 @@ final class Inquest {
    * has been applied elsewhere. It fails if too few replicas answer.
    */
   static CompletableFuture<Command> of(Witnesses witnesses, Standing ledger, long stores) {
+    Weighed weighed = Weighed.in(ledger.catalog().settings());
+    if (weighed != null && weighed.owing() && (stores & ledger.waived()) != 0) {
+      return CompletableFuture.completedFuture(
+          rebuildFor("the dossiers of the stores that were not waived", ledger));
+    }
     Inquest inquest = new Inquest(witnesses, ledger, stores);
     return inquest.search(stores, List.of()).thenCompose(inquest::decide);
   }
@@ -85,14 +91,18 @@ final class Inquest {
             .filter(hold -> versions.getOrDefault(hold.id(), 0L) > hold.after())
             .findFirst();
     if (lacking.isPresent()) {
-      // Only a rebuild can finish it, and no ledger has an epoch past its own.
-      return new Command.Objection(
-          "the stores that share a write with shard " + lacking.get().shard(),
-          new Testimony(ledger.catalog().layout().epoch() + 1, Mark.NONE));
+      return rebuildFor(
+          "the stores that share a write with shard " + lacking.get().shard(), ledger);
     }
     return new Command.Proceed(
         stores & ledger.waived(),
         staged.stream().filter(hold -> !versions.containsKey(hold.id())).toList());
+  }
+
+  /** No ledger has an epoch past its own, so the objection stands. */
+  private static Command rebuildFor(String witnesses, Standing ledger) {
+    return new Command.Objection(
+        witnesses, new Testimony(ledger.catalog().layout().epoch() + 1, Mark.NONE));
   }
 
   private List<Shard> shardsOf(long mask) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -58,10 +59,12 @@ final class Notary {
           case Outcome.Duplicate first -> first.version();
           default -> 0;
         };
-    Concern concern = version == 0 ? null : machine.read(state -> state.concernOf(version));
-    if (concern == null) {
+    Optional<Concern> fact =
+        version == 0 ? Optional.empty() : machine.read(state -> state.concernOf(version));
+    if (fact.isEmpty()) {
       return outcome;
     }
+    Concern concern = fact.get();
     CompletableFuture<Boolean> safe =
         ofAnyStore.reach(version).thenApply(noted -> noted || !needsWitness(command));
     for (long rest = concern.stores(); rest != 0; rest &= rest - 1) {

@@ -24,8 +24,8 @@ import dev.hindsight.ledger.Testimony;
 import dev.hindsight.ledger.Waivers;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The ledger's state machine. It has no clock, randomness or I/O: the same commands in the same
@@ -90,9 +90,9 @@ public final class LedgerState {
     return books.facts.last();
   }
 
-  /** Null if the version is certainly no fact. */
-  public @Nullable Concern concernOf(long version) {
-    return books.facts.concernOf(version);
+  /** Empty if the version is certainly no fact. */
+  public Optional<Concern> concernOf(long version) {
+    return Optional.ofNullable(books.facts.concernOf(version));
   }
 
   /** What it gives does the slow part, on any thread. */
@@ -242,7 +242,8 @@ public final class LedgerState {
                     shard ->
                         shard.id() != asker
                             && !shard.retired()
-                            && books.shards.get(shard.id()).isUnconfirmed(shard, from, through))
+                            && (books.shards.get(shard.id()).isUnconfirmed(shard, from, through)
+                                || books.shards.get(shard.id()).mayLack(from, through)))
         ? new Refused(Reason.NOT_SETTLED, "some shard has yet to apply one of those commits")
         : DONE;
   }

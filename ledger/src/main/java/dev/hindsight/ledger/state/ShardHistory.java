@@ -180,6 +180,14 @@ public final class ShardHistory {
             .anyMatch(link -> link.version() <= through);
   }
 
+  /**
+   * Whether one of these versions may be a commit that only a minority has. A rebuild takes the
+   * furthest replica's word, and has no record of the commits up to it.
+   */
+  boolean mayLack(long from, long through) {
+    return Math.max(from, confirmed + 1) <= Math.min(through, truncatedThrough);
+  }
+
   /** The replicas that last reported a commit which the ledger lacks. */
   Set<String> ahead() {
     return ahead;

@@ -404,7 +404,8 @@ class LedgerStateTest {
                         1, 0, List.of(), Set.of(lost, orphan), List.of())),
                 List.of(new Link(7, 0, lost)),
                 List.of(),
-                Long.MAX_VALUE)
+                0,
+                true)
             .command(
                 CommitRecord.builder(),
                 List.of(),
