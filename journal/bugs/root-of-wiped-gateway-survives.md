@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** Only the gateway's folder knew [in which term](revoke-root-misses-other-gateways.md) it had got its token.
 - **Fix.** When `add-gateway` or `replace` issues a second root token, it notes both in the ledger, and revoking root ends all that are noted.
 - **Test.** `OperatorCommandsTest.revokingRootEndsTheTokenOfAGatewayThatHasNeverRun`
-- **Notes.** A token that an operator wrote into one gateway's file is known to that gateway alone. If it is down at the revocation and loses its folder, nothing tells that from the token's successor.
+- **Notes.** A token that an operator wrote into one gateway's file is [noted by that gateway](hand-set-root-survives-a-wipe.md).

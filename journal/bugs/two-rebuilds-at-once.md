@@ -6,5 +6,5 @@ Status: fixed
 - **How it showed.** In seven of eight pairs.
 - **Cause.** Each gave the members its own log name and era, one after another.
 - **Fix.** The three commands that restart the ledger take turns, by a lock in the cluster's folder. The second finds the ledger working.
-- **Test.** Only the tester's script.
+- **Test.** `RebuildTokensTest.twoAtOnceTakeTurns`
 - **Notes.** Commands from two copies of the folder are not kept apart.

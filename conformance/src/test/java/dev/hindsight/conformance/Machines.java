@@ -1,6 +1,7 @@
 package dev.hindsight.conformance;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.cli.Main;
@@ -48,6 +49,10 @@ final class Machines implements AutoCloseable {
 
   Process process(String name) {
     return nodes.get(name);
+  }
+
+  void signal(String name, String signal) throws IOException, InterruptedException {
+    assertEquals(0, new ProcessBuilder("kill", signal, "" + process(name).pid()).start().waitFor());
   }
 
   void startOnItsOwnFiles(String name) throws IOException {

@@ -385,20 +385,16 @@ class OperatorCommandsTest {
     }
   }
 
-  private static void signal(Process process, String name) throws Exception {
-    assertEquals(0, new ProcessBuilder("kill", name, "" + process.pid()).start().waitFor());
-  }
-
   @Test
   void aPausedNodeIsNotTakenForRestarted(@TempDir Path folder) throws Exception {
     Path out = init(folder, 3, "--replicas=3", "--shards=1");
     try (Machines machines = Machines.running(folder, out)) {
       Process old = machines.process("node-1");
-      signal(old, "-STOP");
+      machines.signal("node-1", "-STOP");
       var restart =
           CompletableFuture.runAsync(() -> succeeds("cluster", "restart", "node-1", "--dir", out));
       Fiber.sleepNanos(12_000_000_000L);
-      signal(old, "-CONT");
+      machines.signal("node-1", "-CONT");
       CompletableFuture.anyOf(restart, old.onExit()).join();
       assertFalse(old.isAlive());
       machines.start("node-1");

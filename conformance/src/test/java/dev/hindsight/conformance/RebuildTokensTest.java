@@ -14,6 +14,7 @@ import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.core.Folders;
 import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.Secrets;
+import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,9 +69,13 @@ class RebuildTokensTest {
     machines.close();
     Folders.delete(folder.resolve(NODE).resolve("data/ledger"));
     machines.start(NODE);
+    awaitAnswer(NODE);
+  }
+
+  private void awaitAnswer(String node) throws IOException {
     try (AdminClient operator = LocalCluster.open(out).connect()) {
       assertTrue(
-          Polling.await(Duration.ofMinutes(2), () -> operator.report(NODE).state().answers()));
+          Polling.await(Duration.ofMinutes(2), () -> operator.report(node).state().answers()));
     }
   }
 
@@ -118,6 +124,25 @@ class RebuildTokensTest {
             works(printed, "gateway-1"),
             works("only-on-its-machine", "gateway-1"),
             works("only-in-the-operators-folder", "gateway-2")));
+  }
+
+  @Test
+  void itWaitsForAGatewayThatAnswersLate() throws Exception {
+    addGateway("gateway-1", "never-noted");
+    loseLedger();
+    machines.startOnItsOwnFiles("gateway-1");
+    Files.delete(new Secrets(out).issuedTo("gateway-1").adminToken());
+    awaitAnswer("gateway-1");
+
+    machines.signal("gateway-1", "-STOP");
+    var rebuild =
+        CompletableFuture.runAsync(() -> succeeds("cluster", "ledger-rebuild", "--dir", out));
+    Fiber.sleepNanos(14_000_000_000L);
+    machines.signal("gateway-1", "-CONT");
+    rebuild.join();
+
+    machines.awaitReady();
+    assertFalse(works("never-noted", "gateway-1"));
   }
 
   @Test

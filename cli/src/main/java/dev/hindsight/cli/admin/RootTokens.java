@@ -8,6 +8,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.ledger.RootHashes;
 import dev.hindsight.node.NodeControl;
+import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Secrets;
 import dev.hindsight.node.config.TextFiles;
@@ -28,6 +29,9 @@ import java.util.concurrent.CompletableFuture;
 /** The operator's copy of the root token may be one that the gateways no longer have. */
 final class RootTokens {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  /** For how long a gateway that is silent may be just starting. */
+  private static final Duration STARTING = Duration.ofSeconds(30);
 
   private RootTokens() {}
 
@@ -55,8 +59,14 @@ final class RootTokens {
     Secrets operator = new Secrets(changer.cluster().folder());
     Set<String> hashes = new TreeSet<>();
     hashes.add(GatewaySettings.hashToken(operator.rootToken()));
+    List<String> gateways = changer.cluster().config().namesWith(Role.GATEWAY);
+    Polling.await(
+        STARTING,
+        () ->
+            changer.operator().reports(gateways).values().stream()
+                .allMatch(report -> report.state().answers()));
     Map<String, CompletableFuture<byte[]>> asked = new TreeMap<>();
-    for (String gateway : changer.cluster().config().namesWith(Role.GATEWAY)) {
+    for (String gateway : gateways) {
       Path issued = operator.issuedTo(gateway).adminToken();
       if (Files.exists(issued)) {
         hashes.add(GatewaySettings.hashToken(TextFiles.read(issued).strip()));
