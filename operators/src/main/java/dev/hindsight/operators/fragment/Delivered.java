@@ -1,14 +1,10 @@
 package dev.hindsight.operators.fragment;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.operators.Plan;
-import dev.hindsight.wire.Fiber;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Objects;
@@ -28,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Delivered implements AutoCloseable {
   private static final long NO_LIMIT = -1;
-  private static final int PRINT_BYTES = 2 * Long.BYTES;
 
   /** A fingerprint, then one more than the times that it is owed; all 0 if free. */
   private static final int SLOT_LONGS = 3;
@@ -90,7 +85,7 @@ public final class Delivered implements AutoCloseable {
     SpillingLongs slots = table;
     if (slots != null && (owed > 0 || allowed != NO_LIMIT)) {
       BitSet unwanted = new BitSet();
-      kept = Fiber.inOneGo(slots.size(), () -> settle(slots.contents(), prints, unwanted));
+      kept = slots.use(() -> settle(slots, prints, unwanted));
       page.drop(unwanted);
     }
     allowed -= allowed == NO_LIMIT ? 0 : kept / 2;
@@ -120,7 +115,7 @@ public final class Delivered implements AutoCloseable {
     if (prints == null || !slots.addZeros(SLOT_LONGS * (prints.size() * 3 / 4 + 1))) {
       return false;
     }
-    owed = Fiber.inOneGo(prints.size(), () -> owe(slots.contents(), prints.contents()));
+    owed = slots.use(() -> owe(slots, prints));
     return true;
   }
 
@@ -131,7 +126,7 @@ public final class Delivered implements AutoCloseable {
     }
     SpillingLongs slots = table;
     if (slots != null) {
-      requireIntact(Fiber.inOneGo(slots.size(), () -> sum(slots.contents())) == tableSum);
+      requireIntact(slots.use(() -> sum(slots)) == tableSum);
     }
     return true;
   }
@@ -141,16 +136,16 @@ public final class Delivered implements AutoCloseable {
     Stream.of(taken, table).filter(Objects::nonNull).forEach(SpillingLongs::close);
   }
 
-  private long owe(MemorySegment slots, MemorySegment prints) {
+  private long owe(SpillingLongs slots, SpillingLongs prints) {
     long rows = 0;
     long sum = 0;
     tableSum = 0;
-    for (long at = 0; at < prints.byteSize(); at += PRINT_BYTES) {
-      long high = prints.get(JAVA_LONG, at);
-      long low = prints.get(JAVA_LONG, at + Long.BYTES);
+    for (long at = 0; at < prints.size(); at += 2) {
+      long high = prints.get(at);
+      long low = prints.get(at + 1);
       sum += check(high, low, 1);
       long slot = find(slots, high, low);
-      long count = slots.getAtIndex(JAVA_LONG, slot + 2);
+      long count = slots.get(slot + 2);
       // A copy may leave repeats out of a distinct fragment, so each is owed once.
       if (count == 0 || !fragment.distinct()) {
         set(slots, slot, high, low, count, Math.max(1, count) + 1);
@@ -161,21 +156,21 @@ public final class Delivered implements AutoCloseable {
     return rows;
   }
 
-  private void set(MemorySegment slots, long slot, long high, long low, long from, long to) {
-    slots.setAtIndex(JAVA_LONG, slot, high);
-    slots.setAtIndex(JAVA_LONG, slot + 1, low);
-    slots.setAtIndex(JAVA_LONG, slot + 2, to);
+  private void set(SpillingLongs slots, long slot, long high, long low, long from, long to) {
+    slots.set(slot, high);
+    slots.set(slot + 1, low);
+    slots.set(slot + 2, to);
     tableSum += check(high, low, to) - check(high, low, from);
   }
 
-  private static long sum(MemorySegment slots) {
+  private static long sum(SpillingLongs slots) {
     long sum = 0;
-    for (long slot = 0; slot < slots.byteSize() / Long.BYTES; slot += SLOT_LONGS) {
+    for (long slot = 0; slot < slots.size(); slot += SLOT_LONGS) {
       sum +=
           check(
-              slots.getAtIndex(JAVA_LONG, slot),
-              slots.getAtIndex(JAVA_LONG, slot + 1),
-              slots.getAtIndex(JAVA_LONG, slot + 2));
+              slots.get(slot),
+              slots.get(slot + 1),
+              slots.get(slot + 2));
     }
     return sum;
   }
@@ -195,11 +190,11 @@ public final class Delivered implements AutoCloseable {
    * Marks the rows that are owed or too many, moves the others' fingerprints up, and returns their
    * length.
    */
-  private int settle(MemorySegment slots, long[] prints, BitSet unwanted) {
+  private int settle(SpillingLongs slots, long[] prints, BitSet unwanted) {
     int kept = 0;
     for (int at = 0; at < prints.length; at += 2) {
       long slot = find(slots, prints[at], prints[at + 1]);
-      long count = slots.getAtIndex(JAVA_LONG, slot + 2);
+      long count = slots.get(slot + 2);
       if (count > 1) {
         set(slots, slot, prints[at], prints[at + 1], count, count - 1);
         owed--;
@@ -215,12 +210,12 @@ public final class Delivered implements AutoCloseable {
   }
 
   /** The index of a fingerprint's slot, or of the free one where it belongs. */
-  private static long find(MemorySegment slots, long high, long low) {
-    long longs = slots.byteSize() / Long.BYTES;
+  private static long find(SpillingLongs slots, long high, long low) {
+    long longs = slots.size();
     long slot = SLOT_LONGS * Math.floorMod(high, longs / SLOT_LONGS);
-    while (slots.getAtIndex(JAVA_LONG, slot + 2) != 0
-        && (slots.getAtIndex(JAVA_LONG, slot) != high
-            || slots.getAtIndex(JAVA_LONG, slot + 1) != low)) {
+    while (slots.get(slot + 2) != 0
+        && (slots.get(slot) != high
+            || slots.get(slot + 1) != low)) {
       slot = (slot + SLOT_LONGS) % longs;
     }
     return slot;

@@ -1,5 +1,10 @@
 package dev.hindsight.query.run;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -49,6 +54,7 @@ class LostCopyTest implements Network {
   private TestFederation second;
   private String reading = "";
   private boolean losesCopyAfterShortPage;
+  private Runnable beforeRows = () -> {};
 
   @BeforeEach
   void open() {
@@ -78,6 +84,22 @@ class LostCopyTest implements Network {
     insert(100_000);
     String text = "SELECT * { ?s ?p ?o }";
     assertEquals(counts(first.select(text)), counts(select(text, 8192, false, 80_000)));
+  }
+
+  /** On a frozen disk, a thread that changes a mapped file would stop the whole process. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void theyAreNeverMapped() {
+    insert(100_000);
+    List<String> mapped = new ArrayList<>();
+    beforeRows =
+        () ->
+            assertDoesNotThrow(() -> Files.readAllLines(Path.of("/proc/self/maps"))).stream()
+                .filter(line -> line.contains("/rows-"))
+                .forEach(mapped::add);
+
+    assertEquals(100_000, select("SELECT * { ?s ?p ?o }", 8192, false, 70_000, 90_000).size());
+    assertEquals(List.of(), mapped.stream().distinct().toList());
   }
 
   @Test
@@ -150,6 +172,7 @@ class LostCopyTest implements Network {
         new ResultSink() {
           @Override
           public void rows(int[][] columns, int count, Terms terms) {
+            beforeRows.run();
             rows.rows(columns, count, terms);
             if (!due.isEmpty() && rows.all.size() >= due.getFirst()) {
               due.remove();
