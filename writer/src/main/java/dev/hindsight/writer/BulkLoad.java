@@ -439,12 +439,14 @@ public final class BulkLoad {
     graphs.settle(committer.catalogs().latest());
     LoadContents contents = new LoadContents(statistics, graphs);
     declare(contents);
+    Map<Integer, Long> quads = new HashMap<>();
+    statistics.forEach((side, held) -> quads.merge(side.store(), held.quads(), Long::sum));
     return split -> {
       lanes.values().forEach(lane -> split.addSegments(lane.shard.id(), lane.deleting, lane.files));
       graphs.place(split);
       split.describe(contents::describe);
       homeless.forEach(split::requireHomeless);
-      split.bulk();
+      split.loaded(quads);
     };
   }
 

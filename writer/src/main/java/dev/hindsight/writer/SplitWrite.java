@@ -151,7 +151,7 @@ final class SplitWrite {
       draft(shard).inserts.add(quad);
     }
     if (write.deletes().size() + write.inserts().size() >= Write.LEAST_BULK_QUADS) {
-      markLargeChanges();
+      markLargeChanges(Map.of());
     }
   }
 
@@ -217,14 +217,15 @@ final class SplitWrite {
     return store;
   }
 
-  private void markLargeChanges() {
-    Map<Integer, Integer> quads = new TreeMap<>();
+  /** Marks as bulk each store of which it changes many quads, with those of a load. */
+  private void markLargeChanges(Map<Integer, Long> loaded) {
+    Map<Integer, Long> quads = new TreeMap<>(loaded);
     drafts.forEach(
         (shard, draft) ->
             quads.merge(
                 layout.shard(shard).store(),
-                draft.deletes.size() + draft.inserts.size(),
-                Integer::sum));
+                (long) draft.deletes.size() + draft.inserts.size(),
+                Long::sum));
     quads.values().removeIf(count -> count < Write.LEAST_BULK_QUADS);
     quads.keySet().forEach(this::bulk);
   }
@@ -277,13 +278,14 @@ final class SplitWrite {
   }
 
   /** Has every shard of a store keep its state before this write, so that it can be rolled back. */
-  void bulk(int store) {
+  private void bulk(int store) {
     layout.shardsOf(store).forEach(shard -> draft(shard).bulk = true);
   }
 
-  /** The same for each store that the write touches so far. */
-  void bulk() {
-    List.copyOf(drafts.keySet()).forEach(shard -> bulk(layout.shard(shard).store()));
+  /** Hears, once a load's segments are added, how many quads they hold for each store. */
+  void loaded(Map<Integer, Long> quads) {
+    storesIn(stores.bulk() & stores()).forEach(this::bulk);
+    markLargeChanges(quads);
   }
 
   /** Lets a load add to the record. */

@@ -39,7 +39,8 @@ public record Write(
    *     {@code CONFLICT} to remove from another, or to add to another's graph that is neither that
    *     store's own nor among the write's homes
    * @param emptied the mask of those whose graphs are all cleared, without being named
-   * @param bulk the mask of those in which the cleared graphs are large
+   * @param bulk the mask of those in which it is a bulk write however few its quads, if it changes
+   *     them
    * @param allowed the mask of those that it may change. Any other is {@code FORBIDDEN}
    */
   public record Stores(

@@ -296,7 +296,7 @@ public final class Commits {
         (new Reads(call, pending).graphNames(store.mask()).claimants() & store.mask()) != 0
             ? Write.EMPTY.emptying(store.mask())
             : Write.of(graphsOf(store, call.catalog()), List.of(), List.of());
-    return commit(load, rest.withHomes(homes), pending);
+    return commit(load, rest.withHomes(homes).bulkIn(store.mask()), pending);
   }
 
   /** The graphs of a store that the catalog lists. */
@@ -317,7 +317,12 @@ public final class Commits {
             prepare(rest),
             () -> Stream.concat(rest.clearedGraphs().stream(), rest.homes().keySet().stream()));
     requireWritable(load.stores());
-    Write whole = conclude(allowed, () -> load.filledGraphs().stream(), pending);
+    long bulk = rest.stores().bulk();
+    Write whole =
+        conclude(
+            bulk == 0 ? allowed.bulkIn(largeAmong(rest.clearedGraphs())) : allowed,
+            () -> load.filledGraphs().stream(),
+            pending);
     rightOfWay.give(null);
     try {
       return decide(() -> load.commit(whole, call.deadline().remainingMillis()));

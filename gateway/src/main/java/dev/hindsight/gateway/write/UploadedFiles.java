@@ -11,6 +11,7 @@ import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.gateway.outbound.Fetcher;
+import dev.hindsight.query.Query;
 import dev.hindsight.rdf.Delivery;
 import dev.hindsight.rdf.Document;
 import dev.hindsight.rdf.RdfReader;
@@ -144,6 +145,9 @@ public final class UploadedFiles {
     Write rest = Write.of(adding ? List.of() : List.of(graph), List.of(), List.of());
     if (call.parameters().one("store") != null && !deleting) {
       rest = rest.withHomes(Map.of(graph, commits.store().name()));
+    }
+    if (mode == Mode.REPLACE_GRAPH) {
+      rest = rest.bulkIn(Query.ALL_STORES);
     }
     LoadIntake intake = new LoadIntake(call, commits, rest, graph, mode, deleting, THREADS);
     UploadedFiles upload = new UploadedFiles(call, commits, intake, graph, mode, base);

@@ -166,11 +166,7 @@ public final class Delivered implements AutoCloseable {
   private static long sum(SpillingLongs slots) {
     long sum = 0;
     for (long slot = 0; slot < slots.size(); slot += SLOT_LONGS) {
-      sum +=
-          check(
-              slots.get(slot),
-              slots.get(slot + 1),
-              slots.get(slot + 2));
+      sum += check(slots.get(slot), slots.get(slot + 1), slots.get(slot + 2));
     }
     return sum;
   }
@@ -213,9 +209,7 @@ public final class Delivered implements AutoCloseable {
   private static long find(SpillingLongs slots, long high, long low) {
     long longs = slots.size();
     long slot = SLOT_LONGS * Math.floorMod(high, longs / SLOT_LONGS);
-    while (slots.get(slot + 2) != 0
-        && (slots.get(slot) != high
-            || slots.get(slot + 1) != low)) {
+    while (slots.get(slot + 2) != 0 && (slots.get(slot) != high || slots.get(slot + 1) != low)) {
       slot = (slot + SLOT_LONGS) % longs;
     }
     return slot;

@@ -1,0 +1,86 @@
+package dev.hindsight.conformance.http;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.hindsight.core.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Only what the manual calls a bulk write takes one of a store's five places for a rollback. */
+@Timeout(180)
+class BulkWritesTest {
+  private static final String QUADS = "application/n-quads";
+  private static final String TRIPLES = "application/n-triples";
+
+  /** They make a request travel as segments. */
+  private static final String LONG_TRIPLES =
+      IntStream.range(0, 6)
+          .mapToObj(i -> "<urn:s%d> <urn:p> \"%s\" .\n".formatted(i, "x".repeat(500_000)))
+          .collect(Collectors.joining());
+
+  @TempDir Path folder;
+  private SmallCluster cluster;
+  private Client client;
+
+  @BeforeEach
+  void start() {
+    cluster = new SmallCluster(folder);
+    client = cluster.gateway();
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    cluster.close();
+  }
+
+  private static String quads(int count, String graph) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> "<urn:s%d> <urn:p> <urn:o> <%s> .\n".formatted(i, graph))
+        .collect(Collectors.joining());
+  }
+
+  /** Store b has one shard, on one node. */
+  private int statesOfB() throws IOException {
+    try (Stream<Path> shards = Files.find(folder, 3, (path, _) -> path.endsWith("shard-2"))) {
+      Path kept = shards.findAny().orElseThrow().resolve("kept");
+      return Files.exists(kept) ? Folders.list(kept).size() : 0;
+    }
+  }
+
+  @Test
+  void aFewTriplesAreNoneHoweverTheyTravel() throws IOException {
+    client.send("POST", "/load?store=b", QUADS, quads(3000, "urn:ofB")).ok();
+
+    client.send("POST", "/load", QUADS, quads(20_000, "urn:ofA") + quads(1, "urn:ofB")).ok();
+    client.send("POST", "/load?graph=urn:ofB", TRIPLES, LONG_TRIPLES).ok();
+    client.send("PUT", "/data?store=b&graph=urn:small", TRIPLES, LONG_TRIPLES).ok();
+    client.update("INSERT DATA { GRAPH <urn:ofB> { " + LONG_TRIPLES + " } }").ok();
+
+    assertEquals(1, statesOfB());
+  }
+
+  @Test
+  void thousandsOfTriplesAndAnyReplacementAreOne() throws IOException {
+    int states = 0;
+    String[][] writes = {
+      {"POST", "/load?store=b", QUADS, quads(20_000, "urn:ofB")},
+      {"PUT", "/data?graph=urn:ofB", TRIPLES, LONG_TRIPLES},
+      {"POST", "/load?store=b&graph=urn:new&replace=true", TRIPLES, "<urn:s> <urn:p> <urn:o> ."},
+      {"POST", "/load?store=b&replace=true", TRIPLES, "<urn:s> <urn:p> <urn:o> ."},
+      {"POST", "/rollback?store=b&to=0", TRIPLES, ""}
+    };
+    for (String[] write : writes) {
+      client.send(write[0], write[1], write[2], write[3]).ok();
+      assertEquals(++states, statesOfB(), write[1]);
+    }
+  }
+}
