@@ -19,7 +19,18 @@ import java.util.regex.Pattern;
  */
 final class IriMasks {
   private static final char MASK = '~';
-  private static final Pattern MASKS = Pattern.compile(MASK + "(\\p{XDigit}{4})");
+
+  /** Stands for an empty path or reference, which Titanium resolves wrongly. */
+  private static final String NOTHING = MASK + "-";
+
+  private static final Pattern MASKS =
+      Pattern.compile(MASK + "(\\p{XDigit}{4})|[/#]" + NOTHING);
+  private static final Pattern WITHOUT_PATH =
+      Pattern.compile("^([^:/?#]++:)?//[^/?#]++(?<=\\p{Alnum})(?!/)");
+
+  /** What follows is no scheme's or prefix's colon. */
+  private static final Pattern PAST_SCHEME = Pattern.compile("[^:/?#]*+[/?#]");
+
   private static final String ALWAYS_MASKED = MASK + "%<>\"{}|^`\\";
   private static final JsonProvider JSON = JsonProvider.provider();
 
@@ -35,6 +46,8 @@ final class IriMasks {
   private static JsonValue unmaskMapping(JsonValue definition) {
     return switch (definition) {
       case JsonString iri when Keywords.matchForm(unmask(iri.getString())) -> unmask(iri);
+      // With it, a term is a prefix if the vocabulary ends like one.
+      case JsonString iri when unmask(iri.getString()).isEmpty() -> unmask(iri);
       case JsonObject expanded ->
           JsonTrees.withMembers(
               expanded,
@@ -52,6 +65,9 @@ final class IriMasks {
 
   /** An id such as {@code @alice} looks like a future keyword, and would be dropped. */
   private static String maskValue(String text) {
+    if (text.isEmpty()) {
+      return "#" + NOTHING;
+    }
     return Keywords.matchForm(text) && !Keywords.contains(text)
         ? maskOf('@') + text.substring(1)
         : mask(text);
@@ -60,11 +76,12 @@ final class IriMasks {
   static String mask(String text) {
     boolean relative = !TermRules.isAbsolute(text);
     int fragment = text.indexOf('#');
+    boolean pastScheme = relative && PAST_SCHEME.matcher(text).lookingAt();
     StringBuilder masked = new StringBuilder(text.length());
     for (int at = 0; at < text.length(); at++) {
       char unit = text.charAt(at);
       boolean misplaced =
-          unit == '[' || unit == ']' || (unit == '#' && at > fragment) || (unit == ':' && at == 0);
+          unit == '[' || unit == ']' || (unit == '#' && at > fragment) || (unit == ':' && (at == 0 || pastScheme));
       if (ALWAYS_MASKED.indexOf(unit) >= 0
           || Character.isSpaceChar(unit)
           || Character.isISOControl(unit)
@@ -74,7 +91,7 @@ final class IriMasks {
         masked.append(unit);
       }
     }
-    return masked.length() == text.length() ? text : masked.toString();
+    return WITHOUT_PATH.matcher(masked).replaceFirst("$0/" + NOTHING);
   }
 
   private static String maskOf(char unit) {
@@ -88,7 +105,7 @@ final class IriMasks {
             .matcher(text)
             .replaceAll(
                 mask ->
-                    Matcher.quoteReplacement(
+                    mask.group(1) == null ? "" : Matcher.quoteReplacement(
                         Character.toString(HexFormat.fromHexDigits(mask.group(1)))));
   }
 

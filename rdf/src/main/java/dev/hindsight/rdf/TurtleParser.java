@@ -35,7 +35,7 @@ final class TurtleParser extends StreamRDFBase implements ErrorHandler {
     try {
       RDFParserRegistry.getFactory(language)
           .create(language, new Profile(context))
-          .read(text, document.base(), language.getContentType(), this, context);
+          .read(text, null, language.getContentType(), this, context);
     } catch (HindsightException ours) {
       throw ours;
     } catch (RuntimeException other) {
@@ -86,11 +86,14 @@ final class TurtleParser extends StreamRDFBase implements ErrorHandler {
 
   /** Notes the line of each statement, which the stream of statements does not carry. */
   private final class Profile extends ParserProfileStd {
+    /** Jena's own would lose its dot segments, and with {@code file:} gain the working folder. */
+    private @Nullable String base = document.base();
+
     Profile(Context context) {
       super(
           RiotLib.factoryRDF(),
           TurtleParser.this,
-          IRIxResolver.create().base(document.base()).resolve(true).allowRelative(true).build(),
+          IRIxResolver.create().noBase().resolve(true).allowRelative(true).build(),
           PrefixMapFactory.create(),
           context,
           false,
@@ -98,14 +101,22 @@ final class TurtleParser extends StreamRDFBase implements ErrorHandler {
           /* strictMode= */ true);
     }
 
+    @Override
+    public void setBaseIRI(@Nullable String iri) {
+      if (iri != null && TermRules.isAbsolute(iri)) {
+        base = iri;
+      }
+    }
+
     /** Jena would take the dot segments out of an absolute IRI, which makes it another term. */
     @Override
     public String resolveIRI(String iri, long line, long column) {
-      String resolved = TermRules.isAbsolute(iri) ? iri : super.resolveIRI(iri, line, column);
-      // It leaves a reference such as <a[1]> unresolved.
-      return TermRules.isAbsolute(resolved) || getBaseURI() == null
-          ? resolved
-          : References.resolve(getBaseURI(), iri);
+      try {
+        return base == null || TermRules.isAbsolute(iri) ? iri : References.resolve(base, iri);
+      } catch (IllegalArgumentException malformed) {
+        throw document.failure(
+            ErrorCode.BAD_DATA, line, column, String.valueOf(malformed.getMessage()));
+      }
     }
 
     /** Jena would read {@code <_:label>} as the blank node that has this label in any store. */

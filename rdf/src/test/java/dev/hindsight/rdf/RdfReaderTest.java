@@ -466,6 +466,37 @@ class RdfReaderTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "file:/home/ann/drugs.owl, #a, file:/home/ann/drugs.owl#a",
+    "file:drugs.ttl, #a, file:drugs.ttl#a",
+    "http://e/a/../b/c, #a, http://e/a/../b/c#a",
+    "http://e/100%/c, a, http://e/100%/a",
+    "http://e/onto#, '', http://e/onto",
+    "http://e/onto?a#b, '', http://e/onto?a",
+    "http://e, a/../b, http://e/b",
+    "http://e, '', http://e",
+    "http://e?q, #a, http://e?q#a",
+    "http://e/onto, //other, http://other",
+    "http://e/onto, #GO:0008150, http://e/onto#GO:0008150",
+    "http://e/, chebi/CHEBI:15365, http://e/chebi/CHEBI:15365",
+    "http://e/term, ?id=GO:, http://e/term?id=GO:",
+    "http://e/, ./a://b, http://e/a://b"
+  })
+  void aBaseMeansTheSameInEverySyntaxAndWhereverItIsGiven(String base, String id, String iri) {
+    var expected = List.of(List.of(Term.iri(iri), Term.iri("urn:p"), Term.string("")));
+    String turtle = "<" + id + "> <urn:p> '' .";
+    String json = "{%s \"@id\": \"" + id + "\", \"urn:p\": \"\"}";
+
+    for (Syntax syntax : List.of(Syntax.TURTLE, Syntax.TRIG)) {
+      assertEquals(expected, outcome(turtle, syntax, base));
+      assertEquals(expected, outcome("@base <" + base + "> . " + turtle, syntax, null));
+    }
+    assertEquals(expected, outcome(json.formatted(""), Syntax.JSON_LD, base));
+    String context = "\"@context\": {\"@base\": \"" + base + "\"},";
+    assertEquals(expected, outcome(json.formatted(context), Syntax.JSON_LD, null));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"100%", "a[1]", "a#b#c", ":x"})
   void noJsonLdReferenceBecomesTheBase(String reference) {
     String base = "http://lab.example/";

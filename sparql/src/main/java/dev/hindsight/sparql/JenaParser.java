@@ -1,5 +1,7 @@
 package dev.hindsight.sparql;
 
+import org.apache.jena.sparql.expr.E_URI;
+import org.apache.jena.sparql.expr.E_IRI;
 import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -18,7 +20,6 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
-import org.apache.jena.irix.IRIx;
 import org.apache.jena.query.Query;
 import org.apache.jena.query.QueryParseException;
 import org.apache.jena.query.Syntax;
@@ -79,8 +80,12 @@ final class JenaParser extends SPARQLParser11 {
 
   private final Deque<Enclosing> enclosing = new ArrayDeque<>();
 
-  private JenaParser(String text) {
+  /** Jena's own would lose its dot segments, and with {@code file:} gain the working folder. */
+  private String base;
+
+  private JenaParser(String text, String base) {
     super(new LimitedTokens(text));
+    this.base = base;
   }
 
   private interface Production {
@@ -91,10 +96,10 @@ final class JenaParser extends SPARQLParser11 {
     Query query = new RepeatableNames();
     read(
         text,
+        base,
         parser -> {
           query.setSyntax(Syntax.syntaxSPARQL_11);
           query.setStrict(true);
-          query.setBase(IRIx.create(base));
           parser.setQuery(query);
           parser.QueryUnit();
           if (query.hasGroupBy() && (query.isConstructType() || query.isAskType())) {
@@ -112,18 +117,18 @@ final class JenaParser extends SPARQLParser11 {
     UpdateRequest request = new UpdateRequest();
     read(
         text,
+        base,
         parser -> {
-          request.setBase(IRIx.create(base));
           parser.setUpdate(request, new UpdateRequestSink(request));
           parser.UpdateUnit();
         });
     return request;
   }
 
-  private static void read(String text, Production production) {
+  private static void read(String text, String base, Production production) {
     long bufferBytes = (long) BYTES_PER_CHARACTER * text.length();
     ParseMeter.current().accept(bufferBytes);
-    JenaParser parser = new JenaParser(text);
+    JenaParser parser = new JenaParser(text, base);
     try {
       production.read(parser);
       // Literals stay, and are not charged as names are.
@@ -182,7 +187,7 @@ final class JenaParser extends SPARQLParser11 {
       if (group.get(at) instanceof ElementService service) {
         WrittenService written =
             new WrittenService(
-                service, tokens().services.pop(), getPrologue().getBaseURI(), this::constant);
+                service, tokens().services.pop(), base, this::constant);
         tokens().charge(written.query().length());
         group.getElements().set(at, written);
       }
@@ -201,15 +206,30 @@ final class JenaParser extends SPARQLParser11 {
     };
   }
 
+  @Override
+  protected void setBase(String iri, int line, int column) {
+    base = resolveIRI(iri, line, column);
+  }
+
+  @Override
+  protected Expr makeFunction_IRI(Expr reference) {
+    return new E_IRI(base, reference);
+  }
+
+  @Override
+  protected Expr makeFunction_URI(Expr reference) {
+    return new E_URI(base, reference);
+  }
+
   // Jena would take the dot segments out of an absolute IRI, which makes it another term,
   // and leave a reference such as <a[1]> unresolved.
   @Override
   protected String resolveIRI(String iri, int line, int column) {
     boolean absolute = TermRules.isAbsolute(iri);
     if (!absolute) {
-      SizeLimit.RELATIVE_IRI.check(iri.length() + getPrologue().getBaseURI().length());
+      SizeLimit.RELATIVE_IRI.check(iri.length() + base.length());
     }
-    String resolved = absolute ? iri : References.resolve(getPrologue().getBaseURI(), iri);
+    String resolved = absolute ? iri : References.resolve(base, iri);
     tokens().charge(resolved.length());
     return resolved;
   }

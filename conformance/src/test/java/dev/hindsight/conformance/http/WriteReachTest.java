@@ -28,6 +28,20 @@ class WriteReachTest extends OnSmallCluster {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"file:/home/ann/a.owl", "file:a", "http://e/a/../b", "http://e/100%"})
+  void aBaseKeepsItsSpelling(String base) {
+    String prologue = "BASE <" + base + "> ";
+    client.update("INSERT DATA { <" + base + "#a> <urn:based> 1 }").ok();
+
+    assertEquals(List.of("1"), client.rows(prologue + "SELECT ?o { <#a> <urn:based> ?o }"));
+    assertEquals(
+        List.of(base + "#a," + base + "#b"),
+        client.rows(prologue + "SELECT (IRI('#a') AS ?i) (URI('#b') AS ?u) {}"));
+    client.update(prologue + "DELETE DATA { <#a> <urn:based> 1 }").ok();
+    assertEquals(BOTH, client.quads());
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"urn:x-arq:DefaultGraph", "urn:x-arq:DefaultGraphNode"})
   void jenasNamesForTheDefaultGraphAreOrdinaryGraphs(String graph) {
     for (String delete :
