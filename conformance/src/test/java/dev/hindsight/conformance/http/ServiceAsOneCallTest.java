@@ -193,15 +193,35 @@ class ServiceAsOneCallTest extends OnSmallCluster {
     assertTrue(problem("SELECT (COUNT(DISTINCT ?o) AS ?n)" + where).endsWith("LIMIT_EXCEEDED"));
   }
 
-  @Test
-  void whatTheEndpointChoosesIsChosenOnce() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UUID()",
+        "STR(NOW())",
+        "CONCAT(STR((NOW())), STR(1))",
+        "<http://jena.apache.org/ARQ/function#now>()",
+        "<http://jena.apache.org/ARQ/function#struuid>()"
+      })
+  void whatTheEndpointChoosesIsChosenOnce(String choice) {
     hold(each(450, ":s# :p 1 ."));
     assertEquals(
         List.of("1"),
         rows(
             "SELECT (COUNT(DISTINCT ?u) AS ?n) {"
                 + keys(450)
-                + " SERVICE <E> { { SELECT (UUID() AS ?u) {} } ?s :p ?o } }"));
+                + " SERVICE <E> { { SELECT (%s AS ?u) {} } ?s :p ?o } }".formatted(choice)));
+  }
+
+  @Test
+  void aFilterOnTheTimeStillGoesInBatches() {
+    hold(each(450, ":s# :p 1 ."));
+    cap = 300;
+    assertEquals(
+        List.of("450"),
+        rows(
+            "SELECT (COUNT(*) AS ?n) {"
+                + keys(450)
+                + " SERVICE <E> { ?s :p ?o FILTER(YEAR(NOW()) > ?o) BIND(?o AS ?u) } }"));
   }
 
   @Test

@@ -60,9 +60,6 @@ final class RemoteService {
   private static final Pattern SUBJECT =
       Pattern.compile("(?:^\\{| \\.) [?$](\\S++) (?:<\\S++|a|[?$]\\S++) (?![*?+/|] )");
 
-  private static final Pattern CHOOSES =
-      Pattern.compile("(?i) (RAND|UUID|STRUUID|NOW \\(\\) AS|LIMIT|OFFSET|SAMPLE|GROUP_CONCAT) ");
-
   /** How the reading of an answer ended. */
   enum End {
     WHOLE,
@@ -139,7 +136,7 @@ final class RemoteService {
 
   /** Whether the endpoint, asked twice, might give other solutions though its data is the same. */
   boolean chooses() {
-    return hasWord(CHOOSES);
+    return RemoteChoices.areIn(withoutStrings());
   }
 
   private boolean hasWord(Pattern words) {
@@ -147,7 +144,11 @@ final class RemoteService {
   }
 
   private Matcher words(Pattern words) {
-    return words.matcher(STRING.matcher(body).replaceAll(""));
+    return words.matcher(withoutStrings());
+  }
+
+  private String withoutStrings() {
+    return STRING.matcher(body).replaceAll("");
   }
 
   /** Passes on the solutions for some keys, with a column for each of the body's variables. */
