@@ -97,7 +97,7 @@ export async function results(request, declared, signal) {
   const took = millis(performance.now() - began);
   const isGraph = response.headers.get("Content-Type").includes("n-triples");
   const [headings, ...rows] = isGraph
-    ? [["subject", "predicate", "object"], ...lines.map((line) => /^(\S+) (\S+) (.*) \.$/s.exec(line).slice(1))]
+    ? [["subject", "predicate", "object"], ...lines.map((line) => /^([^ ]+) ([^ ]+) (.*) \.$/s.exec(line).slice(1))]
     : lines.map((line) => line.split("\t"));
   const header = (name) => response.headers.get(`Hindsight-${name}`);
   const prefixes = { ...declared, xsd: XSD };

@@ -52,9 +52,14 @@ export async function sendUpdate(text, signal) {
   updates.dispatchEvent(new Event("change"));
   try {
     const response = await call("update", { ...form({ update: text }), headers: { "Idempotency-Key": key }, signal });
+    const { ignoredFiles = [], ignoredKeys = [] } = await response.json();
+    const skipped = [
+      ...ignoredFiles.map((file) => ` Skipped ${file}: its name gives no RDF syntax.`),
+      ...ignoredKeys.map((name) => ` Skipped the key "${name}": no @context defines it.`),
+    ];
     localStorage.removeItem(entry);
     const repeat = sameSender ? " This settles the earlier try of the same text: the two applied once." : "";
-    return `Committed as version ${response.headers.get("Hindsight-Version")}.${repeat}`;
+    return `Committed as version ${response.headers.get("Hindsight-Version")}.${repeat}${skipped.join("")}`;
   } catch (failure) {
     // A refusal of a repeat says nothing of the first try.
     if (!earlier && (failure.outcome === "WRITE_NOT_APPLIED" || (failure.status < 500 && !failure.outcome))) {

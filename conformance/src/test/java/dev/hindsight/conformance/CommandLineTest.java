@@ -7,12 +7,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.SimpleFileServer;
 import dev.hindsight.cli.Main;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.node.config.ConfigJson;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -54,6 +57,26 @@ class CommandLineTest {
     assertEquals(
         "g,o urn:store:drugs,é urn:store:genes,2",
         csv("SELECT ?g ?o { GRAPH ?g { ?s <urn:folder> ?o } } ORDER BY ?g"));
+  }
+
+  @Test
+  void anUpdateSaysWhatItsLoadLeftOut() throws IOException {
+    Files.writeString(folder.resolve("a.jsonld"), "{\"urn:loaded\": 1, \"nmae\": 2}");
+    HttpServer site =
+        SimpleFileServer.createFileServer(
+            new InetSocketAddress("127.0.0.1", 0), folder, SimpleFileServer.OutputLevel.NONE);
+    site.start();
+    try {
+      String address = "http://127.0.0.1:" + site.getAddress().getPort() + "/a.jsonld";
+      cluster.command("set", "--allow-address", address);
+
+      Shell update = Shell.run("update", url, "LOAD <" + address + ">");
+
+      assertEquals(0, update.status(), update.error());
+      assertEquals("Skipped the key \"nmae\": no @context defines it.", update.error().strip());
+    } finally {
+      site.stop(0);
+    }
   }
 
   @Test

@@ -23,8 +23,7 @@ final class IriMasks {
   /** Stands for an empty path or reference, which Titanium resolves wrongly. */
   private static final String NOTHING = MASK + "-";
 
-  private static final Pattern MASKS =
-      Pattern.compile(MASK + "(\\p{XDigit}{4})|[/#]" + NOTHING);
+  private static final Pattern MASKS = Pattern.compile(MASK + "(\\p{XDigit}{4})|[/#]" + NOTHING);
   private static final Pattern WITHOUT_PATH =
       Pattern.compile("^([^:/?#]++:)?//[^/?#]++(?<=\\p{Alnum})(?!/)");
 
@@ -81,7 +80,10 @@ final class IriMasks {
     for (int at = 0; at < text.length(); at++) {
       char unit = text.charAt(at);
       boolean misplaced =
-          unit == '[' || unit == ']' || (unit == '#' && at > fragment) || (unit == ':' && (at == 0 || pastScheme));
+          unit == '['
+              || unit == ']'
+              || (unit == '#' && at > fragment)
+              || (unit == ':' && (at == 0 || pastScheme));
       if (ALWAYS_MASKED.indexOf(unit) >= 0
           || Character.isSpaceChar(unit)
           || Character.isISOControl(unit)
@@ -105,8 +107,10 @@ final class IriMasks {
             .matcher(text)
             .replaceAll(
                 mask ->
-                    mask.group(1) == null ? "" : Matcher.quoteReplacement(
-                        Character.toString(HexFormat.fromHexDigits(mask.group(1)))));
+                    mask.group(1) == null
+                        ? ""
+                        : Matcher.quoteReplacement(
+                            Character.toString(HexFormat.fromHexDigits(mask.group(1)))));
   }
 
   private static JsonValue map(

@@ -1,7 +1,5 @@
 package dev.hindsight.sparql;
 
-import org.apache.jena.sparql.expr.E_URI;
-import org.apache.jena.sparql.expr.E_IRI;
 import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -24,6 +22,8 @@ import org.apache.jena.query.Query;
 import org.apache.jena.query.QueryParseException;
 import org.apache.jena.query.Syntax;
 import org.apache.jena.shared.JenaException;
+import org.apache.jena.sparql.expr.E_IRI;
+import org.apache.jena.sparql.expr.E_URI;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.nodevalue.NodeValueNode;
 import org.apache.jena.sparql.expr.nodevalue.NodeValueString;
@@ -186,8 +186,7 @@ final class JenaParser extends SPARQLParser11 {
     for (int at = group.size() - 1; at >= 0; at--) {
       if (group.get(at) instanceof ElementService service) {
         WrittenService written =
-            new WrittenService(
-                service, tokens().services.pop(), base, this::constant);
+            new WrittenService(service, tokens().services.pop(), base, this::constant);
         tokens().charge(written.query().length());
         group.getElements().set(at, written);
       }

@@ -143,14 +143,7 @@ public final class LoadCommand implements Callable<Integer> {
       answer
           .path("rejects")
           .forEach(line -> System.err.println(TextTable.printable(line.asText())));
-      for (JsonNode file : answer.path("ignoredFiles")) {
-        System.err.println(
-            TextTable.printable("Skipped " + file.asText() + ": its name gives no RDF syntax."));
-      }
-      for (JsonNode key : answer.path("ignoredKeys")) {
-        System.err.println(
-            TextTable.printable("Skipped the key " + key + ": no @context defines it."));
-      }
+      Omissions.report(answer);
     }
     long triples = answer.path("triples").asLong();
     long skipped = answer.path("skipped").asLong();

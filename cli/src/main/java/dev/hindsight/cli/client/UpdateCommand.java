@@ -1,9 +1,8 @@
 package dev.hindsight.cli.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,11 +29,10 @@ public final class UpdateCommand implements Callable<Integer> {
               .request("/update", "timeout", text.timeout)
               .header("Content-Type", "application/sparql-update")
               .POST(text.body());
-      HttpResponse<InputStream> response =
-          client.send(key == null ? request : request.header("Idempotency-Key", inAscii(key)));
-      response.body().close();
-      System.out.println(
-          "Committed at version " + response.headers().firstValue("Hindsight-Version").orElse("?"));
+      JsonNode answer =
+          client.json(key == null ? request : request.header("Idempotency-Key", inAscii(key)));
+      Omissions.report(answer);
+      System.out.println("Committed at version " + answer.path("version").asLong());
     }
     return 0;
   }

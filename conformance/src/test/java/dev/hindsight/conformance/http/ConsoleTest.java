@@ -90,6 +90,21 @@ class ConsoleTest extends OnSmallCluster {
   }
 
   @Test
+  void aLoadSaysWhatItLeftOut() {
+    intercept(
+        "update",
+        "async () => Response.json({ignoredFiles: ['part2.txt'], ignoredKeys: ['nmae']})");
+    submit("Run", "LOAD <http://lab.example/a.zip>", "part2.txt");
+    browser.awaitText("#outcome", "nmae");
+  }
+
+  @Test
+  void aGraphIsShownThoughItsIrisHoldOddSpaces() {
+    client.update("INSERT DATA { <urn:folic\u00a0acid> <urn:is\u3000a> 'vitamin' }").ok();
+    submit("Run", "CONSTRUCT WHERE { ?s ?p ?o }", "vitamin");
+  }
+
+  @Test
   void aDoubleClickRunsAnUpdateOnce() {
     write("INSERT DATA { [] <urn:p> 1 }");
     // The second click comes after the first has committed.
