@@ -1,9 +1,9 @@
-# The token of an earlier release's rebuild loses its keys at the next rebuild
+# The token of an earlier release's rebuild lost its keys at the next rebuild
 
-Status: open
+Status: fixed
 
 - **Found by** a tester of the fix that keeps old tokens' keys apart.
-- **How it shows.** Rebuild, upgrade, a keyed write with the printed token, another rebuild: the repeat with the new token applies again.
-- **Cause.** The old token names no maker, so its keys go with the name `admin`. The new one has the root token's.
-- **Why it is open.** No fix was tried. The old token cannot be told from one that the first release made under that name, and sharing their keys would [drop writes](old-tokens-share-keys.md). A second alias in a key would do, and changes what the ledger is sent.
-- **Test.** `LostHistoryTest.theTokenOfAnEarlierReleasesRebuildPassesItsKeysToTheNext`, expected to fail.
+- **How it showed.** Rebuild, upgrade, a keyed write with the printed token, another rebuild: the repeat with the new token applied again.
+- **Cause.** The old token names no maker, so its keys go with the name `admin`. The new one had only the root token's.
+- **Fix.** The printed token also has the keys of its name, as any token does. They take the place of the alias for its identity, under which no release can have recorded one of its keys.
+- **Test.** `LostHistoryTest.theTokenOfAnEarlierReleasesRebuildPassesItsKeysToTheNext`, which was expected to fail.

@@ -121,17 +121,7 @@ final class LayoutEditor {
     shards.replaceAll(
         shard ->
             shard.store() == store.id()
-                ? new Shard(
-                    shard.id(),
-                    shard.store(),
-                    shard.fromKey(),
-                    shard.toKey(),
-                    List.of(),
-                    List.of(),
-                    shard.epoch(),
-                    shard.parent(),
-                    shard.bornVersion(),
-                    true)
+                ? shard.dropped()
                 : shard.placed(
                     shard.voters(),
                     shard.followers().stream()

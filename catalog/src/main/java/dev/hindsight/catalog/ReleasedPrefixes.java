@@ -9,7 +9,7 @@ import org.pcollections.TreePMap;
 
 /** The last prefixes that stores have given up, kept among the settings for a rollback to claim. */
 public final class ReleasedPrefixes {
-  private static final String KEY = "released/v1/";
+  public static final String KEY = "released/v1/";
 
   private record Released(Claim claim, long version) {}
 

@@ -44,6 +44,11 @@ public record Shard(
     return keyOf(subjectHash) >= fromKey && keyOf(subjectHash) < toKey;
   }
 
+  Shard dropped() {
+    return new Shard(
+        id, store, fromKey, toKey, List.of(), List.of(), epoch, parent, bornVersion, true);
+  }
+
   /** Whether its store was dropped. That counts as its last commit. */
   public boolean isDropped() {
     return voters.isEmpty();

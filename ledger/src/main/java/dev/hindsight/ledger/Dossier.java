@@ -7,6 +7,7 @@ import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.ReleasedPrefixes;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
@@ -46,8 +47,14 @@ public record Dossier(
   public static final Dossier EMPTY =
       new Dossier(Mark.NONE, Layout.EMPTY, Map.of(), List.of(), new byte[0], List.of(), null, null);
 
-  /** Settings with such keys outlive a rebuild, which ends all others but those of waivers. */
+  /**
+   * Settings with such keys outlive a rebuild, as do those of waivers, mirrors and released
+   * prefixes.
+   */
   public static final String LASTING_PREFIX = "revoked-root/";
+
+  /** Of the settings that say which store mirrors which. */
+  public static final String MIRROR_PREFIX = "mirror/v1/";
 
   /**
    * Once this setting has been acknowledged, the dossiers have proofs of all commits before it,
@@ -167,7 +174,13 @@ public record Dossier(
         .map(RootHashes::afterRebuild)
         .filter(
             setting ->
-                Stream.of(LASTING_PREFIX, Hold.PREFIX, Waivers.KEY, Weighed.KEY)
+                Stream.of(
+                        LASTING_PREFIX,
+                        Hold.PREFIX,
+                        Waivers.KEY,
+                        Weighed.KEY,
+                        ReleasedPrefixes.KEY,
+                        MIRROR_PREFIX)
                     .anyMatch(setting.key()::startsWith))
         .distinct()
         .toList();
@@ -175,11 +188,17 @@ public record Dossier(
 
   /** Whether a store has been waived, whose last commits the ledger may then not know. */
   public boolean hasWaivers() {
-    return Waivers.in(layout, lastingByKey()) != 0;
+    return waived() != 0;
+  }
+
+  /** The mask of those stores. */
+  public long waived() {
+    return Waivers.in(layout, lastingByKey());
   }
 
   private Map<String, String> lastingByKey() {
-    return lasting.stream().collect(Collectors.toMap(Change.Setting::key, Change.Setting::value));
+    return lasting.stream()
+        .collect(Collectors.toMap(Change.Setting::key, Change.Setting::value, (first, _) -> first));
   }
 
   /** The version that its homes are as of. In a waiver that lies before its mark. */
@@ -214,6 +233,11 @@ public record Dossier(
   /** The settings that a rebuild takes over. */
   public Stream<Change.Setting> carriedOn() {
     return lasting.stream().filter(setting -> !setting.key().equals(Weighed.KEY));
+  }
+
+  /** Those of them that change with the homes. */
+  public Stream<Change.Setting> released() {
+    return lasting.stream().filter(setting -> setting.key().startsWith(ReleasedPrefixes.KEY));
   }
 
   /** Those of them that never end, so that a rebuild takes them from every dossier. */

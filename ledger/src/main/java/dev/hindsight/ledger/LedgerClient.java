@@ -75,11 +75,14 @@ public interface LedgerClient extends AutoCloseable {
   default CompletableFuture<Long> amend(Change change) {
     return snapshot()
         .thenCompose(
-            catalog ->
-                submit(
-                    new Command.Amend(
-                        new WriteId(catalog.version(), ThreadLocalRandom.current().nextLong(), 0),
-                        change)))
+            catalog -> {
+              // A waiver that begins after this snapshot has the id expire.
+              Waivers.requireAllowed(catalog, change);
+              return submit(
+                  new Command.Amend(
+                      new WriteId(catalog.version(), ThreadLocalRandom.current().nextLong(), 0),
+                      change));
+            })
         .thenApply(
             outcome -> {
               if (outcome instanceof Outcome.Refused(Outcome.Reason reason, String message)) {

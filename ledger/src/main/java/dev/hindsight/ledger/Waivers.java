@@ -3,7 +3,10 @@ package dev.hindsight.ledger;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import java.util.Map;
 
 /**
@@ -47,6 +50,29 @@ public final class Waivers {
   /** It tells a store from a later one of the same name. */
   private static String firstShard(Layout layout, int store) {
     return Integer.toString(layout.shardsOf(store).getFirst().id());
+  }
+
+  /**
+   * Refuses a change of the layout that must wait for the waived stores. They may have given out
+   * the next ids of shards and stores, and a voter's log may be the only proof of a write that one
+   * of them has yet to apply.
+   */
+  public static void requireAllowed(Catalog catalog, Change change) {
+    boolean waits =
+        switch (change) {
+          case LayoutChange.AddStore _, LayoutChange.SplitShard _ -> true;
+          case LayoutChange.DropNode(int id, String node) ->
+              catalog.layout().shardsOn(node).stream()
+                  .anyMatch(shard -> shard.id() == id && shard.voters().contains(node));
+          default -> false;
+        };
+    long waived = waits ? in(catalog) : 0;
+    if (waived != 0) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          "no shard is made and no voter leaves while "
+              + explain(catalog.layout().store(Long.numberOfTrailingZeros(waived))));
+    }
   }
 
   public static String explain(Store store) {

@@ -34,6 +34,10 @@ record DossierSummary(
         dossier.permanent());
   }
 
+  boolean isInWaiver() {
+    return homesAt < notedAt;
+  }
+
   Encoder encode(Encoder out) {
     return out.number(furthest)
         .signed(notedAt)

@@ -9,6 +9,7 @@ import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.Degrees;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.PartedLayouts;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
@@ -123,22 +124,31 @@ public final class LedgerRebuild {
   private long run(StoppedLedger admin, List<Change.Setting> settings) {
     Map<String, Answer> answers;
     Dossier dossier;
-    Layout asked;
+    Dossier ofHomes;
+    Layout present;
+    Set<List<Shard>> asked = new HashSet<>();
     do {
-      asked = layout;
+      asked.add(layout.shards());
       answers = survey(new ReplicaRequest.Survey(false, false, List.of()));
       dossier = newest(answers, DossierSummary::notedAt);
+      // A store that is back from a waiver may know more of the time before than the newest
+      // dossier.
+      ofHomes = dossier.hasWaivers() ? newest(answers, DossierSummary::homesAt) : dossier;
+      present = presentLayout(answers, dossier);
+      long waived = dossier.waived();
       layout =
-          Stream.concat(
-                  Stream.of(layout, dossier.layout()),
-                  answers.values().stream().map(Answer::layout))
-              .reduce(layout, (best, other) -> other.epoch() > best.epoch() ? other : best);
-    } while (layout != asked);
+          waived == 0
+              ? present
+              : Stream.of(layout, ofHomes.layout())
+                  .reduce(present, (own, other) -> PartedLayouts.join(own, waived, other));
+    } while (!asked.contains(layout.shards()));
     long survived = admin.stoppedAt(reports(answers).toList());
+    if (layout != present) {
+      // It must take the place of the surviving log's.
+      layout = layout.inEpoch(layout.epoch() + survived + 1);
+    }
     KeyTable keys =
         requireNonNullElse(newest(answers, DossierSummary::keyedAt).keys(), KeyTable.NONE);
-    // A store that is back from a waiver may know later homes than the newest dossier does.
-    Dossier ofHomes = dossier.hasWaivers() ? newest(answers, DossierSummary::homesAt) : dossier;
     Dossier.Proofs proofs = proofs(answers, dossier, ofHomes.homesAt());
     Mark mark =
         admin.markAfter(
@@ -200,7 +210,11 @@ public final class LedgerRebuild {
                 absent.equals(Absent.NONE))
             .command(
                 contents(layout, shards, ofHomes.homesIn(layout)),
-                settings(settings, dossier, answers, weighed),
+                settings(
+                    settings,
+                    Stream.concat(dossier.carriedOn(), ofHomes.released()),
+                    answers,
+                    weighed),
                 new Command.Renewal(
                     mark,
                     dossier.drops(),
@@ -208,6 +222,19 @@ public final class LedgerRebuild {
                     keys.withStorelessOf(requireNonNullElse(ofHomes.keys(), KeyTable.NONE)))),
         reports);
     return (long) staged.size() - committed.size();
+  }
+
+  /** The newest. In a waiver, epochs compare only among the nodes that have followed it. */
+  private Layout presentLayout(Map<String, Answer> answers, Dossier newest) {
+    boolean parted = newest.hasWaivers();
+    return Stream.concat(
+            Stream.of(newest.layout()),
+            answers.values().stream()
+                .filter(answer -> !parted || answer.dossier().isInWaiver())
+                .map(Answer::layout))
+        .reduce(
+            parted ? newest.layout() : layout,
+            (best, other) -> other.epoch() > best.epoch() ? other : best);
   }
 
   private boolean isWaived(int shard) {
@@ -237,11 +264,14 @@ public final class LedgerRebuild {
 
   /** The given ones, and those that outlive a rebuild. */
   private List<Change.Setting> settings(
-      List<Change.Setting> given, Dossier newest, Map<String, Answer> answers, Weighed weighed) {
+      List<Change.Setting> given,
+      Stream<Change.Setting> carried,
+      Map<String, Answer> answers,
+      Weighed weighed) {
     return given.isEmpty()
         ? given
         : Stream.of(
-                newest.carriedOn(),
+                carried,
                 answers.values().stream().flatMap(answer -> answer.dossier().permanent().stream()),
                 Stream.of(weighed.asSetting()),
                 given.stream())

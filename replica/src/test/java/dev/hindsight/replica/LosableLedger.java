@@ -16,6 +16,7 @@ import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.Testimony;
+import dev.hindsight.ledger.Waivers;
 import dev.hindsight.ledger.client.LedgerAdmin.ReplicaReport;
 import dev.hindsight.ledger.client.StoppedLedger;
 import dev.hindsight.ledger.member.SimulatedMember;
@@ -206,6 +207,9 @@ final class LosableLedger implements StoppedLedger {
 
     @Override
     public CompletableFuture<Outcome> submit(Command command) {
+      if (command instanceof Command.Amend amend && latest != null) {
+        Waivers.requireAllowed(latest, amend.change());
+      }
       // The client's own choice of an id is not from the seed.
       Command seeded =
           command instanceof Command.Amend(WriteId id, Change change)

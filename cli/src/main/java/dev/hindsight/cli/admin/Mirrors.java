@@ -7,6 +7,7 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.cli.local.AdminClient;
+import dev.hindsight.ledger.Dossier;
 import dev.hindsight.node.config.ClusterConfig.Mirror;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
@@ -20,7 +21,7 @@ import java.util.stream.Stream;
  * catalog's settings.
  */
 final class Mirrors {
-  private static final String PREFIX = "mirror/v1/";
+  private static final String PREFIX = Dossier.MIRROR_PREFIX;
 
   private Mirrors() {}
 

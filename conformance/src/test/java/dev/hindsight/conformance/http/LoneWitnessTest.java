@@ -3,11 +3,15 @@ package dev.hindsight.conformance.http;
 import static dev.hindsight.conformance.http.LostHistoryTest.admin;
 import static dev.hindsight.conformance.http.LostHistoryTest.catalog;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.conformance.TestFolders;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.LedgerClient;
@@ -15,12 +19,14 @@ import dev.hindsight.ledger.Waivers;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.replica.LedgerRebuild;
+import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -150,6 +156,89 @@ class LoneWitnessTest {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       assertEquals(lostAgain, endWaiver(cluster));
       assertEquals(List.of(0, 1), homes(catalog(cluster), "urn:public:9", "urn:patient:9"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSplitThatOnlyAWaivedStoreNotedKeepsItsWrites(boolean rebuilt) throws Exception {
+    List<String> numbers = IntStream.range(10, 30).mapToObj(Integer::toString).toList();
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      cluster.networks.isolate("a");
+      haveNoted(cluster);
+      TestFolders.copy(folder.resolve("ledger"), folder.resolve("old"));
+      LostHistoryTest.amend(cluster.ledger(), new LayoutChange.SplitShard(2));
+      for (String number : numbers) {
+        String text = "INSERT DATA { <urn:s%1$s> <urn:p> %1$s }".formatted(number);
+        SmallCluster.await(
+            () -> client.send("POST", "/update?store=b", UPDATE, text).status() == 200);
+      }
+    }
+    putLedgerBack();
+    try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
+      if (rebuilt) {
+        rebuild(cluster, "b");
+      } else {
+        admin(cluster).override(Set.of("b"));
+      }
+      cluster.ledger().amend(new LayoutChange.SetAddress("far", "127.0.0.1:1")).join();
+    }
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      endWaiver(cluster);
+      assertEquals(Set.of("far"), catalog(cluster).layout().addresses().keySet());
+      assertEquals(numbers, cluster.gateway().rows("SELECT ?o { ?s <urn:p> ?o }"));
+    }
+  }
+
+  /** The waived store may have given out the next ids, and may need the others' logs. */
+  @Test
+  void noShardIsMadeAndNoVoterLeavesDuringAWaiver() throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      cluster.gateway();
+      LostHistoryTest.amend(cluster.ledger(), new LayoutChange.AddFollower(1, "b"));
+      LostHistoryTest.amend(cluster.ledger(), new LayoutChange.AddVoter(1, "b"));
+      cluster.ledger().amend(new LayoutChange.AddStore("c", List.of(List.of("c")))).join();
+    }
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      admin(cluster).override(Set.of("c"));
+      LedgerClient ledger = cluster.ledger();
+      LayoutChange added = new LayoutChange.AddStore("d", List.of(List.of("a")));
+      for (LayoutChange change :
+          List.of(added, new LayoutChange.SplitShard(0), new LayoutChange.DropNode(1, "a"))) {
+        String refusal =
+            assertThrows(HindsightException.class, () -> Fiber.await(ledger.amend(change)))
+                .getMessage();
+        assertTrue(refusal.contains("drop-store c"), refusal);
+      }
+      ledger.amend(new LayoutChange.DropStore("c")).join();
+      ledger.amend(added).join();
+    }
+  }
+
+  @Test
+  void aRollbackAfterARebuildClaimsItsPrefixAgain() throws Exception {
+    Change.Setting mirror = new Change.Setting("mirror/v1/a/b", "yes");
+    long before;
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      client.send("POST", CLAIM).ok();
+      before =
+          client
+              .update("INSERT DATA { GRAPH <urn:patient:1> { <urn:s> <urn:p> 1 } }")
+              .ok()
+              .json()
+              .path("version")
+              .asLong();
+      client.send("POST", "/load?store=b&replace=true", "text/turtle", "<urn:s> <urn:p> 2 .").ok();
+      cluster.ledger().amend(mirror).join();
+    }
+    Folders.delete(folder.resolve("ledger"));
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      rebuild(cluster);
+      cluster.gateway().send("POST", "/rollback?store=b&to=" + before).ok();
+      assertEquals(List.of(1), homes(catalog(cluster), "urn:patient:2"));
+      assertEquals(mirror.value(), catalog(cluster).settings().get(mirror.key()));
     }
   }
 

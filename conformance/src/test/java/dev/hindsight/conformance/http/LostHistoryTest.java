@@ -100,7 +100,7 @@ class LostHistoryTest {
     return cluster.ledger().snapshot().join();
   }
 
-  private static void amend(LedgerClient ledger, LayoutChange change) {
+  static void amend(LedgerClient ledger, LayoutChange change) {
     SmallCluster.await(() -> ledger.amend(change).handle((_, failure) -> failure == null).join());
   }
 
@@ -277,7 +277,6 @@ class LostHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void theTokenOfAnEarlierReleasesRebuildPassesItsKeysToTheNext() throws Exception {
     String insert = "INSERT DATA { [] <urn:p> 1 }";
     try (SmallCluster cluster = new SmallCluster(folder)) {

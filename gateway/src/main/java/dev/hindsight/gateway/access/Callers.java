@@ -12,6 +12,7 @@ import dev.hindsight.ledger.LedgerClient;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -129,19 +130,21 @@ public final class Callers {
   }
 
   /**
-   * Whose idempotency keys a caller uses. A token's go with its name, so that they outlive its
-   * secret, and the root token's pass to the one that a rebuild makes.
+   * Whose idempotency keys a caller uses, and under whom an earlier try may have been recorded. A
+   * token's go with its name, so that they outlive its secret, but releases before 0.3.0 kept them
+   * by its identity. The token that a rebuild makes has the root token's, and those of its name,
+   * which the token of an earlier release's rebuild had.
    */
-  public String keyHolder(Caller caller) {
+  public List<String> keyHolders(Caller caller) {
     if (caller.isAnonymous() || caller.user() != null) {
-      return caller.identity();
+      return List.of(caller.identity());
     }
     Catalog latest = ledger.latest();
     Token token = latest == null ? null : tokens.find(caller.identity(), latest);
-    return "token:"
-        + (token != null && Tokens.REBUILD.equals(token.madeBy())
-            ? Grant.ROOT.name()
-            : caller.name());
+    String named = "token:" + caller.name();
+    return token != null && Tokens.REBUILD.equals(token.madeBy())
+        ? List.of("token:" + Grant.ROOT.name(), named)
+        : List.of(named, caller.identity());
   }
 
   /** The caller's rights at a snapshot, which an anonymous caller does not need. */

@@ -97,9 +97,7 @@ public final class Commits {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST, "an Idempotency-Key has 1 to 1,024 characters");
     }
-    // Releases before 0.3.0 kept keys by identity.
-    return Stream.of(call.backend().callers().keyHolder(call.caller()), call.caller().identity())
-            .distinct()
+    return call.backend().callers().keyHolders(call.caller()).stream()
             .map(holder -> TokenSecrets.hash(holder + " " + given).substring(0, 32))
             .collect(Collectors.joining(Command.Commit.ALIAS))
         + " "
