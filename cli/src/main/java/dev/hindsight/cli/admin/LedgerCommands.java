@@ -165,6 +165,8 @@ final class LedgerCommands {
       ClusterConfig config = changer.cluster().config();
       without.forEach(config::node);
       AdminClient operator = changer.operator();
+      // This may wait, and members and replicas that start meanwhile must count.
+      Set<String> roots = config.tls() ? RootTokens.hashes(changer) : Set.of();
       awaitMembers(changer);
       Layout layout =
           NewestLayout.among(
@@ -180,7 +182,7 @@ final class LedgerCommands {
       settings.add(config.settings().policy().asSetting());
       if (config.tls()) {
         TextFiles.writePrivate(kept, earlier + token + "\n");
-        settings.addAll(Tokens.startingOver(RootTokens.hashes(changer), token));
+        settings.addAll(Tokens.startingOver(roots, token));
       }
       long inDoubt;
       try {
