@@ -1,9 +1,10 @@
-# A keyed repeat of a PUT may have another status than the first try
+# A keyed repeat of a PUT had another status than the first try
 
-Status: open
+Status: fixed
 
 - **Found by** a tester who checked a record of requests.
-- **How it showed.** A PUT made a graph, with 201. Its repeat got the same version, with 200. The data is right.
-- **Cause.** The status comes from the repeat's own snapshot. The ledger keeps only a key's version.
-- **Considered, not built.** Recording the key in one of two forms, and asking the ledger afterwards which it has. That costs every keyed upload a second command.
-- **Test.** `GraphStoreTest.aKeyedRepeatOfAPutHasTheFirstOnesStatus`, expected to fail.
+- **How it showed.** A PUT made a graph, with 201. Its repeat got the same version, with 200. The data was right.
+- **Cause.** The status came from the repeat's own snapshot. The ledger keeps only a key's version and fingerprint.
+- **Fix.** The fingerprint says whether the write made its graph. A repeat that is refused asks for the other form.
+- **Test.** `GraphStoreTest.aKeyedRepeatOfAPutHasTheFirstOnesStatus`, which was expected to fail.
+- **Notes.** An earlier release did not record it, so the repeat of its first try gets 200. Cost: up to two more commands, for repeats and failed uploads only.

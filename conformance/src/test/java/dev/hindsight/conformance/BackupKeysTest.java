@@ -12,6 +12,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write that is in a backup is not applied again after a restore. */
 class BackupKeysTest {
@@ -95,6 +97,44 @@ class BackupKeysTest {
       succeeds("restore", "--url=" + last.gateway(), folder.resolve("again"));
       write(last, 1, "a", "b", "c");
       assertEquals(3, quads(last));
+    }
+  }
+
+  /** Those of a backup of format 3 have none, like those from before an upgrade. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keysWhoseStoresAreNotKnownGoWithEveryStore(boolean savedAgain, @TempDir Path folder)
+      throws IOException {
+    Path old = Path.of("src/test/old-backups/format-3");
+    if (savedAgain) {
+      try (TestCluster first = TestCluster.up("--stores=a,b", "--nodes=1", "--replicas=1")) {
+        String url = "--url=" + first.gateway();
+        succeeds("restore", url, old);
+        succeeds("backup", url, "--store=a", folder.resolve("a"));
+        succeeds("backup", url, "--store=b", folder.resolve("b"));
+      }
+    }
+    try (TestCluster fresh = TestCluster.up("--stores=a,b", "--nodes=1", "--replicas=1")) {
+      String url = "--url=" + fresh.gateway();
+      succeeds("restore", url, "--store=a", savedAgain ? folder.resolve("a") : old);
+      assertEquals(400, send(fresh, 7, "a", "b").status());
+      succeeds("restore", url, "--store=b", savedAgain ? folder.resolve("b") : old);
+      write(fresh, 7, "a", "b");
+      assertEquals(40, quads(fresh));
+    }
+  }
+
+  /** A restore is a later write, which a repeat must not undo. */
+  @Test
+  void aWriteThatARestoreHasReplacedIsNotAppliedAgain(@TempDir Path folder) throws IOException {
+    try (TestCluster cluster = TestCluster.up("--stores=a,b", "--nodes=1", "--replicas=1")) {
+      String url = "--url=" + cluster.gateway();
+      write(cluster, 1, "b");
+      succeeds("backup", url, "--store=b", folder.resolve("b"));
+      String first = send(cluster, 2, "b").text();
+      succeeds("restore", url, "--store=b", folder.resolve("b"));
+      assertEquals(first, send(cluster, 2, "b").text());
+      assertEquals(1, quads(cluster));
     }
   }
 

@@ -12,6 +12,20 @@ public final class SharedKeys {
 
   private SharedKeys() {}
 
+  /**
+   * The keys of a {@link KeyTable}, where each that names no store names all of these. Earlier
+   * releases did not record the stores, so it may be of any.
+   */
+  public static byte[] spread(byte[] keys, long live) {
+    long[] stores = KeyTable.storesOf(keys);
+    Encoder out = new Encoder();
+    for (int key = 0; key < stores.length; key++) {
+      out.raw(keys, key * KeyTable.KEY_BYTES, KeyTable.BARE_KEY_BYTES);
+      out.fixed(stores[key] == 0 ? live : stores[key]);
+    }
+    return out.toBytes();
+  }
+
   /** The keys of a {@link KeyTable} as a backup has them, given the mask of the live stores. */
   public static byte[] counted(byte[] keys, long live) {
     Encoder out = new Encoder();

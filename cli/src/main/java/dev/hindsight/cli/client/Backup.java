@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.ledger.KeyTable;
+import dev.hindsight.ledger.SharedKeys;
 import dev.hindsight.node.config.ConfigJson;
 import dev.hindsight.node.config.TextFiles;
 import dev.hindsight.node.config.Usage;
@@ -161,6 +162,16 @@ record Backup(
         keys,
         KeyTable.BARE_KEY_BYTES,
         BitSet.valueOf(keysOf.getOrDefault(store, new byte[0])).stream());
+  }
+
+  /** The keys that name no store, as if each were of a write to all. */
+  byte[] unplacedKeys() {
+    BitSet unplaced = new BitSet();
+    unplaced.set(0, keys.length / KeyTable.BARE_KEY_BYTES);
+    keysOf.values().forEach(places -> unplaced.andNot(BitSet.valueOf(places)));
+    long all = -1L >>> (Long.SIZE - graphs.size());
+    byte[] counted = SharedKeys.counted(KeyTable.ofBare(keys, all), all);
+    return KeyTable.select(counted, KeyTable.KEY_BYTES, unplaced.stream());
   }
 
   /** Tells the store of a graph, by its name as it stands in this manifest; null for none. */

@@ -153,6 +153,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     try {
       post(client, backup.keys(store), store);
+      post(client, backup.unplacedKeys(), store);
     } catch (HindsightException failure) {
       if (failure.code() != ErrorCode.FORBIDDEN) {
         throw failure;

@@ -11,7 +11,6 @@ import java.util.Map;
 import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.RDFParser;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The steps of the W3C's prose tests of the Graph Store Protocol, with data of our own. */
 class GraphStoreTest extends OnSmallCluster {
@@ -37,11 +36,19 @@ class GraphStoreTest extends OnSmallCluster {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aKeyedRepeatOfAPutHasTheFirstOnesStatus() {
     Client keyed = client.with("Idempotency-Key", "makes the graph");
     keyed.send("PUT", GRAPH, TURTLE, FIRST).ok();
     assertEquals(201, keyed.send("PUT", GRAPH, TURTLE, FIRST).status());
+    assertEquals(400, keyed.send("PUT", GRAPH, TURTLE, SECOND).status());
+
+    Client later = client.with("Idempotency-Key", "finds the graph");
+    Client.Reply first = later.send("POST", GRAPH, TURTLE, SECOND);
+    client.send("DELETE", GRAPH).ok();
+    Client.Reply again = later.send("POST", GRAPH, TURTLE, SECOND);
+    assertEquals(List.of(200, 200), List.of(first.status(), again.status()));
+    assertEquals(first.json(), again.json());
+    assertEquals(404, client.get(GRAPH).status());
   }
 
   @Test

@@ -50,7 +50,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What was acknowledged outlives the ledger's folder, even if no shard's data shows it. */
 @Timeout(240)
@@ -299,7 +298,6 @@ class LostHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aRepeatNamesTheGraphThatAnEarlierReleaseMadeUnderAClaimedPrefix() throws Exception {
     repeatAPostOfAnEarlierRelease(true);
   }
@@ -338,6 +336,25 @@ class LostHistoryTest {
       List.of("a", "b").forEach(cluster.networks::stop);
       assertEquals(503, client.send("DELETE", "/tokens/ann").status());
       assertEquals(503, client.send("DELETE", "/tokens/ann").status());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevocationThatEndedBeforeItsKeyWasRecordedAppliesOnce(boolean madeAgain) throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      holderOf(client, "ann");
+      List.of("a", "b").forEach(cluster.networks::stop);
+      assertEquals(503, client.with("Idempotency-Key", "k").send("DELETE", "/tokens/ann").status());
+    }
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      Client next = madeAgain ? holderOf(client, "ann") : client;
+      assertEquals(200, client.with("Idempotency-Key", "k").send("DELETE", "/tokens/ann").status());
+      next.query(ALL).ok();
+      assertEquals(404, client.with("Idempotency-Key", "j").send("DELETE", "/tokens/bob").status());
+      assertEquals(404, client.with("Idempotency-Key", "j").send("DELETE", "/tokens/bob").status());
     }
   }
 

@@ -18,8 +18,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
@@ -223,10 +225,7 @@ public final class Tokens {
       root.revokeAll(catalog);
       return;
     }
-    Map<String, Token> named = all(catalog);
-    named
-        .values()
-        .removeIf(token -> !token.name().equals(name) || !isAdministered(token, rights, catalog));
+    NavigableMap<String, Token> named = named(name, rights, catalog);
     if (named.isEmpty()) {
       // An earlier try may have removed it with no store to note that.
       witnessEarlierChanges();
@@ -241,9 +240,22 @@ public final class Tokens {
           "your own token came from %s, and would end with it; use another, or keep-made"
               .formatted(name));
     }
-    for (String hash : named.keySet()) {
+    for (String hash : named.descendingKeySet()) {
       set(keepMade ? new Change.Setting(ENDED_PREFIX + hash, "ended") : removing(hash));
     }
+  }
+
+  /** Tells what {@link #revoke} would end last from a later token. Empty if there is none. */
+  public String targetOf(String name, Rights rights, Catalog catalog) {
+    return named(name, rights, catalog).keySet().stream().findFirst().orElse("");
+  }
+
+  private NavigableMap<String, Token> named(String name, Rights rights, Catalog catalog) {
+    NavigableMap<String, Token> named = new TreeMap<>(all(catalog));
+    named
+        .values()
+        .removeIf(token -> !token.name().equals(name) || !isAdministered(token, rights, catalog));
+    return named;
   }
 
   /**

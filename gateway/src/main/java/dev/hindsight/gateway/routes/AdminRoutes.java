@@ -125,7 +125,9 @@ record AdminRoutes(Learner learner, Runnable tellGateways) {
         String name = path.getFirst();
         boolean keepMade = call.parameters().flag("keep-made");
         new Commits(call, () -> "revoke " + keepMade + " " + name)
-            .once(() -> tokens.revoke(call.caller(), rights, call.catalog(), name, keepMade));
+            .endOnce(
+                tokens.targetOf(name, rights, call.catalog()),
+                () -> tokens.revoke(call.caller(), rights, call.catalog(), name, keepMade));
       } finally {
         // It may be in force even if it is not acknowledged.
         tellGateways.run();

@@ -50,10 +50,9 @@ final class KeyRoutes {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST, "version is a number from 0 to " + catalog.version());
     }
-    byte[] keys =
-        SharedKeys.counted(
-            call.exchange().await(call.backend().ledger().keys(version)),
-            catalog.layout().liveStores().stream().mapToLong(Store::mask).sum());
+    long live = catalog.layout().liveStores().stream().mapToLong(Store::mask).sum();
+    byte[] known = call.exchange().await(call.backend().ledger().keys(version));
+    byte[] keys = SharedKeys.counted(only == null ? known : SharedKeys.spread(known, live), live);
     long[] masks = KeyTable.storesOf(keys);
     int[] given =
         IntStream.range(0, masks.length)

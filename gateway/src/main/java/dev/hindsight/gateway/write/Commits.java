@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
@@ -20,6 +22,7 @@ import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Outcome;
 import dev.hindsight.rdf.TermRules;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
@@ -36,6 +39,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -54,7 +58,10 @@ public final class Commits {
   private final Store store;
   private final @Nullable String named;
   private final RightOfWay rightOfWay;
-  private String key;
+  private String request;
+
+  /** Whether the write makes its graph, or null if its answer does not say. */
+  private @Nullable Boolean creates;
 
   /**
    * Refuses a caller who may not write at all.
@@ -72,7 +79,7 @@ public final class Commits {
     boolean usable = known != null && (named == null || known.layout().store(named) != null);
     Layout layout = (usable ? requireNonNull(known) : call.catalog()).layout();
     store = named == null ? layout.store(0) : call.rights().writableStore(layout, named);
-    key = idempotencyKey(call, content);
+    request = idempotencyKey(call, content);
   }
 
   /** Describes a request whose body is a stream. {@link #fingerprint} adds the body. */
@@ -105,12 +112,26 @@ public final class Commits {
   }
 
   boolean hasKey() {
-    return !key.isEmpty();
+    return !request.isEmpty();
+  }
+
+  /** The ledger keeps only a key's version and fingerprint, so that has the answer's status too. */
+  private String key() {
+    return hasKey() && creates() ? request + "+" : request;
+  }
+
+  void creates(boolean graph) {
+    creates = graph;
+  }
+
+  /** Whether the write made its graph, or after a repeat, whether the first try did. */
+  boolean creates() {
+    return Boolean.TRUE.equals(creates);
   }
 
   /** Makes a digest of the body part of what a repeat of this request must match. */
   void fingerprint(byte[] digest) {
-    key += HexFormat.of().formatHex(digest, 0, Long.BYTES);
+    request += HexFormat.of().formatHex(digest, 0, Long.BYTES);
   }
 
   /** A name for a graph that the request makes. A repeat with the same key gets the same one. */
@@ -119,13 +140,20 @@ public final class Commits {
       return TermRules.iri(prefix + UUID.randomUUID());
     }
     List<Term> names =
-        Command.Commit.formsOf(key).stream()
+        Command.Commit.formsOf(request).stream()
             .map(form -> TermRules.iri(prefix + UUID.nameUUIDFromBytes(form.getBytes(UTF_8))))
             .toList();
     // An earlier release may have made it, under the key's alias.
-    return names.size() > 1 && call.catalog().homes().listed().containsKey(names.getLast())
-        ? names.getLast()
-        : names.getFirst();
+    return names.size() > 1 && wasMade(names.getLast()) ? names.getLast() : names.getFirst();
+  }
+
+  /** Only its store knows a graph under a prefix. The upload's size is not known yet. */
+  private boolean wasMade(Term graph) {
+    if (call.catalog().homes().claimOn(graph) == null) {
+      return call.catalog().home(graph) != GraphHomes.NONE;
+    }
+    return StorePatience.commit(call, true, () -> new Lookups(call, null).hasTriples(graph) ? 1 : 0)
+        == 1;
   }
 
   /** Where triples with no graph go, and the home of new graphs. */
@@ -142,12 +170,29 @@ public final class Commits {
       return write.getAsLong();
     } catch (HindsightException failure) {
       boolean ofTheData = failure.code().httpStatus() < ErrorCode.OVERLOADED.httpStatus();
-      if (key.isEmpty() || !ofTheData) {
+      boolean mayBeOtherForm = creates != null && failure.code() == ErrorCode.WRITE_NOT_APPLIED;
+      if (!hasKey() || !(ofTheData || mayBeOtherForm)) {
         throw failure;
       }
-      long version = Fiber.await(call.backend().writer().recall(key)).orElseThrow(() -> failure);
+      long version = recall(ofTheData).orElseThrow(() -> failure);
       call.exchange().response().header(Call.VERSION, version);
       return version;
+    }
+  }
+
+  /** The version of the first try, which may have found the graph otherwise than this one. */
+  private OptionalLong recall(boolean mayFail) {
+    try {
+      return Fiber.await(call.backend().writer().recall(key()));
+    } catch (HindsightException refusal) {
+      if (creates == null || refusal.code() != ErrorCode.BAD_REQUEST) {
+        if (mayFail) {
+          throw refusal;
+        }
+        return OptionalLong.empty();
+      }
+      creates = !creates;
+      return Fiber.await(call.backend().writer().recall(key()));
     }
   }
 
@@ -157,6 +202,7 @@ public final class Commits {
    * @return the version at which the key was recorded, if there is a key
    */
   public OptionalLong once(Runnable change) {
+    String key = key();
     Writer writer = call.backend().writer();
     OptionalLong earlier = hasKey() ? Fiber.await(writer.recall(key)) : OptionalLong.empty();
     if (earlier.isPresent()) {
@@ -168,12 +214,50 @@ public final class Commits {
         : earlier;
   }
 
+  /**
+   * Ends something once, even if a try is cut off before its key is recorded. The first try notes
+   * its target under a key of its own, so a repeat that finds another, or none, has nothing to do.
+   *
+   * @param target tells the thing from a later one of its name; empty if there is none
+   */
+  public void endOnce(String target, Runnable end) {
+    once(
+        () -> {
+          if (!hasKey() || !hadOtherTarget(target)) {
+            end.run();
+          }
+        });
+  }
+
+  /** It does not wait for a store to note the target, since the end must come into force. */
+  private boolean hadOtherTarget(String target) {
+    String intent = TokenSecrets.hash(Command.Commit.formsOf(request).getFirst()) + " " + target;
+    Catalog catalog = call.catalog();
+    WriteId id = new WriteId(catalog.version(), ThreadLocalRandom.current().nextLong(), 0);
+    Command noting =
+        target.isEmpty()
+            ? new Command.Recall(intent)
+            : new Command.Commit(
+                CommitRecord.builder().build(id),
+                catalog.layout().epoch(),
+                List.of(),
+                null,
+                intent);
+    if (!(Fiber.await(call.backend().ledger().submit(noting)) instanceof Outcome.Refused refused)) {
+      return false;
+    }
+    if (refused.reason() != Outcome.Reason.INVALID) {
+      throw new HindsightException(ErrorCode.WRITE_NOT_APPLIED, refused.message());
+    }
+    return true;
+  }
+
   RightOfWay rightOfWay() {
     return rightOfWay;
   }
 
   Write prepare(Write write) {
-    return write.withNewGraphStore(named).withIdempotencyKey(key);
+    return write.withNewGraphStore(named).withIdempotencyKey(key());
   }
 
   /** Refuses by name a graph that the caller may not write. The writer checks once more. */
@@ -347,7 +431,7 @@ public final class Commits {
     call.rights().requireAdmin();
     call.exchange().notes().putAll(Map.of("store", store.name(), "prefix", prefix.toString()));
     GraphHomes.Claim claim = new GraphHomes.Claim(prefix, store.id());
-    return unlessRepeated(() -> decide(() -> call.backend().writer().claim(claim, key)));
+    return unlessRepeated(() -> decide(() -> call.backend().writer().claim(claim, key())));
   }
 
   /**

@@ -86,7 +86,6 @@ public final class UploadedFiles {
   private final List<String> rejects = new ArrayList<>();
   private final Omissions omissions = new Omissions();
   private boolean meantForGraph;
-  private boolean created;
 
   /** Of every file's syntax and bytes, if the request has an idempotency key. */
   private final @Nullable MessageDigest content;
@@ -185,10 +184,9 @@ public final class UploadedFiles {
                       call,
                       commits,
                       pending -> {
-                        upload.created =
-                            mayCreate
-                                && upload.meantForGraph
-                                && !new Reads(call, pending).existed(graph);
+                        if (mayCreate && upload.meantForGraph) {
+                          commits.creates(!new Reads(call, pending).existed(graph));
+                        }
                         return intake.commit(pending);
                       }));
       return new Result(
@@ -203,7 +201,7 @@ public final class UploadedFiles {
                   "rejects",
                   upload.rejects)),
           upload.meantForGraph,
-          upload.created);
+          commits.creates());
     } finally {
       intake.abort();
     }

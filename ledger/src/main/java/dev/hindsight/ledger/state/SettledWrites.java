@@ -109,7 +109,7 @@ final class SettledWrites {
     return use.stores == 0 || Long.bitCount(use.stores) >= stores
         ? new Outcome.Duplicate(use.version)
         : Outcome.Refused.invalid(
-            ("the write with this Idempotency-Key changed %d stores, and was restored in only %d;"
+            ("the write with this Idempotency-Key may have changed %d stores, and was restored in only %d;"
                     + " restore the others from a backup that has it, or send their part with a"
                     + " new key")
                 .formatted(stores, Long.bitCount(use.stores)));
@@ -157,7 +157,10 @@ final class SettledWrites {
     for (int left = table.length / KeyTable.KEY_BYTES; left > 0; left--) {
       KeyHash key = new KeyHash(in.fixed(), in.fixed());
       KeyUse use = new KeyUse(version.applyAsLong(in.fixed()), in.fixed(), in.fixed());
-      used(key, keys.getOrDefault(key, use).and(use.stores));
+      KeyUse known = keys.getOrDefault(key, use);
+      // A backup of one store only supposes that a key with no stores is of that one.
+      boolean supposed = known.stores == 0 && known.fingerprint != use.fingerprint;
+      used(key, supposed ? known : known.and(use.stores));
     }
   }
 
