@@ -1,9 +1,10 @@
 package dev.hindsight.rdf;
 
+import java.util.UUID;
+import dev.hindsight.core.Term;
 import static java.util.stream.Collectors.joining;
 
 import com.apicatalog.jsonld.lang.Keywords;
-import com.apicatalog.jsonld.lang.LanguageTag;
 import dev.hindsight.core.TermKind;
 import jakarta.json.JsonArray;
 import jakarta.json.JsonArrayBuilder;
@@ -18,10 +19,16 @@ import java.math.MathContext;
 import java.util.TreeMap;
 import org.apache.jena.vocabulary.RDF;
 
-/** Writes the numbers and JSON literals of expanded JSON-LD as text. Titanium would round them. */
+/**
+ * Takes the literals of expanded JSON-LD safely through Titanium, which would round numbers, and
+ * drop a string whose tag is as unusual as {@code en-GB-oed}.
+ */
 final class JsonLdLiterals {
   private static final JsonProvider JSON = JsonProvider.provider();
   private static final String DOUBLE = TermKind.XSD + "double";
+
+  /** Begins a datatype that stands for a language tag. No document can have it. */
+  private static final String TAGGED = "urn:uuid:" + UUID.randomUUID() + ":";
 
   /** From ten to this power on, numbers are written with an exponent. */
   private static final int LARGE = 21;
@@ -48,10 +55,19 @@ final class JsonLdLiterals {
     };
   }
 
+  /** The literal that a value which was {@link #spelled} stands for. */
+  static Term termOf(String text, String datatype) {
+    return datatype.startsWith(TAGGED)
+        ? Term.language(text, datatype.substring(TAGGED.length()))
+        : Term.typed(text, datatype);
+  }
+
   private static JsonObject literal(JsonObject object) {
-    if (object.get(Keywords.LANGUAGE) instanceof JsonString tag
-        && !LanguageTag.isWellFormed(tag.getString())) {
-      throw new IllegalArgumentException(TermRules.badLanguage(tag.getString()));
+    if (object.get(Keywords.LANGUAGE) instanceof JsonString tag) {
+      if (!Term.isLanguageTag(tag.getString())) {
+        throw new IllegalArgumentException(TermRules.badLanguage(tag.getString()));
+      }
+      return typed(object.getString(Keywords.VALUE), TAGGED + tag.getString());
     }
     JsonValue value = object.getOrDefault(Keywords.VALUE, JsonValue.NULL);
     String type = object.getString(Keywords.TYPE, null);

@@ -231,9 +231,7 @@ final class JsonLdParser implements RdfQuadConsumer {
     statements.accept(
         resource(subject),
         resource(predicate),
-        language != null
-            ? Term.language(object, language)
-            : datatype != null ? Term.typed(object, datatype) : resource(object),
+        datatype != null ? JsonLdLiterals.termOf(object, datatype) : resource(object),
         graph == null ? null : resource(graph),
         0);
     return this;

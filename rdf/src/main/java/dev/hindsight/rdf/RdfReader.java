@@ -66,6 +66,8 @@ public record RdfReader(
           0,
           0,
           "unpacking it takes over 256 MiB; pack it at a lower level");
+    } catch (RareZipEntry.Unreadable sound) {
+      throw document.failure(ErrorCode.BAD_DATA, 0, 0, sound.getMessage() + "; unpack it first");
     } catch (UnsupportedEncodingException unknown) {
       throw document.failure(
           ErrorCode.BAD_DATA, 1, 0, "the encoding " + unknown.getMessage() + " is not known");

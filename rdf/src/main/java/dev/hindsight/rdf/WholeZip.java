@@ -25,6 +25,9 @@ final class WholeZip extends ZipInputStream {
 
   private @Nullable ZipEntry current;
 
+  /** The current file, if it is one that the JDK cannot read. */
+  private @Nullable RareZipEntry rare;
+
   /** The sum of the fingerprints of the files that were read, less those that were listed. */
   private long balance;
 
@@ -35,6 +38,7 @@ final class WholeZip extends ZipInputStream {
   @Override
   public @Nullable ZipEntry getNextEntry() throws IOException {
     closeEntry();
+    rare = null;
     if (current != null) {
       balance += fingerprint(current.getName(), (int) current.getCrc());
     }
@@ -42,6 +46,14 @@ final class WholeZip extends ZipInputStream {
       checkDirectory();
       return null;
     }
+    ByteBuffer header = take(LOCHDR);
+    if (RareZipEntry.isRare(header)) {
+      current = new ZipEntry(name(header.getChar(LOCNAM), header.getChar(LOCFLG)));
+      ByteBuffer extra = take(header.getChar(LOCEXT));
+      rare = new RareZipEntry((PushbackInputStream) in, header, extra, current);
+      return current;
+    }
+    ((PushbackInputStream) in).unread(header.array());
     current = super.getNextEntry();
     if (current == null) {
       throw new ZipException("the archive ends inside a file's header");
@@ -49,12 +61,20 @@ final class WholeZip extends ZipInputStream {
     return current;
   }
 
+  @Override
+  public int read(byte[] into, int at, int length) throws IOException {
+    return rare == null ? super.read(into, at, length) : rare.read(into, at, length);
+  }
+
+  private String name(int length, int flags) throws IOException {
+    return new String(bytes(length), (flags & UTF8_FLAG) != 0 ? UTF_8 : ISO_8859_1);
+  }
+
   private void checkDirectory() throws IOException {
     while (comes(CENSIG)) {
       ByteBuffer header = take(CENHDR);
-      byte[] name = bytes(header.getChar(CENNAM));
-      boolean unicode = (header.getChar(CENFLG) & UTF8_FLAG) != 0;
-      balance -= fingerprint(new String(name, unicode ? UTF_8 : ISO_8859_1), header.getInt(CENCRC));
+      String name = name(header.getChar(CENNAM), header.getChar(CENFLG));
+      balance -= fingerprint(name, header.getInt(CENCRC));
       in.skipNBytes(header.getChar(CENEXT) + header.getChar(CENCOM));
     }
     // The end record of a large archive, and the record that points to it.

@@ -1,5 +1,10 @@
 package dev.hindsight.rdf;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.Deflater;
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -148,5 +153,82 @@ class DamagedArchivesTest {
     Reading reading = Reading.of(zip("saved", files), FILE);
     assertEquals(3, reading.quads().size());
     assertEquals(List.of("all.zip/.part2"), reading.ignored());
+  }
+
+  /** Java's libraries write none of these forms. In a pipe, a file's sizes come after it. */
+  private static byte[] zipOfMethod(int method, boolean piped, boolean large, byte[]... files)
+      throws IOException {
+    ByteBuffer out = ByteBuffer.allocate(1 << 20).order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer directory = ByteBuffer.allocate(1 << 10).order(ByteOrder.LITTLE_ENDIAN);
+    for (int file = 0; file < files.length; file++) {
+      byte[] plain = files[file];
+      byte[] name = (file + (plain.length > 0 && plain[0] == '<' ? ".nt" : ".bin")).getBytes(UTF_8);
+      byte[] data = method == 12 ? packed("bzip2", plain) : method == 9 ? deflated(plain) : plain;
+      CRC32 checksum = new CRC32();
+      checksum.update(plain);
+      int crc = (int) checksum.getValue();
+      int flagsAndMethod = (piped ? 8 : 0) | method << 16;
+      directory.putInt(0x02014b50).putInt(45 << 16).putInt(flagsAndMethod).putInt(0).putInt(crc);
+      directory.putInt(data.length).putInt(plain.length).putInt(name.length).put(new byte[10]);
+      directory.putInt(out.position()).put(name);
+      out.putInt(0x04034b50).putShort((short) 45).putInt(flagsAndMethod).putInt(0);
+      int stated = piped ? 0 : -1;
+      out.putInt(crc & stated);
+      out.putInt(large ? -1 : data.length & stated).putInt(large ? -1 : plain.length & stated);
+      out.putInt(name.length | (large ? 20 << 16 : 0)).put(name);
+      if (large) {
+        out.putInt(1 | 16 << 16).putLong(plain.length & stated).putLong(data.length & stated);
+      }
+      out.put(data);
+      if (piped && large) {
+        out.putInt(0x08074b50).putInt(crc).putLong(data.length).putLong(plain.length);
+      } else if (piped) {
+        out.putInt(0x08074b50).putInt(crc).putInt(data.length).putInt(plain.length);
+      }
+    }
+    int start = out.position();
+    out.put(directory.flip()).putInt(0x06054b50).putInt(0).putInt(files.length * 0x10001);
+    out.putInt(directory.limit()).putInt(start).putShort((short) 0);
+    return Arrays.copyOf(out.array(), out.position());
+  }
+
+  /** With no long match in it, this is Deflate64 too. */
+  private static byte[] deflated(byte[] plain) throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (Deflater bare = new Deflater(Deflater.BEST_SPEED, true);
+        OutputStream out = new DeflaterOutputStream(packed, bare)) {
+      out.write(plain);
+    }
+    return packed.toByteArray();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, true, false",
+    "0, true, true",
+    "9, false, false",
+    "9, false, true",
+    "9, true, false",
+    "12, false, false",
+    "12, true, true"
+  })
+  void ofZipInARarerForm(int method, boolean piped, boolean large) throws IOException {
+    byte[] inner = zipOfMethod(0, true, false, new byte[0], triples("x", 1));
+    byte[] last = triples("b", 3);
+    damageEverywhere(
+        zipOfMethod(method, piped, large, triples("a", 3), inner, new byte[0], last), 6, -1);
+    byte[] longer = zipOfMethod(method, piped, large, triples("a", 9000), last);
+    assertEquals(9003, Reading.of(longer, FILE).quads().size());
+  }
+
+  @Test
+  void aSoundZipThatCannotBeUnpackedIsNotCalledDamaged() throws IOException {
+    byte[] encrypted = zipOfMethod(0, false, false, triples("a", 1));
+    encrypted[6] |= 1;
+    for (byte[] file : List.of(encrypted, zipOfMethod(98, false, false, triples("a", 1)))) {
+      String reason =
+          assertThrows(HindsightException.class, () -> Reading.of(file, FILE)).getMessage();
+      assertTrue(reason.contains("unpack it first") && !reason.contains("damaged"), reason);
+    }
   }
 }

@@ -108,4 +108,16 @@ class JsonLdValuesTest {
         List.of("@Type", "full name"),
         Reading.of(json, Syntax.JSON_LD).ignored().stream().sorted().toList());
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"en-GB-oed", "i-klingon", "sgn-BE-FR", "x-own", "a", "en-toolongforbcp"})
+  void anyTagThatAnExportMayHoldLoads(String tag) {
+    String literal = "{\"@value\": \"a\", \"@language\": \"%s\"".formatted(tag);
+    assertEquals(Term.language("a", tag), value(literal + "}"));
+    assertEquals(Term.language("a", tag), value(literal + ", \"@direction\": \"rtl\"}"));
+    String list = "{\"urn:p\": {\"@list\": [" + literal + "}]}}";
+    assertTrue(
+        Reading.of(list, Syntax.JSON_LD).quads().stream()
+            .anyMatch(quad -> quad.contains(Term.language("a", tag))));
+  }
 }
