@@ -1,10 +1,9 @@
 package dev.hindsight.rdf;
 
-import java.util.UUID;
-import dev.hindsight.core.Term;
 import static java.util.stream.Collectors.joining;
 
 import com.apicatalog.jsonld.lang.Keywords;
+import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import jakarta.json.JsonArray;
 import jakarta.json.JsonArrayBuilder;
@@ -17,6 +16,7 @@ import jakarta.json.spi.JsonProvider;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.apache.jena.vocabulary.RDF;
 
 /**

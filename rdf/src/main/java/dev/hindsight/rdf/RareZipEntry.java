@@ -82,7 +82,9 @@ final class RareZipEntry {
   static boolean isRare(ByteBuffer header) {
     int method = header.getChar(ZipEntry.LOCHOW);
     return has(header, ENCRYPTED_FLAG)
-        || (method == ZipEntry.STORED ? has(header, SIZE_FOLLOWS_FLAG) : method != ZipEntry.DEFLATED);
+        || (method == ZipEntry.STORED
+            ? has(header, SIZE_FOLLOWS_FLAG)
+            : method != ZipEntry.DEFLATED);
   }
 
   private static boolean has(ByteBuffer header, int flag) {

@@ -102,6 +102,8 @@ class CallersTest extends OnSmallCluster {
               provider.sign(provider.claims("x", "readers").expirationTime(null)),
               provider.sign(
                   provider.claims("x", "readers").expirationTime(Date.from(Instant.now()))),
+              provider.sign(provider.claims("x", "readers").subject("")),
+              provider.sign(provider.claims("x", "readers").subject(" ")),
               stranger.sign(provider.claims("x", "readers")),
               new PlainJWT(provider.claims("x", "readers").build()).serialize(),
               good.substring(0, good.lastIndexOf('.') + 1),

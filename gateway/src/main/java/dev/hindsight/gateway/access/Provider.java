@@ -83,7 +83,8 @@ final class Provider {
   private User userOf(String token, JWKSet known) {
     try {
       JWTClaimsSet claims = processor(known).process(parse(token), null);
-      if (claims.getSubject() == null || claims.getExpirationTime() == null) {
+      if (Objects.requireNonNullElse(claims.getSubject(), "").isBlank()
+          || claims.getExpirationTime() == null) {
         throw new BadJWTException("its sub or its exp has no value");
       }
       Object name =
