@@ -46,14 +46,15 @@ final class WholeZip extends ZipInputStream {
       checkDirectory();
       return null;
     }
-    ByteBuffer header = take(LOCHDR);
+    byte[] start = bytes(LOCHDR);
+    ByteBuffer header = ByteBuffer.wrap(start).order(ByteOrder.LITTLE_ENDIAN);
     if (RareZipEntry.isRare(header)) {
       current = new ZipEntry(name(header.getChar(LOCNAM), header.getChar(LOCFLG)));
       ByteBuffer extra = take(header.getChar(LOCEXT));
       rare = new RareZipEntry((PushbackInputStream) in, header, extra, current);
       return current;
     }
-    ((PushbackInputStream) in).unread(header.array());
+    ((PushbackInputStream) in).unread(start);
     current = super.getNextEntry();
     if (current == null) {
       throw new ZipException("the archive ends inside a file's header");
