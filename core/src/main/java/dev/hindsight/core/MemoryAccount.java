@@ -50,6 +50,10 @@ public sealed class MemoryAccount permits MemoryAccount.Share, RequestMemory {
   final MemoryAccount root;
 
   final AtomicLong held = new AtomicLong();
+
+  /** Of the root: the part that will come back without any client's help. */
+  final AtomicLong passing = new AtomicLong();
+
   private final long limitBytes;
   private final List<WeakReference<Cache>> caches;
 
@@ -105,9 +109,14 @@ public sealed class MemoryAccount permits MemoryAccount.Share, RequestMemory {
     return root.held.get() > root.limitBytes / 9 * 5;
   }
 
+  /** What large owners may still take, as far as the whole process goes. */
+  public final long roomBytes() {
+    return root.largeLimit() - root.held.get();
+  }
+
   /** Has caches give up what the process cannot spare. */
   public final void trimCaches() {
-    root.shedTo(root.largeLimit() - root.held.get());
+    root.shedTo(roomBytes());
   }
 
   /** Whether an array of this size can be made while the one that it replaces is still held. */

@@ -18,8 +18,21 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
 
   private volatile boolean answering;
 
+  private final boolean passes;
+  private long passingBytes;
+
   public RequestMemory(MemoryAccount process) {
+    this(process, false);
+  }
+
+  private RequestMemory(MemoryAccount process, boolean passes) {
     super(process, process.limitBytes());
+    this.passes = passes;
+  }
+
+  /** For a request that waits for no client until it {@linkplain #beginAnswer begins an answer}. */
+  public static RequestMemory passing(MemoryAccount process) {
+    return new RequestMemory(process, true);
   }
 
   /** A holding that ends with the request, if not before. */
@@ -47,20 +60,37 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
         return false;
       }
       advanceBytes = wanted;
+      recount();
     }
     return true;
   }
 
-  /** Whether other requests hold so much that a new long answer is better refused. */
+  /** What others hold that may not come back soon, such as answers that wait to be read. */
+  private long lastingBytes() {
+    return root.held.get() - root.passing.get() - (passes && !answering ? 0 : chargedBytes());
+  }
+
+  private synchronized void recount() {
+    long now = passes && !answering ? chargedBytes() : 0;
+    if (now != passingBytes) {
+      root.passing.addAndGet(now - passingBytes);
+      passingBytes = now;
+    }
+  }
+
+  /** Whether so much will be free once the requests that are at work have ended. */
+  public boolean willHaveRoom(long bytes) {
+    return lastingBytes() + bytes <= root.largeLimit();
+  }
+
+  /** Whether others hold so much, and for so long, that a new long answer is better refused. */
   public boolean isCrowdedOut() {
-    return root.held.get() - charge(held.get()) > root.largeLimit() / 4 * 3;
+    return !willHaveRoom(root.largeLimit() / 4);
   }
 
   /** Whether it has begun to gather rows, and others leave too little room to see that through. */
   public boolean isUnlikelyToFit() {
-    return held.get() > GATHERING_BYTES
-        && isCrowdedOut()
-        && root.held.get() - chargedBytes() > root.largeLimit() - SPILLING_BYTES;
+    return held.get() > GATHERING_BYTES && isCrowdedOut() && !willHaveRoom(SPILLING_BYTES);
   }
 
   /**
@@ -68,17 +98,14 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
    * goes before requests that can still be refused.
    */
   public void beginAnswer(long roomBytes) {
+    expectNothing();
     expect(held.get() + roomBytes);
     answering = true;
+    recount();
   }
 
   public boolean isAnswering() {
     return answering;
-  }
-
-  /** Whether it holds so much that its waiting for more could keep others waiting too. */
-  public boolean isLarge() {
-    return charge(held.get()) > limitBytes() / 32;
   }
 
   /** What it holds or has set aside. */
@@ -99,6 +126,7 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
     if (!granted) {
       held.addAndGet(-more);
     }
+    recount();
     return granted;
   }
 
@@ -106,6 +134,7 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
   void book(long change) {
     long total = held.addAndGet(change);
     root.book(charge(total) - charge(total - change));
+    recount();
   }
 
   @Override
@@ -119,6 +148,7 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
     if (advanceBytes > 0) {
       root.book(held.get() - charge(held.get()));
       advanceBytes = 0;
+      recount();
     }
   }
 }

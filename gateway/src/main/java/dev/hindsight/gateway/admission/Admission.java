@@ -21,6 +21,10 @@ public final class Admission {
   /** The share of its timeout that a light request may be expected to wait for. */
   public static final double WAIT_SHARE = 0.125;
 
+  /** How many long texts are parsed at once. */
+  public static final int PARSERS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 4);
+
   private static final Lane.Size QUICK = new Lane.Size(96, 192, 4096, WAIT_SHARE);
   private static final Lane.Size CONGESTED = new Lane.Size(24, 72, 1024, WAIT_SHARE);
   private static final Lane.Size LOADS = new Lane.Size(4, 0, 256, 0.5);
@@ -29,6 +33,7 @@ public final class Admission {
   private static final Lane.Size ALL_LOADS = new Lane.Size(5, 0, 256, 0.5);
 
   private static final Lane.Size CONTENDED = new Lane.Size(1, 0, 1024, WAIT_SHARE);
+  private static final Lane.Size PARSING = new Lane.Size(PARSERS, 0, 1024, WAIT_SHARE);
   private static final int HEAVY_ROOM = 32;
   private static final int CONTENDED_LANES = 16;
 
@@ -52,9 +57,11 @@ public final class Admission {
   private final Map<StoreOnLoop, Lane> congested = new ConcurrentHashMap<>();
   private final Map<Integer, Lane> storeLoads = new ConcurrentHashMap<>();
   private final Lane.Clock shared;
+  private final Lane parsers;
 
   public Admission(EventExecutorGroup loops) {
     shared = clockOf(loops.next());
+    parsers = new Lane("long texts", PARSING, shared);
     List<EventExecutor> all = new ArrayList<>();
     loops.forEach(all::add);
     Lane heavy =
@@ -93,6 +100,11 @@ public final class Admission {
   /** Where updates that have conflicted over the same key take turns. */
   public Lane contended(int key) {
     return contended.get(Math.floorMod(key, CONTENDED_LANES));
+  }
+
+  /** Where long texts wait to be parsed. */
+  public Lane parsers() {
+    return parsers;
   }
 
   public MemoryTurn memoryTurn() {

@@ -14,11 +14,38 @@ import java.util.function.Supplier;
 public final class SnapshotDelay {
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** Somewhat more than a snapshot takes to fail. */
+  private static final long LOST_NANOS = TimeUnit.SECONDS.toNanos(8);
+
   private final AtomicBoolean probing = new AtomicBoolean();
   private volatile long lastNanos;
 
   /** The lesser of the last two, since one alone may have met a pause. */
   private volatile long delayNanos;
+
+  private volatile boolean lost;
+  private volatile long lostNanos;
+
+  /** Hears whether a snapshot came, or failed because the ledger is away. */
+  public void reached(boolean reached) {
+    if (!reached) {
+      lostNanos = System.nanoTime();
+    }
+    if (lost == reached) {
+      lost = !reached;
+    }
+  }
+
+  private boolean isLost() {
+    return lost && System.nanoTime() - lostNanos < LOST_NANOS;
+  }
+
+  /** Lanes fill with requests that wait for a ledger which is away, and that is no overload. */
+  public HindsightException explain(HindsightException refusal) {
+    return isLost()
+        ? new HindsightException(ErrorCode.LEDGER_UNREACHABLE, "the ledger is unreachable")
+        : refusal;
+  }
 
   /** Hears of a wait. After a long one it takes snapshots of its own, until one comes quickly. */
   public void waited(long nanos, Supplier<CompletableFuture<?>> snapshots) {

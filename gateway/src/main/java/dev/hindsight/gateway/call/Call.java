@@ -13,7 +13,6 @@ import dev.hindsight.gateway.access.Caller;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Lane;
-import dev.hindsight.gateway.admission.MemoryTurn;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.gateway.http.Parameters;
@@ -28,6 +27,7 @@ import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.wire.Fiber;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,17 +40,12 @@ import org.jspecify.annotations.Nullable;
 /** An authenticated request. */
 public final class Call implements AutoCloseable {
   public static final AsciiString VERSION = AsciiString.cached("Hindsight-Version");
-  public static final long USUAL_TIMEOUT_MILLIS = TimeUnit.MINUTES.toMillis(5);
+  public static final long USUAL_TIMEOUT_MILLIS = Exchange.USUAL_TIMEOUT_MILLIS;
 
   /** Parsing a text longer than this would hold up the event loop. */
   public static final int LONG_TEXT_CHARACTERS = 8 << 10;
 
   private static final int LISTED_CHARACTERS = 2000;
-  private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long LONGEST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  /** Requests that each hold much while they wait for more could wait for each other. */
-  private static final long LARGE_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Without a token, programs on one machine are still told apart by what they call themselves. */
   private record Anonymous(Object address, @Nullable String program) {}
@@ -63,6 +58,7 @@ public final class Call implements AutoCloseable {
   private @Nullable Deadline deadline;
   private final long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
   private final LanePosition position;
+  private final List<MemoryAccount.Holding> parses = new ArrayList<>(1);
   private volatile String text = "";
   private volatile String shape = "";
   private volatile @Nullable Catalog queried;
@@ -77,6 +73,7 @@ public final class Call implements AutoCloseable {
             ? new Anonymous(exchange.client(), exchange.header(HttpHeaderNames.USER_AGENT))
             : caller.identity();
     position = new LanePosition(backend.admission(), exchange, client);
+    exchange.spoolIn(backend.scratch());
   }
 
   public Backend backend() {
@@ -114,7 +111,11 @@ public final class Call implements AutoCloseable {
     long askedNanos = System.nanoTime();
     try {
       catalog = exchange.await(backend.ledger().snapshot());
+      backend.admission().snapshots().reached(true);
     } catch (HindsightException failure) {
+      if (failure.code().httpStatus() == ErrorCode.LEDGER_UNREACHABLE.httpStatus()) {
+        backend.admission().snapshots().reached(false);
+      }
       throw backend.callers().asToldTo(caller, failure);
     } finally {
       backend
@@ -171,42 +172,20 @@ public final class Call implements AutoCloseable {
   }
 
   /**
-   * Does the call's work. If something finds no room for it when it is too old to be refused, it
-   * keeps its place and begins again, until its deadline. Only an answer that has begun cannot.
+   * Does the call's work, which may begin again: see {@link FreshStarts}. What one try has parsed
+   * is no longer charged after it, so the work must not keep that.
    */
   public <T> T carryThrough(Supplier<T> work) {
-    MemoryTurn turn = backend.admission().memoryTurn();
-    HindsightException lack = null;
-    long pausedNanos = 0;
-    for (long pauseNanos = FIRST_PAUSE_NANOS; ; pauseNanos *= 2) {
-      boolean needsTurn = lack instanceof MemoryAccount.Spent;
-      try {
-        if (!needsTurn || turn.tryTake(exchange.memory(), System.nanoTime())) {
-          return work.get();
-        }
-      } catch (HindsightException failure) {
-        if (failure.code() != ErrorCode.OVERLOADED
-            || failure instanceof Lane.Refusal
-            || mayRefuse()
-            || exchange.response().isCommitted()) {
-          throw failure;
-        }
-        exchange.answerWith(() -> {});
-        lack = failure;
-      } finally {
-        if (needsTurn) {
-          turn.giveUp(exchange.memory());
-        }
-      }
-      if (pausedNanos > LARGE_PATIENCE_NANOS && exchange.memory().isLarge()) {
-        throw requireNonNull(lack);
-      }
-      pauseNanos = Math.min(pauseNanos, LONGEST_PAUSE_NANOS);
-      pausedNanos += pauseNanos / 2;
-      position.pauseAfter(requireNonNull(lack), ThreadLocalRandom.current().nextLong(pauseNanos));
-      exchange.check();
-      catalog = null;
-    }
+    int before = parses.size();
+    return new FreshStarts(exchange, position, backend.admission().memoryTurn())
+        .run(
+            work,
+            () -> {
+              while (parses.size() > before) {
+                parses.removeLast().close();
+              }
+              catalog = null;
+            });
   }
 
   /** See {@link LanePosition#moveTo}. */
@@ -254,6 +233,7 @@ public final class Call implements AutoCloseable {
   /** Runs a parser. What it builds is charged until the request ends. */
   public <T> T parse(String source, Supplier<T> parser) {
     MemoryAccount.Holding parsed = exchange.memory().hold();
+    parses.add(parsed);
     try {
       return runParser(source, () -> ParseMeter.during(parsed::add, parser));
     } catch (HindsightException failure) {
@@ -266,13 +246,15 @@ public final class Call implements AutoCloseable {
   private <T> T runParser(String source, Supplier<T> parser) {
     return source.length() < LONG_TEXT_CHARACTERS
         ? parser.get()
-        : Fiber.await(
-            CompletableFuture.supplyAsync(
-                () -> {
-                  deadline().check();
-                  return parser.get();
-                },
-                backend.parsers()));
+        : position.withParser(
+            () ->
+                Fiber.await(
+                    CompletableFuture.supplyAsync(
+                        () -> {
+                          deadline().check();
+                          return parser.get();
+                        },
+                        backend.parsers())));
   }
 
   /** Notes the shape of the call's first query. */

@@ -8,19 +8,17 @@ import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Lane;
 import dev.hindsight.gateway.admission.ShapeCosts;
 import dev.hindsight.gateway.http.Exchange;
-import dev.hindsight.gateway.http.Recipient;
 import dev.hindsight.query.Congestion;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Where one call stands in the gateway's lanes, from its arrival to its end. */
 final class LanePosition implements Congestion {
-  private static final long BEHIND_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final long BEHIND_LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
   private final Admission admission;
   private final Exchange exchange;
   private final Object client;
@@ -107,7 +105,7 @@ final class LanePosition implements Congestion {
     ticket.moveOn();
     try {
       becomeHeavy();
-    } catch (Lane.Refusal refusal) {
+    } catch (HindsightException refusal) {
       throw refuseMidway(refusal);
     }
     return true;
@@ -119,27 +117,27 @@ final class LanePosition implements Congestion {
     return refusal;
   }
 
-  /** Pauses before the work begins again. */
-  void pauseAfter(HindsightException lack, long nanos) {
+  /** Ends the timing of work that will begin again. */
+  void abandonRuns() {
     while (!meters.isEmpty()) {
       ran(false);
     }
-    if (lack instanceof Recipient.Behind) {
+  }
+
+  /** Parses a long text in its turn. Its place goes to another meanwhile. */
+  <T> T withParser(Supplier<T> parse) {
+    Lane.Ticket turn = ticketFor(admission.parsers(), ageNanos());
+    CompletableFuture<T> parsed = new CompletableFuture<>();
+    try {
       standAside(
           () -> {
-            long start = System.nanoTime();
-            do {
-              // The client may be waiting for this answer before it reads the others.
-              if (System.nanoTime() - start > BEHIND_PATIENCE_NANOS) {
-                throw lack;
-              }
-              Fiber.sleepNanos(BEHIND_LOOK_NANOS + nanos);
-              exchange.check();
-            } while (!exchange.recipient().hasRoom());
+            awaitTurn(turn);
+            parsed.complete(parse.get());
           });
-    } else {
-      Fiber.sleepNanos(nanos);
+    } finally {
+      turn.leave();
     }
+    return parsed.join();
   }
 
   private boolean becomeHeavy() {
@@ -150,8 +148,8 @@ final class LanePosition implements Congestion {
     return waited;
   }
 
-  /** A request that waits for its client takes no work, and the memory account bounds the rest. */
-  private void standAside(Runnable wait) {
+  /** For a wait that takes none of its lane's work. The memory account bounds the rest. */
+  void standAside(Runnable wait) {
     kept.forEach(Lane.Ticket::moveOn);
     kept.clear();
     requireNonNull(ticket).standAside(wait);
@@ -186,7 +184,7 @@ final class LanePosition implements Congestion {
         Fiber.promptly(() -> Fiber.sleepNanos(holdNanos));
       }
     }
-    return refusal;
+    return admission.snapshots().explain(refusal);
   }
 
   @Override
@@ -249,8 +247,12 @@ final class LanePosition implements Congestion {
       return false;
     }
     waiting = true;
-    // A refusal must not wait behind the work that caused it.
-    Fiber.promptly(() -> exchange.await(place.admitted()));
+    try {
+      // A refusal must not wait behind the work that caused it.
+      Fiber.promptly(() -> exchange.await(place.admitted()));
+    } catch (Lane.Refusal refusal) {
+      throw admission.snapshots().explain(refusal);
+    }
     waiting = false;
     return true;
   }

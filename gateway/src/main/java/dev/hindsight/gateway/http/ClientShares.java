@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Shares out memory that clients hold for as long as they please, by reading slowly. Each may have
+ * Shares out room that clients hold for as long as they please, as by reading slowly. Each may have
  * twice what is left, so however many stall, the next finds room. For any thread.
  */
 final class ClientShares {

@@ -8,7 +8,6 @@ import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.RequestMemory;
 import dev.hindsight.gateway.admission.Lane;
 import dev.hindsight.operators.Deadline;
-import dev.hindsight.rdf.Compression;
 import dev.hindsight.wire.Fiber;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -17,12 +16,10 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.ssl.SslHandler;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,19 +39,10 @@ public final class Exchange {
   public static final String FORM = "application/x-www-form-urlencoded";
 
   public static final int RETRY_AFTER_SECONDS = 1;
+  public static final long USUAL_TIMEOUT_MILLIS = TimeUnit.MINUTES.toMillis(5);
   static final int MAX_TEXT_BYTES = 32 << 20;
 
-  /** A text is held as bytes, which may be in a buffer that doubles, and as characters. */
-  private static final int COPIES_OF_TEXT = 3;
-
-  /** About what a text takes in all once it is parsed and at work, for each of its bytes. */
-  private static final int EXPECTED_PER_TEXT_BYTE = 16;
-
-  private static final int SHORT_TEXT_BYTES = 16 << 10;
-  private static final int MOST_ARRIVAL_SECONDS = 4;
-  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final int MOST_PAUSES = 600;
-
+  private static final Path TEMPORARY = Path.of(System.getProperty("java.io.tmpdir"));
   private static final Pattern ABSOLUTE = Pattern.compile("(?i)https?://([\\w.:\\[\\]-]++)/?(.*)");
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
@@ -63,8 +51,8 @@ public final class Exchange {
   private final RequestBody body;
   private final Response response;
   private final Recipient recipient;
-  private final RequestMemory memory = new RequestMemory(MemoryAccount.PROCESS);
-  private final MemoryAccount.Holding texts = memory.hold();
+  private final RequestMemory memory = RequestMemory.passing(MemoryAccount.PROCESS);
+  private final RequestText text = new RequestText(this);
   private final long arrivalNanos = System.nanoTime();
 
   /** For how long it may have waited to be read. That brings no deadline forward. */
@@ -81,6 +69,7 @@ public final class Exchange {
   private boolean forwardedSecurely;
   private @Nullable String caller;
   private @Nullable Map<String, Object> notes;
+  private Path scratch = TEMPORARY;
   private Runnable releaseAnswer = () -> {};
 
   Exchange(ClientConnection connection, HttpRequest request, long unseenNanos) {
@@ -136,21 +125,19 @@ public final class Exchange {
     releaseAnswer = release;
   }
 
-  /** One too old to be refused waits for room, unless such texts seem to wait for each other. */
-  private void holdText(long bytes) {
-    long wanted = texts.bytes() + COPIES_OF_TEXT * bytes;
-    for (int pause = 0; !texts.tryResize(wanted); pause++) {
-      HindsightException refusal = texts.refusalOf(wanted);
-      if (mayRefuse() || refusal.code() != ErrorCode.OVERLOADED || pause == MOST_PAUSES) {
-        throw refusal;
-      }
-      Fiber.sleepNanos(PAUSE_NANOS);
-      check();
-    }
+  /** Begins a long answer, whose client sets the pace from now on. */
+  public void beginAnswer(long roomBytes) {
+    memory.beginAnswer(roomBytes);
+    text.makeWay();
+  }
+
+  /** Names the folder in which a long body may wait. */
+  public void spoolIn(Path folder) {
+    scratch = folder;
   }
 
   void holdHead() {
-    holdText(ConnectionMemory.bytesOf(request));
+    text.hold(ConnectionMemory.bytesOf(request));
   }
 
   public String method() {
@@ -296,80 +283,7 @@ public final class Exchange {
 
   /** Waits for the whole body, which must be within the limit of a query's or update's text. */
   public byte[] bytes() {
-    long declared = HttpUtil.getContentLength(request, 0L);
-    if (declared > MAX_TEXT_BYTES) {
-      throw tooLarge();
-    }
-    expectText(declared);
-    if (declared > SHORT_TEXT_BYTES) {
-      lapseIfSlow(declared, 0);
-    }
-    byte[] whole = body.whole();
-    if (whole != null) {
-      holdText(whole.length);
-    }
-    try {
-      byte[] sent = whole != null ? whole : readAll(stream());
-      return switch (headerList(HttpHeaderNames.CONTENT_ENCODING).toLowerCase(Locale.ROOT)) {
-        case "", "identity" -> sent;
-        case "gzip", "x-gzip" -> readAll(Compression.gunzip(new ByteArrayInputStream(sent)));
-        default ->
-            throw new HindsightException(
-                ErrorCode.UNSUPPORTED_MEDIA_TYPE, "the only Content-Encoding read is gzip");
-      };
-    } catch (IOException _) {
-      throw new HindsightException(ErrorCode.BAD_REQUEST, "the body is not whole, valid gzip");
-    }
-  }
-
-  private byte[] readAll(InputStream input) throws IOException {
-    ByteArrayOutputStream all = new ByteArrayOutputStream();
-    byte[] piece = new byte[2048];
-    try (input) {
-      for (int count = input.read(piece); count >= 0; count = input.read(piece)) {
-        if (all.size() + count > MAX_TEXT_BYTES) {
-          throw tooLarge();
-        }
-        holdText(count);
-        all.write(piece, 0, count);
-      }
-    }
-    expectText(all.size());
-    return all.toByteArray();
-  }
-
-  /** Sets room aside, so that a refusal comes now. An older request does without, if it must. */
-  private void expectText(long bytes) {
-    if (bytes > SHORT_TEXT_BYTES
-        && !memory.tryExpect(EXPECTED_PER_TEXT_BYTE * bytes)
-        && mayRefuse()) {
-      throw MemoryAccount.spent();
-    }
-  }
-
-  /**
-   * A client keeps room for a text that it has only announced only if that is about to be whole.
-   */
-  private void lapseIfSlow(long declared, long heldBefore) {
-    loop()
-        .schedule(
-            () -> {
-              if (body.hasArrived() || response.hasEnded()) {
-                return;
-              }
-              if ((texts.bytes() - heldBefore) / COPIES_OF_TEXT < declared / MOST_ARRIVAL_SECONDS) {
-                memory.expectNothing();
-              } else {
-                lapseIfSlow(declared, texts.bytes());
-              }
-            },
-            1,
-            TimeUnit.SECONDS);
-  }
-
-  private static HindsightException tooLarge() {
-    return new HindsightException(
-        ErrorCode.REQUEST_TOO_LARGE, "the request is over the limit of 32 MiB; use a bulk load");
+    return text.read(HttpUtil.getContentLength(request, 0L), scratch);
   }
 
   /** The charset that the Content-Type names, if any. */
@@ -395,17 +309,13 @@ public final class Exchange {
   public Deadline limitTo(long millis) {
     long left = millis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos);
     deadline = Deadline.afterMillis(left);
-    timer =
-        loop()
-            .schedule(
-                () ->
-                    interrupt(
-                        new HindsightException(
-                            ErrorCode.DEADLINE,
-                            "the request ran past its deadline of " + millis / 1000.0 + " s")),
-                left,
-                TimeUnit.MILLISECONDS);
+    timer = loop().schedule(() -> interrupt(pastDeadline(millis)), left, TimeUnit.MILLISECONDS);
     return deadline;
+  }
+
+  static HindsightException pastDeadline(long millis) {
+    return new HindsightException(
+        ErrorCode.DEADLINE, "the request ran past its deadline of " + millis / 1000.0 + " s");
   }
 
   /**
@@ -496,6 +406,7 @@ public final class Exchange {
     }
     answerWith(() -> {});
     memory.close();
+    text.makeWay();
     body.discard();
   }
 }

@@ -32,6 +32,10 @@ public final class Recipient {
     client = known;
   }
 
+  Object client() {
+    return client;
+  }
+
   /** Whether the client may have another answer, however long. */
   public boolean hasRoom() {
     return ClientShares.UNREAD.hasRoom(client) && ClientShares.DOWNLOADS.hasRoom(client);

@@ -161,8 +161,8 @@ public abstract sealed class Answer implements ResultSink
     long room =
         roomBytes() + ROOM_PER_BUFFER_BYTE * Math.max(0, grownBytes - Output.MAX_SPARE_BYTES);
     // Its connection holds a copy of what is sent.
-    exchange.recipient().beginDownload(exchange.memory().chargedBytes() + room + grownBytes);
-    exchange.memory().beginAnswer(room);
+    exchange.recipient().beginDownload(exchange.memory().heldBytes() + room + grownBytes);
+    exchange.beginAnswer(room);
   }
 
   private Response response() {

@@ -114,15 +114,12 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
   private void query(Call call, String text, boolean explaining) {
     Exchange exchange = call.exchange();
     call.enter(Admission.Kind.LIGHT, text, Call.USUAL_TIMEOUT_MILLIS);
-    ParsedQuery parsed = call.carryThrough(() -> call.parse(text, () -> Queries.parse(text, null)));
-    Dataset given = call.dataset("default-graph-uri", "named-graph-uri");
-    Dataset dataset = given != null ? given : parsed.dataset();
     if (explaining) {
-      exchange.response().json(200, call.carryThrough(() -> explain(call, text, parsed, dataset)));
+      exchange.response().json(200, call.carryThrough(() -> explain(call, text)));
       return;
     }
     try {
-      Answer answer = call.carryThrough(() -> answer(call, text, parsed, dataset));
+      Answer answer = call.carryThrough(() -> answer(call, text));
       answer.finish();
       call.backend().served().add(answer.served());
     } finally {
@@ -130,8 +127,19 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
     }
   }
 
+  private static ParsedQuery parse(Call call, String text) {
+    return call.parse(text, () -> Queries.parse(text, null));
+  }
+
+  private static Dataset datasetOf(Call call, ParsedQuery parsed) {
+    Dataset given = call.dataset("default-graph-uri", "named-graph-uri");
+    return given != null ? given : parsed.dataset();
+  }
+
   /** A forwarded query's plan is its holder's. */
-  private Map<String, Object> explain(Call call, String text, ParsedQuery parsed, Dataset dataset) {
+  private Map<String, Object> explain(Call call, String text) {
+    ParsedQuery parsed = parse(call, text);
+    Dataset dataset = datasetOf(call, parsed);
     boolean runs = call.parameters().flag("analyze");
     Forwarder.Reply forwarded =
         parsed.form() == ParsedQuery.Form.DESCRIBE
@@ -157,7 +165,9 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
     call.exchange().response().header(Call.VERSION, version).header(SHAPE, call.shape());
   }
 
-  private Answer answer(Call call, String text, ParsedQuery parsed, Dataset dataset) {
+  private Answer answer(Call call, String text) {
+    ParsedQuery parsed = parse(call, text);
+    Dataset dataset = datasetOf(call, parsed);
     Exchange exchange = call.exchange();
     if (parsed.form() == ParsedQuery.Form.DESCRIBE) {
       Query query = call.admit(parsed, dataset);

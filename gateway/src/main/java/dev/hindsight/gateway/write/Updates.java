@@ -32,7 +32,9 @@ public final class Updates {
   private final String text;
   private final Omissions omissions = new Omissions();
   private final WriteGate gate;
-  private @Nullable Parsed parsed;
+
+  /** Only a short text's is kept from one try to the next. */
+  private @Nullable Parsed early;
 
   private Updates(Call call, String text) {
     this.call = call;
@@ -53,7 +55,7 @@ public final class Updates {
       return call.carryThrough(
           () -> {
             Commits commits = new Commits(call, () -> text + targetOf(call));
-            Consumer<UpdateRun> operations = judged().operations();
+            Consumer<UpdateRun> operations = (early != null ? early : judge()).operations();
             return Attempts.run(call, commits, pending -> attempt(commits, operations, pending));
           });
     } finally {
@@ -64,17 +66,17 @@ public final class Updates {
   /** After a wait in the lanes it may be too late to refuse it. A long text is parsed in turn. */
   private void judgeEarly() {
     if (text.length() < Call.LONG_TEXT_CHARACTERS) {
-      judged();
+      early = judge();
     }
   }
 
-  private Parsed judged() {
-    if (parsed == null) {
-      parsed = call.parse(text, this::parse);
-      if (!parsed.reads().isEmpty()) {
-        call.checkWrite(parsed.reads());
-        gate.admit(call, parsed.reads());
-      }
+  private Parsed judge() {
+    // On a second try it is no rival of its own.
+    gate.withdraw(call);
+    Parsed parsed = call.parse(text, this::parse);
+    if (!parsed.reads().isEmpty()) {
+      call.checkWrite(parsed.reads());
+      gate.admit(call, parsed.reads());
     }
     return parsed;
   }

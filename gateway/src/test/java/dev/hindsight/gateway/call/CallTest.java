@@ -11,6 +11,7 @@ import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.RequestMemory;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.TestServer;
 import dev.hindsight.gateway.access.Callers;
@@ -65,6 +66,7 @@ class CallTest {
   private volatile Admission.Kind kind = Admission.Kind.LIGHT;
   private volatile long version = 1;
   private volatile long ledgerMillis;
+  private volatile boolean ledgerAway;
   private volatile double predictedMicros;
 
   CallTest(@TempDir Path scratch) {
@@ -101,6 +103,10 @@ class CallTest {
   }
 
   private CompletableFuture<Catalog> snapshot() {
+    if (ledgerAway) {
+      return CompletableFuture.failedFuture(
+          new HindsightException(ErrorCode.LEDGER_UNREACHABLE, "no majority"));
+    }
     return new CompletableFuture<Catalog>()
         .completeOnTimeout(
             Catalog.of(Layout.EMPTY).skippedTo(version, Map.of()),
@@ -196,11 +202,93 @@ class CallTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aLongTextTakesNoLookUpsPlaceWhileItIsParsed() throws Exception {
     String text = " ".repeat(Call.LONG_TEXT_CHARACTERS);
 
     assertEquals("0", ask(call -> call.parse(text, () -> lane(Admission.Kind.LIGHT).running())));
+  }
+
+  @Test
+  void onlyLongTextsAreRefusedWhenTooManyWaitForAParser() throws Exception {
+    for (int client = 0; client < 2000; client++) {
+      admission.parsers().enter(client, 2 * Lane.MOST_WAIT_NANOS, PATIENT_NANOS);
+    }
+    String text = " ".repeat(Call.LONG_TEXT_CHARACTERS);
+
+    assertEquals("parsed", ask(call -> call.parse("", () -> "parsed")));
+    String answer = askYoung(call -> call.parse(text, () -> "parsed"));
+    assertTrue(answer.contains("too many long texts"), answer);
+  }
+
+  /** A stalled machine may make a request too old to refuse. */
+  private String askYoung(Function<Call, Object> next) throws Exception {
+    String answer;
+    do {
+      answer = ask(call -> call.ageNanos() > Lane.MOST_WAIT_NANOS / 4 ? "old" : next.apply(call));
+    } while (answer.equals("old"));
+    return answer;
+  }
+
+  @Test
+  void aFullLaneGivesA503WhileTheLedgerIsAway() throws Exception {
+    fill(lane(Admission.Kind.HEAVY));
+    Function<Call, Object> moves = call -> call.moveTo(lane(Admission.Kind.HEAVY));
+    ledgerAway = true;
+    assertTrue(ask(Call::catalog).contains("LEDGER_UNREACHABLE"));
+
+    String answer = askYoung(moves);
+    assertTrue(answer.contains("LEDGER_UNREACHABLE"), answer);
+
+    ledgerAway = false;
+    ask(Call::catalog);
+    assertTrue(askYoung(moves).contains("OVERLOADED"));
+  }
+
+  @Test
+  void aYoungRequestWaitsForMemoryThatWorkHoldsButNotForWhatClientsHold() throws Exception {
+    Function<Call, Object> shortOnce =
+        call -> {
+          int[] tries = {0};
+          return call.carryThrough(
+              () -> {
+                if (tries[0]++ == 0) {
+                  throw MemoryAccount.spent();
+                }
+                return "done";
+              });
+        };
+    try (RequestMemory other = RequestMemory.passing(MemoryAccount.PROCESS)) {
+      other.hold().insist(MemoryAccount.PROCESS.limitBytes() / 4 * 3);
+      assertEquals("done", askYoung(shortOnce));
+
+      other.beginAnswer(0);
+      assertTrue(askYoung(shortOnce).contains("hold this node's memory"));
+    }
+  }
+
+  @Test
+  void whatATryHasParsedIsNotHeldWhileItWaits() throws Exception {
+    String text = "ASK { %s }".formatted("<urn:s> <urn:p> ?o . ".repeat(2000));
+
+    String answer =
+        ask(
+            call -> {
+              Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+              long[] parsedBytes = {0};
+              return call.carryThrough(
+                  () -> {
+                    long held = call.exchange().memory().heldBytes();
+                    if (parsedBytes[0] > 0) {
+                      return held;
+                    }
+                    call.parse(text, () -> Queries.parseUpdate("DELETE WHERE" + text.substring(3)));
+                    parsedBytes[0] = call.exchange().memory().heldBytes();
+                    assertTrue(parsedBytes[0] > 0);
+                    throw MemoryAccount.spent();
+                  });
+            });
+
+    assertEquals("0", answer);
   }
 
   @Test
@@ -339,7 +427,6 @@ class CallTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aLargeRequestThatLongFindsNoRoomIsNotRefusedLate() throws Exception {
     String answer =
         ask(
@@ -392,7 +479,6 @@ class CallTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void anOldQueryHoldsNoHeavyPlaceWhileItWaitsForMemory() throws Exception {
     predictedMicros = 2 * Admission.HEAVY_MICROS;
 

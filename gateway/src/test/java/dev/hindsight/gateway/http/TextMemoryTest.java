@@ -14,7 +14,6 @@ import java.net.SocketTimeoutException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A long text is refused before it is sent, or not at all. */
 class TextMemoryTest {
@@ -71,7 +70,6 @@ class TextMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void oneThatHasOnlyBegunTakesNoRoomFromOthersAnswers() throws Exception {
     CompletableFuture<Long> charged = begun.thenApply(exchange -> exchange.memory().chargedBytes());
     try (Socket _ = server.open(HEAD)) {

@@ -33,6 +33,8 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   /** The memory past which a run spills while the gateway's is short. */
   private static final long CROWDED_SPILL_BYTES = 16 << 20;
 
+  private static final long LEAST_SPILL_BYTES = 2 << 20;
+
   /** A result that streams forgets its terms each time that they take this much. */
   private static final long FORGET_BYTES = 8 << 20;
 
@@ -208,7 +210,13 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   protected long spillBytes() {
     return Math.min(
         federation.limits().spillBytes(),
-        federation.memory().isShort() ? CROWDED_SPILL_BYTES : Long.MAX_VALUE);
+        federation.memory().isShort() ? crowdedSpillBytes() : Long.MAX_VALUE);
+  }
+
+  /** Moving to disk takes room too, so a run begins with that while most of its room is left. */
+  private long crowdedSpillBytes() {
+    return Math.clamp(
+        (federation.memory().roomBytes() + bytesHeld()) / 4, LEAST_SPILL_BYTES, CROWDED_SPILL_BYTES);
   }
 
   @Override

@@ -1,0 +1,108 @@
+package dev.hindsight.gateway.http;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.wire.Fiber;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bytes that wait to be used. All spools together keep little in memory, and the rest on disk, so
+ * texts that are half here never wait for each other's room.
+ */
+final class Spool implements AutoCloseable {
+  static final int PIECE_BYTES = 4 << 10;
+
+  /** A channel copies through a buffer outside the heap, as large as what it is asked for. */
+  private static final int READ_BYTES = 64 << 10;
+
+  private static final MemoryAccount ALL =
+      MemoryAccount.PROCESS.share(MemoryAccount.PROCESS.limitBytes() / 16);
+
+  private final Path folder;
+  private final List<byte[]> first = new ArrayList<>();
+  private final MemoryAccount.Holding memory = ALL.open();
+  private @Nullable FileChannel rest;
+  private int size;
+
+  Spool(Path folder) {
+    this.folder = folder;
+  }
+
+  int size() {
+    return size;
+  }
+
+  void add(byte[] piece) {
+    size += piece.length;
+    if (rest == null
+        && (size <= PIECE_BYTES
+            || (ALL.heldBytes() < ALL.limitBytes() && memory.tryResize(size)))) {
+      first.add(piece);
+      return;
+    }
+    try {
+      if (rest == null) {
+        rest =
+            FileChannel.open(
+                Files.createTempFile(Files.createDirectories(folder), "text-", ""),
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
+      }
+      Channels.newOutputStream(rest).write(piece);
+    } catch (IOException failure) {
+      throw noRoom(failure);
+    }
+  }
+
+  private static HindsightException noRoom(IOException failure) {
+    return new HindsightException(
+        ErrorCode.OVERLOADED,
+        "other requests hold this node's memory, and its disk failed this one",
+        failure);
+  }
+
+  /** Reads all that was added. */
+  InputStream open() throws IOException {
+    List<InputStream> parts = new ArrayList<>();
+    first.forEach(piece -> parts.add(new ByteArrayInputStream(piece)));
+    if (rest != null) {
+      parts.add(Channels.newInputStream(rest.position(0)));
+    }
+    return new SequenceInputStream(Collections.enumeration(parts));
+  }
+
+  byte[] toArray() {
+    byte[] all = new byte[size];
+    try (InputStream input = open()) {
+      for (int at = 0; at < size; at += READ_BYTES) {
+        IOUtils.readFully(input, all, at, Math.min(READ_BYTES, size - at));
+        Fiber.breathe();
+      }
+    } catch (IOException failure) {
+      throw noRoom(failure);
+    }
+    return all;
+  }
+
+  @Override
+  public void close() {
+    first.clear();
+    memory.close();
+    IOUtils.closeQuietly(rest);
+  }
+}
