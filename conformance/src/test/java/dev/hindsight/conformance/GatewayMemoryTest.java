@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -133,7 +134,37 @@ class GatewayMemoryTest {
       heaps.together(24, _ -> heaps.select(query)).forEach(reply -> heaps.assertRows(1, reply));
 
       assertTrue(heaps.patiently(_ -> heaps.select(query)).text().contains("10000000"));
+      assertEquals(2, heaps.together(2, _ -> heaps.select(query)).size());
     }
+  }
+
+  @Test
+  void twoLargeInsertsAtOnceAreAppliedAndRefuseNoLongAnswer() throws Exception {
+    heaps.load(2000, i -> "<urn:s%d> <urn:long> \"%s\" .".formatted(i, "x".repeat(1000)));
+    String insert = "PREFIX : <http://example.org/drugs/vocabulary/> INSERT DATA { %s }";
+    CountDownLatch inserts = new CountDownLatch(2);
+
+    List<Endpoint.Reply> replies =
+        heaps.together(
+            3,
+            client -> {
+              if (client == 2) {
+                Endpoint.Reply answer;
+                do {
+                  answer = heaps.select("SELECT * { ?s <urn:long> ?o }").succeeded();
+                } while (inserts.getCount() > 0);
+                return answer;
+              }
+              try {
+                IntFunction<String> triple = i -> ":s%d_%d :p :object%d .".formatted(client, i, i);
+                return heaps.endpoint.update(
+                    insert.formatted(SmallHeaps.joined(160_000, triple)), "");
+              } finally {
+                inserts.countDown();
+              }
+            });
+
+    assertEquals(3, replies.size());
   }
 
   @Test

@@ -18,7 +18,7 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
 
   private volatile boolean answering;
 
-  private final boolean passes;
+  private volatile boolean passes;
   private long passingBytes;
 
   public RequestMemory(MemoryAccount process) {
@@ -30,7 +30,7 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
     this.passes = passes;
   }
 
-  /** For a request that waits for no client until it {@linkplain #beginAnswer begins an answer}. */
+  /** For a request that waits for no client until it {@linkplain #linger lingers}. */
   public static RequestMemory passing(MemoryAccount process) {
     return new RequestMemory(process, true);
   }
@@ -65,13 +65,19 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
     return true;
   }
 
+  /** Says that what it holds may stay for as long as its client pleases. */
+  public void linger() {
+    passes = false;
+    recount();
+  }
+
   /** What others hold that may not come back soon, such as answers that wait to be read. */
   private long lastingBytes() {
-    return root.held.get() - root.passing.get() - (passes && !answering ? 0 : chargedBytes());
+    return root.held.get() - root.passing.get() - (passes ? 0 : chargedBytes());
   }
 
   private synchronized void recount() {
-    long now = passes && !answering ? chargedBytes() : 0;
+    long now = passes ? chargedBytes() : 0;
     if (now != passingBytes) {
       root.passing.addAndGet(now - passingBytes);
       passingBytes = now;
@@ -101,7 +107,6 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
     expectNothing();
     expect(held.get() + roomBytes);
     answering = true;
-    recount();
   }
 
   public boolean isAnswering() {

@@ -79,7 +79,7 @@ public final class Gateway implements AutoCloseable {
           Thread.ofPlatform().name("gateway-worker-", 0).daemon().factory());
   private final ExecutorService parsers =
       Executors.newFixedThreadPool(
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 4),
+          Admission.PARSERS,
           Thread.ofPlatform()
               .name("gateway-parser-", 0)
               .stackSize(PARSER_STACK_BYTES)

@@ -1,14 +1,9 @@
 package dev.hindsight.gateway.admission;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -19,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * an equal share of the waiting room; a client that is alone gets all of it.
  *
  * <p>A shedding lane tells a burst from overload by whether its queue drains. Once the queue has
- * stood for {@link #STANDING_NANOS}, or plainly will, the room shrinks to what the lane has lately
- * been finishing in {@link #TARGET_DELAY_NANOS}, until refusals have stopped for a while. Those
+ * stood for {@link Shedding#STANDING_NANOS}, or plainly will, the room shrinks to what the lane has lately
+ * been finishing in {@link Shedding#TARGET_DELAY_NANOS}, until refusals have stopped for a while. Those
  * already waiting are still served, unless they have waited for {@link #UNPROMISED_WAIT_NANOS}.
  *
  * <p>Such a lane runs only as many as its event loop keeps up with: see {@link Width}. The places
@@ -29,20 +24,11 @@ import org.jspecify.annotations.Nullable;
  * The same goes when it is other nodes that are slow, but only for requests that cannot wait.
  */
 public final class Lane {
-  static final long STANDING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
   /**
    * A request this old, and four times as old as is usual, is stuck or heavy and makes way for
    * another.
    */
   static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  /** A rate that was measured is trusted only this far ahead, since it may not last. */
-  private static final long PROMISED_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
-
-  /** What even a loop that is cold and short of processor time finishes. */
-  private static final double LEAST_PER_NANO = 4 / 1e9;
 
   /**
    * No request is refused once it is older than this, since that would be neither quick nor cheap.
@@ -54,30 +40,18 @@ public final class Lane {
   /** Outlasts a stall that is not yet overload, with time to catch up. */
   private static final long UNPROMISED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
+  /** Under overload there is no burst to outlast, and a refusal's way back is slower. */
+  private static final long OVERLOADED_WAIT_NANOS = UNPROMISED_WAIT_NANOS / 2;
+
   private static final long LATELY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long EXPIRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final int LEAST_ROOM = 8;
 
   /** Fewer late requests than this say little about the next. */
   private static final int MANY_LATE = 12;
 
   /** Each that stands aside still has its buffers and cursors. A roomier lane lets more. */
   private static final int MOST_ASIDE = 256;
-
-  /** A lane that is shedding is flooded if so many arrive for each that it finishes. */
-  private static final int FLOOD_PER_SERVED = 3;
-
-  /** Until it has finished so many, a loop may be slow only because it is not yet compiled. */
-  private static final int COLD_REQUESTS = 5000;
-
-  /** So many closed-loop clients are no overload, even if a stall has just spoiled the pace. */
-  private static final int FEW_CLIENTS = 40;
-
-  /** A shedding lane's room starts small, and grows with each request that it finishes. */
-  private static final int FIRST_ROOM = 32;
-
-  private static final int ROOM_PER_FINISHED = 4;
 
   /** Time, so that a simulation can stand in for it. */
   public interface Clock {
@@ -147,7 +121,7 @@ public final class Lane {
       synchronized (Lane.this) {
         long now = clock.nanos();
         return state != State.WAITING
-            && width.holdsUp(sinceNanos, behindBefore, isFlooded(now), now);
+            && width.holdsUp(sinceNanos, behindBefore, shedding.isFlooded(now), now);
       }
     }
 
@@ -188,18 +162,15 @@ public final class Lane {
   private final Clock clock;
   private final Pace pace;
   private final RecentRuns recent = new RecentRuns();
-  private final ArrivalRate demand;
+  private final Shedding shedding;
   private final Width width;
   private final RefusalSpacing spacing;
   private final HindsightException refusal;
   private final LinkedHashSet<Ticket> running = new LinkedHashSet<>();
-  private final LinkedHashMap<Object, ArrayDeque<Ticket>> queues = new LinkedHashMap<>();
+  private final FairQueue<Ticket> queue = new FairQueue<>();
   private final LinkedHashSet<Ticket> slow = new LinkedHashSet<>();
   private long quick;
   private int aside;
-  private int waiting;
-  private long queuedSinceNanos;
-  private long sheddingUntilNanos;
   private volatile long shedNanos;
   private boolean expiring;
 
@@ -210,8 +181,7 @@ public final class Lane {
     refusal = new Refusal(what);
     long now = clock.nanos();
     pace = new Pace(now);
-    demand = new ArrivalRate(now);
-    sheddingUntilNanos = now;
+    shedding = new Shedding(size, pace, now);
     shedNanos = now - LATELY_NANOS;
     spacing = new RefusalSpacing(now);
   }
@@ -225,7 +195,7 @@ public final class Lane {
    */
   public synchronized Ticket enter(Object client, long ageNanos, long leftNanos) {
     long now = clock.nanos();
-    demand.countOne(now);
+    shedding.arrived(now);
     Ticket ticket = new Ticket(client, now, ageNanos);
     ticket.allowedNanos = ageNanos + leftNanos;
     double patienceNanos = size.waitShare() * (double) leftNanos;
@@ -233,24 +203,23 @@ public final class Lane {
     if (size.sheds() && ageNanos <= MOST_WAIT_NANOS && isBogged(ticket.lateAfterNanos, now)) {
       throw shed(now);
     }
-    if (waiting == 0 && hasSpace(now)) {
+    if (queue.isEmpty() && hasSpace(now)) {
       start(ticket, now);
       ticket.admitted.complete(ticket);
       watch(now);
       return ticket;
     }
-    if (waiting == 0) {
-      queuedSinceNanos = now;
+    if (queue.isEmpty()) {
+      shedding.queueBegan(now);
     }
-    ticket.promised = ageNanos > MOST_WAIT_NANOS || canPromise(patienceNanos, now);
+    ticket.promised = ageNanos > MOST_WAIT_NANOS || canPromise(queue.size(), patienceNanos, now);
     if (!ticket.promised
         && !(hasRoom(client, now)
             && movesWithin(patienceNanos, now)
             && expectedWaitNanos(client, now) <= patienceNanos)) {
       throw shed(now);
     }
-    queues.computeIfAbsent(client, _ -> new ArrayDeque<>()).add(ticket);
-    waiting++;
+    queue.add(client, ticket);
     watch(now);
     if (!expiring && size.sheds()) {
       expiring = true;
@@ -265,8 +234,8 @@ public final class Lane {
    */
   public synchronized void screen(Object client) {
     long now = clock.nanos();
-    if (waiting > 0 && !canPromise(Double.POSITIVE_INFINITY, now) && !hasRoom(client, now)) {
-      demand.countOne(now);
+    if (!queue.isEmpty() && !canPromise(queue.size(), Double.POSITIVE_INFINITY, now) && !hasRoom(client, now)) {
+      shedding.arrived(now);
       throw shed(now);
     }
   }
@@ -293,17 +262,17 @@ public final class Lane {
     }
     return late >= MANY_LATE
         && late > quick - quickBefore
-        && running() + waiting - late >= Width.LEAST;
+        && running() + queue.size() - late >= Width.LEAST;
   }
 
   private HindsightException shed(long now) {
-    sheddingUntilNanos = now + STANDING_NANOS;
+    shedding.refused(now);
     shedNanos = now;
     return refusal;
   }
 
   public synchronized int waiting() {
-    return waiting;
+    return queue.size();
   }
 
   public synchronized int running() {
@@ -319,36 +288,14 @@ public final class Lane {
     return spacing.holdNanos(pace.perNano(), clock.nanos());
   }
 
-  /**
-   * The lane then holds as few as it can, which leaves clients' connections free to be refused on.
-   */
-  private boolean isFlooded(long now) {
-    return now - sheddingUntilNanos < 0
-        && pace.total() > COLD_REQUESTS
-        && demand.perNano() > FLOOD_PER_SERVED * pace.perNano();
-  }
-
-  /**
-   * Patient requests may also wait for a cold loop, or a few for any, if it is sure to be in time.
-   */
-  private boolean canPromise(double patienceNanos, long now) {
-    return canPromise(waiting, patienceNanos, now);
-  }
-
-  private boolean canPromise(int ahead, double patienceNanos, long now) {
-    double likely = pace.perNano() * Math.min(patienceNanos, (double) PROMISED_NANOS);
-    double sure =
-        Math.min(
-            LEAST_PER_NANO * patienceNanos,
-            pace.total() < COLD_REQUESTS ? size.width() : FEW_CLIENTS);
-    return !isFlooded(now)
-        && running.size() + ahead < Math.min(size.width(), Math.max(likely, sure));
+  private boolean canPromise(int waitingAhead, double patienceNanos, long now) {
+    return shedding.canPromise(running.size() + waitingAhead, patienceNanos, now);
   }
 
   /** Whether the next to start has waited for no longer than this. */
   private boolean movesWithin(double nanos, long now) {
-    return waiting == 0
-        || now - queues.firstEntry().getValue().element().sinceNanos <= (long) nanos;
+    return queue.isEmpty()
+        || now - queue.next().sinceNanos <= (long) nanos;
   }
 
   /** For a lane that does not shed, whose requests are long and whose width is fixed. */
@@ -356,37 +303,14 @@ public final class Lane {
     if (size.sheds()) {
       return 0;
     }
-    ArrayDeque<Ticket> own = queues.get(client);
-    int turns = own == null ? 1 : own.size() + 1;
-    int ahead = queues.values().stream().mapToInt(each -> Math.min(each.size(), turns)).sum();
+    int ahead = queue.aheadOf(client);
     // Runs that have all outlasted the last few say more than those.
     long youngest = running.stream().mapToLong(each -> now - each.sinceNanos).min().orElse(0);
     return (ahead + 1.0) * (double) Math.max(recent.medianNanos(), youngest) / size.width();
   }
 
   private boolean hasRoom(Object client, long now) {
-    long wanted =
-        isShedding(now)
-            ? (long) (pace.perNano() * TARGET_DELAY_NANOS)
-            : size.sheds() ? FIRST_ROOM + ROOM_PER_FINISHED * pace.total() : size.room();
-    long room = Math.min(size.room(), Math.max(LEAST_ROOM, wanted));
-    ArrayDeque<Ticket> own = queues.get(client);
-    // A newcomer waits for one turn of each other client, however long their queues are.
-    return own == null ? queues.size() < room : own.size() < room / queues.size();
-  }
-
-  private boolean isShedding(long now) {
-    long stoodNanos = waiting == 0 ? 0 : now - queuedSinceNanos;
-    double workNanos = pace.perNano() == 0 ? 0 : waiting / pace.perNano();
-    return size.sheds()
-        && (now - sheddingUntilNanos < 0
-            || stoodNanos > STANDING_NANOS
-            || (stoodNanos > 2 * Pace.WINDOW_NANOS && workNanos > STANDING_NANOS)
-            || (demand.hasRisen() && running.size() + waiting > size.width() * 3 / 2)
-            // With no stall to blame, demand has risen, and waiting longer would not help.
-            || (stoodNanos > Pace.WINDOW_NANOS
-                && workNanos > 2 * TARGET_DELAY_NANOS
-                && pace.hasHeldUp(now)));
+    return queue.hasRoom(client, shedding.room(running.size(), queue.size(), now));
   }
 
   private boolean hasSpace(long now) {
@@ -414,7 +338,7 @@ public final class Lane {
    */
   private void watch(long now) {
     boolean busy =
-        waiting > 0
+        !queue.isEmpty()
             || (running.size() >= Width.LEAST && now - running.getLast().sinceNanos < SLOW_NANOS);
     if (busy && size.sheds() && !width.isTiming()) {
       width.timerSet(now + WATCH_NANOS);
@@ -442,14 +366,13 @@ public final class Lane {
   private synchronized List<Ticket> takeStale() {
     long now = clock.nanos();
     // A loop that is late may not look again before it is too late.
-    long mostWaitNanos = Math.min(UNPROMISED_WAIT_NANOS, MOST_WAIT_NANOS - width.lateNanos(now));
+    long mostWaitNanos = Math.min(hasShedLately() ? OVERLOADED_WAIT_NANOS : UNPROMISED_WAIT_NANOS, MOST_WAIT_NANOS - width.lateNanos(now));
     List<Ticket> due =
-        queues.values().stream()
-            .flatMap(ArrayDeque::stream)
+        queue.all()
             .filter(each -> !each.promised && now - each.arrivalNanos > mostWaitNanos)
             .filter(each -> now - each.arrivalNanos <= MOST_WAIT_NANOS)
             .toList();
-    int ahead = waiting - due.size();
+    int ahead = queue.size() - due.size();
     for (Ticket each : due) {
       // One that would get a promise if it came again now is not sent away first.
       long leftNanos = each.allowedNanos - (now - each.arrivalNanos);
@@ -459,7 +382,7 @@ public final class Lane {
     List<Ticket> stale = due.stream().filter(each -> !each.promised).toList();
     stale.forEach(this::release);
     shedNanos = stale.isEmpty() ? shedNanos : now;
-    expiring = waiting > 0;
+    expiring = !queue.isEmpty();
     if (expiring) {
       expireSoon();
     }
@@ -483,14 +406,7 @@ public final class Lane {
 
   private synchronized void release(Ticket ticket) {
     switch (ticket.state) {
-      case WAITING -> {
-        ArrayDeque<Ticket> own = requireNonNull(queues.get(ticket.client));
-        own.remove(ticket);
-        waiting--;
-        if (own.isEmpty()) {
-          queues.remove(ticket.client);
-        }
-      }
+      case WAITING -> queue.remove(ticket.client, ticket);
       case RUNNING -> running.remove(ticket);
       case SLOW -> slow.remove(ticket);
       case GONE -> {}
@@ -524,15 +440,10 @@ public final class Lane {
   }
 
   private synchronized @Nullable Ticket startNext() {
-    if (waiting == 0 || !hasSpace(clock.nanos())) {
+    if (queue.isEmpty() || !hasSpace(clock.nanos())) {
       return null;
     }
-    Map.Entry<Object, ArrayDeque<Ticket>> turn = queues.pollFirstEntry();
-    Ticket next = turn.getValue().remove();
-    if (!turn.getValue().isEmpty()) {
-      queues.putLast(turn.getKey(), turn.getValue());
-    }
-    waiting--;
+    Ticket next = queue.takeNext();
     start(next, clock.nanos());
     return next;
   }

@@ -42,6 +42,7 @@ public final class Exchange {
   public static final long USUAL_TIMEOUT_MILLIS = TimeUnit.MINUTES.toMillis(5);
   static final int MAX_TEXT_BYTES = 32 << 20;
 
+  private static final int BRISK_ANSWER_SECONDS = 2;
   private static final Path TEMPORARY = Path.of(System.getProperty("java.io.tmpdir"));
   private static final Pattern ABSOLUTE = Pattern.compile("(?i)https?://([\\w.:\\[\\]-]++)/?(.*)");
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
@@ -129,6 +130,12 @@ public final class Exchange {
   public void beginAnswer(long roomBytes) {
     memory.beginAnswer(roomBytes);
     text.makeWay();
+    if (memory.chargedBytes() > memory.limitBytes() / 8) {
+      // One such answer is no crowd, and others may wait for it unless it is read slowly.
+      loop().schedule(memory::linger, BRISK_ANSWER_SECONDS, TimeUnit.SECONDS);
+    } else {
+      memory.linger();
+    }
   }
 
   /** Names the folder in which a long body may wait. */
@@ -338,6 +345,10 @@ public final class Exchange {
     if (awaited != null) {
       awaited.completeExceptionally(cause);
     }
+  }
+
+  public boolean isInterrupted() {
+    return interruption != null;
   }
 
   /** Throws the cause of an interruption, if there was one. */

@@ -508,6 +508,20 @@ class LaneTest implements Lane.Clock {
     assertEquals(0, lane.waiting());
   }
 
+  /** Cores that are full may take over half a second to carry a request and its refusal. */
+  @Test
+  void aLaneThatIsAlreadyRefusingKeepsNoWaiterForLong() {
+    IntStream.range(0, 100).forEach(_ -> lane.enter("old", SECOND, timeoutNanos));
+    Lane.Ticket waiter = lane.enter("new", 0, timeoutNanos);
+    CompletableFuture<Long> refusedNanos = waiter.admitted().handle((_, _) -> now);
+    assertThrows(HindsightException.class, () -> lane.enter("old", 0, timeoutNanos));
+
+    run();
+
+    assertTrue(waiter.admitted().isCompletedExceptionally());
+    assertTrue(refusedNanos.join() <= SECOND * 2 / 5, "after " + refusedNanos.join() + " ns");
+  }
+
   @Test
   void aWaiterThatLeavesFreesItsRoomAndIsNeverAdmitted() {
     Lane narrow = new Lane("loads", new Lane.Size(1, 0, 1, 0.5), this);

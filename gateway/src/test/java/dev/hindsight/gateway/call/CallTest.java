@@ -261,7 +261,7 @@ class CallTest {
       other.hold().insist(MemoryAccount.PROCESS.limitBytes() / 4 * 3);
       assertEquals("done", askYoung(shortOnce));
 
-      other.beginAnswer(0);
+      other.linger();
       assertTrue(askYoung(shortOnce).contains("hold this node's memory"));
     }
   }

@@ -1,6 +1,7 @@
 package dev.hindsight.gateway.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -11,9 +12,13 @@ import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A long text is refused before it is sent, or not at all. */
 class TextMemoryTest {
@@ -85,6 +90,22 @@ class TextMemoryTest {
         socket.getOutputStream().write(new byte[BYTES / 100]);
         Thread.sleep(100);
       }
+    }
+  }
+
+  @Test
+  void oneThatFindsNoMemoryAsItArrivesIsKeptWholeOnDisk(@TempDir Path folder) {
+    byte[] text = new byte[100 * Spool.PIECE_BYTES];
+    long before = MemoryAccount.PROCESS.heldBytes();
+    new Random(1).nextBytes(text);
+    try (Spool spool = new Spool(folder)) {
+      for (int at = 0; at < text.length; at += Spool.PIECE_BYTES) {
+        others.insist(at < text.length / 2 ? 0 : 2 * MemoryAccount.PROCESS.limitBytes());
+        spool.add(Arrays.copyOfRange(text, at, at + Spool.PIECE_BYTES));
+      }
+
+      assertTrue(MemoryAccount.PROCESS.heldBytes() - others.bytes() - before < text.length / 4 * 3);
+      assertArrayEquals(text, spool.toArray());
     }
   }
 }
