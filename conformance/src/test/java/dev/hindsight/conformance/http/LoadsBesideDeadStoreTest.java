@@ -9,7 +9,6 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A dead store fails only the uploads that need it. */
 @Timeout(180)
@@ -37,13 +36,17 @@ class LoadsBesideDeadStoreTest {
   }
 
   private static Client withFourQuadLoadsWaitingForB(SmallCluster cluster) {
+    return withFourQuadLoadsWaitingForB(cluster, "/load");
+  }
+
+  private static Client withFourQuadLoadsWaitingForB(SmallCluster cluster, String target) {
     Client gateway = cluster.gateway();
     put(gateway).ok();
     cluster.networks.stop("b");
     byte[] file = "<urn:s> <urn:p> <urn:o> <urn:store:b> .\n".repeat(15_000).getBytes(UTF_8);
     for (int i = 0; i < 4; i++) {
       Client.HTTP.sendAsync(
-          gateway.with("Content-Type", "application/n-quads").request("POST", "/load", file),
+          gateway.with("Content-Type", "application/n-quads").request("POST", target, file),
           HttpResponse.BodyHandlers.discarding());
     }
     SmallCluster.await(() -> FOUR_RUNNING.matcher(gateway.get("/metrics").body()).find());
@@ -58,7 +61,6 @@ class LoadsBesideDeadStoreTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void notEvenOtherQuadsThatNameNone(@TempDir Path folder) throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       withFourQuadLoadsWaitingForB(cluster)
@@ -68,6 +70,13 @@ class LoadsBesideDeadStoreTest {
               "application/n-quads",
               "<urn:s> <urn:p> <urn:o> <urn:store:a> .")
           .ok();
+    }
+  }
+
+  @Test
+  void norDoQuadsForItThatWereSentToAnother(@TempDir Path folder) throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      put(withFourQuadLoadsWaitingForB(cluster, "/load?store=a")).ok();
     }
   }
 

@@ -32,6 +32,10 @@ public final class Admission {
   /** Wider than one store's lane, so that a dead store cannot fill it. */
   private static final Lane.Size ALL_LOADS = new Lane.Size(5, 0, 256, 0.5);
 
+  /** Each keeps its buffers, and half of the writer's 64 loads stay free for others. */
+  private static final Lane.Size STRANDED =
+      new Lane.Size(Math.clamp(Runtime.getRuntime().maxMemory() / (48 << 20), 4, 32), 0, 0, 0);
+
   private static final Lane.Size CONTENDED = new Lane.Size(1, 0, 1024, WAIT_SHARE);
   private static final Lane.Size PARSING = new Lane.Size(PARSERS, 0, 1024, WAIT_SHARE);
   private static final int HEAVY_ROOM = 32;
@@ -58,10 +62,12 @@ public final class Admission {
   private final Map<Integer, Lane> storeLoads = new ConcurrentHashMap<>();
   private final Lane.Clock shared;
   private final Lane parsers;
+  private final Lane stranded;
 
   public Admission(EventExecutorGroup loops) {
     shared = clockOf(loops.next());
     parsers = new Lane("long texts", PARSING, shared);
+    stranded = new Lane("bulk loads", STRANDED, shared);
     List<EventExecutor> all = new ArrayList<>();
     loops.forEach(all::add);
     Lane heavy =
@@ -135,9 +141,14 @@ public final class Admission {
     return storeLoads.computeIfAbsent(store, _ -> new Lane("bulk loads", LOADS, shared));
   }
 
+  /** Where uploads go that only wait. It has no queue. */
+  public Lane stranded() {
+    return stranded;
+  }
+
   public Stream<Lane> lanes(Kind kind) {
     if (kind == Kind.LOAD) {
-      return storeLoads.values().stream();
+      return Stream.concat(storeLoads.values().stream(), Stream.of(stranded));
     }
     return Stream.concat(
         lanes.values().stream().map(each -> each.get(kind.ordinal())).distinct(),

@@ -132,6 +132,11 @@ public final class Lane {
       return size.sheds();
     }
 
+    /** Whether any request waits for a place in its lane. */
+    public boolean isWaitedFor() {
+      return waiting() > 0;
+    }
+
     /** Lets another request have the place during a wait that takes no work. */
     public void standAside(Runnable wait) {
       boolean stood = stepAside(this);

@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,8 @@ public final class Call implements AutoCloseable {
   private final long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
   private final LanePosition position;
   private final List<MemoryAccount.Holding> parses = new ArrayList<>(1);
+  private final AtomicLong neededStores = new AtomicLong();
+  private @Nullable UploadWatch watch;
   private volatile String text = "";
   private volatile String shape = "";
   private volatile @Nullable Catalog queried;
@@ -138,12 +141,31 @@ public final class Call implements AutoCloseable {
     position.enter(kind, timeoutMillis, () -> begin(description, check));
   }
 
-  /** The same for an upload, which waits with others to its store. */
-  public void enterLoad(int store, String description, long usualTimeoutMillis) {
+  /**
+   * The same for an upload, which waits with others to its store.
+   *
+   * @param store negative if it is not known
+   * @param unwritable finds the mask of the stores that take no writes
+   */
+  public void enterLoad(
+      int store,
+      String description,
+      long usualTimeoutMillis,
+      Supplier<CompletableFuture<Long>> unwritable) {
     position.enterLoad(
         store,
         parameters().millis("timeout", usualTimeoutMillis),
         () -> begin(description, () -> checkWrite(Set.of())));
+    watch =
+        new UploadWatch(
+            exchange, position, store < 0 ? 0 : 1L << store, neededStores::get, unwritable);
+  }
+
+  /** Notes a store that an upload writes to. Any thread may. */
+  public void needs(int store) {
+    if ((neededStores.get() >>> store & 1) == 0) {
+      neededStores.updateAndGet(known -> known | 1L << store);
+    }
   }
 
   private void begin(String description, Runnable check) {
@@ -347,6 +369,9 @@ public final class Call implements AutoCloseable {
   public void close() {
     if (deadline != null) {
       backend.running().remove(this);
+    }
+    if (watch != null) {
+      watch.close();
     }
     position.leave();
   }

@@ -25,6 +25,7 @@ final class LanePosition implements Congestion {
   private final List<Lane.Ticket> kept = new ArrayList<>(0);
   private final List<ShapeCosts.Meter> meters = new ArrayList<>(1);
   private Lane.@Nullable Ticket ticket;
+  private Lane.@Nullable Ticket uploadTicket;
   private long timeoutMillis;
   private boolean light;
   private boolean heavy;
@@ -50,6 +51,7 @@ final class LanePosition implements Congestion {
   void enterLoad(int store, long millis, Runnable placed) {
     Lane own = admission.loads(store);
     enter(own, millis, placed);
+    uploadTicket = ticket;
     if (own.running() > 1) {
       Lane.Ticket place = ticketFor(lane(Admission.Kind.LOAD), ageNanos());
       kept.add(place);
@@ -57,6 +59,33 @@ final class LanePosition implements Congestion {
         Fiber.queueUp();
       }
     }
+  }
+
+  /** Whether other uploads wait for its place among all loads, or else for that in its own lane. */
+  boolean holdsUpUploads(boolean inOwnLane) {
+    return ticket == uploadTicket
+        && (kept.stream().anyMatch(Lane.Ticket::isWaitedFor)
+            || (inOwnLane && requireNonNull(ticket).isWaitedFor()));
+  }
+
+  /** Gives up an upload's places, unless too many have done so. It does not wait. */
+  void strand() {
+    if (ticket != uploadTicket) {
+      return;
+    }
+    try {
+      ticket = admission.stranded().enter(client, 0, 0);
+    } catch (Lane.Refusal _) {
+      return;
+    }
+    requireNonNull(uploadTicket).moveOn();
+    leaveOthers();
+  }
+
+  /** Gives up all places but its latest. */
+  void leaveOthers() {
+    kept.forEach(Lane.Ticket::moveOn);
+    kept.clear();
   }
 
   private void enter(Lane lane, long millis, Runnable placed) {
@@ -150,8 +179,7 @@ final class LanePosition implements Congestion {
 
   /** For a wait that takes none of its lane's work. The memory account bounds the rest. */
   void standAside(Runnable wait) {
-    kept.forEach(Lane.Ticket::moveOn);
-    kept.clear();
+    leaveOthers();
     requireNonNull(ticket).standAside(wait);
   }
 
@@ -269,6 +297,6 @@ final class LanePosition implements Congestion {
     if (ticket != null) {
       ticket.leave();
     }
-    kept.forEach(Lane.Ticket::moveOn);
+    leaveOthers();
   }
 }

@@ -43,9 +43,11 @@ final class GraphRoutes {
   private static final Pattern BLANK = Pattern.compile("(?s)_:.+");
 
   private final String graphBase;
+  private final Readiness readiness;
 
   /** A graph that is named by a path has that path after {@code graphBase} as its IRI. */
-  GraphRoutes(String graphBase) {
+  GraphRoutes(String graphBase, Readiness readiness) {
+    this.readiness = readiness;
     this.graphBase = graphBase;
   }
 
@@ -79,7 +81,7 @@ final class GraphRoutes {
     return Term.blank(written.substring("_:".length()));
   }
 
-  static void rollback(Call call) {
+  void rollback(Call call) {
     Exchange exchange = call.exchange();
     Route.segments(exchange, 0);
     exchange.allow("POST");
@@ -93,7 +95,7 @@ final class GraphRoutes {
     exchange.response().json(200, Map.of("version", version));
   }
 
-  static void claim(Call call) {
+  void claim(Call call) {
     Exchange exchange = call.exchange();
     Route.segments(exchange, 0);
     exchange.allow("POST");
@@ -289,11 +291,11 @@ final class GraphRoutes {
     exchange.response().json(result.created() ? 201 : 200, result.report());
   }
 
-  private static Commits beginUpload(Call call, WriteKind kind) {
+  private Commits beginUpload(Call call, WriteKind kind) {
     kind.check(call.exchange());
     Commits commits = new Commits(call, () -> Commits.outlineOf(call.exchange()));
     call.enterLoad(
-        likelyStore(call, commits), description(call), UploadedFiles.USUAL_TIMEOUT_MILLIS);
+        likelyStore(call, commits), description(call), UploadedFiles.USUAL_TIMEOUT_MILLIS, readiness::unwritable);
     call.renewCatalog();
     return commits;
   }

@@ -123,6 +123,17 @@ public final class Readiness {
     return round;
   }
 
+  /** The mask of the stores that take no writes. It never fails. */
+  CompletableFuture<Long> unwritable() {
+    return survey()
+        .thenApply(
+            found ->
+                found.stores().stream()
+                    .filter(store -> !found.isWritable(store))
+                    .mapToLong(Store::mask)
+                    .sum());
+  }
+
   /**
    * Why some write or query would fail, or null. Queries need no leader, so a survey seeks none.
    */

@@ -56,7 +56,7 @@ public final class Router implements Consumer<Exchange> {
 
     this.copies = copies;
     sparql = new SparqlRoutes(learner, forwarder, copies);
-    graphs = new GraphRoutes(graphBase);
+    graphs = new GraphRoutes(graphBase, readiness);
     admin = new AdminRoutes(learner, tellGateways);
   }
 
@@ -135,8 +135,8 @@ public final class Router implements Consumer<Exchange> {
       case SPARQL, UPDATE, EXPLAIN -> sparql.handle(route, call);
       case DATA -> graphs.data(call);
       case LOAD -> graphs.load(call);
-      case ROLLBACK -> GraphRoutes.rollback(call);
-      case CLAIM -> GraphRoutes.claim(call);
+      case ROLLBACK -> graphs.rollback(call);
+      case CLAIM -> graphs.claim(call);
       case KEYS -> KeyRoutes.serve(call);
       case SHAPES -> admin.shapes(call);
       case QUERIES -> AdminRoutes.queries(call);

@@ -83,8 +83,9 @@ final class LoadIntake {
   /** Refuses early, and by name, what the commit would. */
   private void checkGraph(Term graph) {
     rights.requireWrite(catalog, graph, commits.store());
-    int home = mode == UploadedFiles.Mode.REPLACE_STORE ? catalog.home(graph) : -1;
-    if (home >= 0 && home != commits.store().id()) {
+    int home = catalog.home(graph);
+    call.needs(home >= 0 ? home : commits.store().id());
+    if (mode == UploadedFiles.Mode.REPLACE_STORE && home >= 0 && home != commits.store().id()) {
       throw new HindsightException(
           ErrorCode.CONFLICT,
           "the files replace store %s, and name the graph %s of store %s"

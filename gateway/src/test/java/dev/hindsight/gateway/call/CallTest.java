@@ -123,7 +123,11 @@ class CallTest {
 
   private void handle(Exchange exchange) {
     try (Call call = new Call(backend, exchange)) {
-      call.enter(kind, "", Call.USUAL_TIMEOUT_MILLIS);
+      if (kind == Admission.Kind.LOAD) {
+        call.enterLoad(0, "", Call.USUAL_TIMEOUT_MILLIS, CompletableFuture::new);
+      } else {
+        call.enter(kind, "", Call.USUAL_TIMEOUT_MILLIS);
+      }
       exchange.response().send(200, "text/plain", steps.apply(call).toString().getBytes(UTF_8));
     }
   }
@@ -286,6 +290,24 @@ class CallTest {
                     assertTrue(parsedBytes[0] > 0);
                     throw MemoryAccount.spent();
                   });
+            });
+
+    assertEquals("0", answer);
+  }
+
+  @Test
+  void aCancelledUploadLeavesItsLaneBeforeItsCommitHasEnded() throws Exception {
+    kind = Admission.Kind.LOAD;
+
+    String answer =
+        ask(
+            call -> {
+              call.exchange().outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
+              call.cancel();
+              for (int look = 0; look < 200 && admission.loads(0).running() > 0; look++) {
+                Fiber.sleepNanos(100_000_000);
+              }
+              return admission.loads(0).running();
             });
 
     assertEquals("0", answer);

@@ -1,0 +1,72 @@
+package dev.hindsight.gateway.call;
+
+import dev.hindsight.gateway.http.Exchange;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Moves an upload out of the way of others once it only waits: for a store that takes no writes, or
+ * to end after it was cancelled. Which stores it needs shows only as it is read.
+ */
+final class UploadWatch implements AutoCloseable {
+  private static final long LOOK_MILLIS = 500;
+
+  private final Exchange exchange;
+  private final LanePosition position;
+  private final long ownStore;
+  private final LongSupplier needed;
+  private final Supplier<CompletableFuture<Long>> unwritable;
+  private final Future<?> timer;
+  private boolean asking;
+
+  /**
+   * Stores are given as masks.
+   *
+   * @param ownStore the store whose lane it is in, if any
+   * @param unwritable asks the replicas, so it is used only while others wait
+   */
+  UploadWatch(
+      Exchange exchange,
+      LanePosition position,
+      long ownStore,
+      LongSupplier needed,
+      Supplier<CompletableFuture<Long>> unwritable) {
+    this.exchange = exchange;
+    this.position = position;
+    this.ownStore = ownStore;
+    this.needed = needed;
+    this.unwritable = unwritable;
+    timer =
+        exchange
+            .loop()
+            .scheduleWithFixedDelay(this::look, LOOK_MILLIS, LOOK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void look() {
+    if (exchange.isInterrupted()) {
+      position.strand();
+    } else if (!asking && position.holdsUpUploads(needed.getAsLong() != ownStore)) {
+      asking = true;
+      unwritable.get().thenAcceptAsync(this::heard, exchange.loop());
+    }
+  }
+
+  private void heard(long stores) {
+    asking = false;
+    long lacking = timer.isCancelled() ? 0 : stores & needed.getAsLong();
+    if ((lacking & ownStore) != 0) {
+      // Those behind it in its own lane need the same store.
+      position.leaveOthers();
+    } else if (lacking != 0) {
+      position.strand();
+    }
+  }
+
+  @Override
+  public void close() {
+    timer.cancel(false);
+  }
+}
