@@ -5,144 +5,32 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.MemoryAccount;
-import dev.hindsight.core.RequestMemory;
 import dev.hindsight.core.Term;
-import dev.hindsight.gateway.TestServer;
-import dev.hindsight.gateway.access.Callers;
-import dev.hindsight.gateway.access.Policies;
-import dev.hindsight.gateway.access.Policy;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Lane;
 import dev.hindsight.gateway.admission.WriteGate;
-import dev.hindsight.gateway.http.Exchange;
-import dev.hindsight.gateway.outbound.AllowedAddresses;
-import dev.hindsight.gateway.outbound.Fetcher;
-import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.Query;
-import dev.hindsight.query.QueryRunner;
-import dev.hindsight.query.ServingCopy;
-import dev.hindsight.sparql.ParsedQuery;
-import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
-import dev.hindsight.wire.LocalNetworks;
-import dev.hindsight.writer.Writer;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.lang.reflect.Proxy;
 import java.net.Socket;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A call's way through the lanes. Each test's steps run in the fiber of one real request. */
-class CallTest {
-  private static final ParsedQuery ASK = Queries.parse("ASK { ?s ?p ?o }", null);
-  private static final long PATIENT_NANOS = TimeUnit.MINUTES.toNanos(5);
-
-  private final LocalNetworks networks = new LocalNetworks();
-  private final TestServer server = new TestServer(this::handle);
-  private final Admission admission = new Admission(server.loops());
-  private final Backend backend;
-  private volatile Function<Call, Object> steps = _ -> "";
-  private volatile Admission.Kind kind = Admission.Kind.LIGHT;
-  private volatile long version = 1;
-  private volatile long ledgerMillis;
-  private volatile boolean ledgerAway;
-  private volatile double predictedMicros;
-
+/** A call's way through the lanes. */
+class CallTest extends OnOneCall {
   CallTest(@TempDir Path scratch) {
-    LedgerClient ledger =
-        (LedgerClient)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {LedgerClient.class},
-                (_, method, _) ->
-                    switch (method.getName()) {
-                      case "snapshot" -> snapshot();
-                      case "isRelayed" -> false;
-                      default -> null;
-                    });
-    QueryRunner runner =
-        (_, _) -> {
-          throw new AssertionError("no query is run");
-        };
-    backend =
-        new Backend(
-            ledger,
-            runner,
-            ServingCopy.NONE,
-            new ServedCounts(),
-            _ -> predictedMicros,
-            new Writer(networks.start("gateway"), ledger, scratch),
-            new Callers(ledger, null, new Policies(ledger, Policy.NONE, true), scratch),
-            admission,
-            new RunningCalls(),
-            new Fetcher(new AllowedAddresses(List.of())),
-            Runnable::run,
-            Runnable::run,
-            scratch);
-  }
-
-  private CompletableFuture<Catalog> snapshot() {
-    if (ledgerAway) {
-      return CompletableFuture.failedFuture(
-          new HindsightException(ErrorCode.LEDGER_UNREACHABLE, "no majority"));
-    }
-    return new CompletableFuture<Catalog>()
-        .completeOnTimeout(
-            Catalog.of(Layout.EMPTY).skippedTo(version, Map.of()),
-            ledgerMillis,
-            TimeUnit.MILLISECONDS);
-  }
-
-  @AfterEach
-  void stop() {
-    server.close();
-    backend.writer().close();
-    networks.close();
-  }
-
-  private void handle(Exchange exchange) {
-    try (Call call = new Call(backend, exchange)) {
-      if (kind == Admission.Kind.LOAD) {
-        call.enterLoad(0, "", Call.USUAL_TIMEOUT_MILLIS, CompletableFuture::new);
-      } else {
-        call.enter(kind, "", Call.USUAL_TIMEOUT_MILLIS);
-      }
-      exchange.response().send(200, "text/plain", steps.apply(call).toString().getBytes(UTF_8));
-    }
-  }
-
-  private String ask(Function<Call, Object> next) throws Exception {
-    steps = next;
-    return new String(server.send(server.request("/")).body(), UTF_8);
-  }
-
-  private Lane lane(Admission.Kind of) {
-    return admission.lane(of, server.loops().next());
-  }
-
-  private static Query admit(Call call) {
-    return call.admit(ASK, ASK.dataset());
+    super(scratch);
   }
 
   @Test
@@ -224,15 +112,6 @@ class CallTest {
     assertTrue(answer.contains("too many long texts"), answer);
   }
 
-  /** A stalled machine may make a request too old to refuse. */
-  private String askYoung(Function<Call, Object> next) throws Exception {
-    String answer;
-    do {
-      answer = ask(call -> call.ageNanos() > Lane.MOST_WAIT_NANOS / 4 ? "old" : next.apply(call));
-    } while (answer.equals("old"));
-    return answer;
-  }
-
   @Test
   void aFullLaneGivesA503WhileTheLedgerIsAway() throws Exception {
     fill(lane(Admission.Kind.HEAVY));
@@ -246,53 +125,6 @@ class CallTest {
     ledgerAway = false;
     ask(Call::catalog);
     assertTrue(askYoung(moves).contains("OVERLOADED"));
-  }
-
-  @Test
-  void aYoungRequestWaitsForMemoryThatWorkHoldsButNotForWhatClientsHold() throws Exception {
-    Function<Call, Object> shortOnce =
-        call -> {
-          int[] tries = {0};
-          return call.carryThrough(
-              () -> {
-                if (tries[0]++ == 0) {
-                  throw MemoryAccount.spent();
-                }
-                return "done";
-              });
-        };
-    try (RequestMemory other = RequestMemory.passing(MemoryAccount.PROCESS)) {
-      other.hold().insist(MemoryAccount.PROCESS.limitBytes() / 4 * 3);
-      assertEquals("done", askYoung(shortOnce));
-
-      other.linger();
-      assertTrue(askYoung(shortOnce).contains("hold this node's memory"));
-    }
-  }
-
-  @Test
-  void whatATryHasParsedIsNotHeldWhileItWaits() throws Exception {
-    String text = "ASK { %s }".formatted("<urn:s> <urn:p> ?o . ".repeat(2000));
-
-    String answer =
-        ask(
-            call -> {
-              Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
-              long[] parsedBytes = {0};
-              return call.carryThrough(
-                  () -> {
-                    long held = call.exchange().memory().heldBytes();
-                    if (parsedBytes[0] > 0) {
-                      return held;
-                    }
-                    call.parse(text, () -> Queries.parseUpdate("DELETE WHERE" + text.substring(3)));
-                    parsedBytes[0] = call.exchange().memory().heldBytes();
-                    assertTrue(parsedBytes[0] > 0);
-                    throw MemoryAccount.spent();
-                  });
-            });
-
-    assertEquals("0", answer);
   }
 
   @Test
@@ -443,115 +275,6 @@ class CallTest {
   }
 
   @Test
-  void workThatFindsNoRoomIsRefusedWhileYoungAndBeginsAgainOnceOld() throws Exception {
-    assertTrue(ask(call -> triesAfter(0, call)).contains("no room"));
-    assertEquals("3", ask(call -> triesAfter(Lane.MOST_WAIT_NANOS, call)));
-  }
-
-  @Test
-  void aLargeRequestThatLongFindsNoRoomIsNotRefusedLate() throws Exception {
-    String answer =
-        ask(
-            call -> {
-              call.exchange().memory().hold().insist(MemoryAccount.PROCESS.limitBytes() / 16);
-              Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
-              int[] tries = {0};
-              return call.carryThrough(
-                  () -> {
-                    if (++tries[0] < 20) {
-                      throw MemoryAccount.spent();
-                    }
-                    return "done";
-                  });
-            });
-
-    assertEquals("done", answer);
-  }
-
-  @Test
-  void aQueryThatGathersRowsWithTooLittleRoomLeftIsRefusedWhileYoung() throws Exception {
-    String answer;
-    // A stalled machine may make a request too old to refuse.
-    do {
-      answer = ask(call -> gatherBesideOthers(8 << 20, call));
-    } while (answer.equals("old"));
-
-    assertTrue(answer.contains("hold this node's memory"), answer);
-  }
-
-  @Test
-  void aSmallOrOldQueryGoesOnWithLittleRoomLeft() throws Exception {
-    assertTrue(Set.of("young", "old").contains(ask(call -> gatherBesideOthers(2 << 20, call))));
-    assertEquals(
-        "old",
-        ask(
-            call -> {
-              Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
-              return gatherBesideOthers(8 << 20, call);
-            }));
-  }
-
-  private static String gatherBesideOthers(long bytes, Call call) {
-    try (MemoryAccount.Holding others = MemoryAccount.PROCESS.open()) {
-      others.insist(MemoryAccount.PROCESS.limitBytes() / 9 * 8 - (16 << 20));
-      call.exchange().memory().hold().insist(bytes);
-      admit(call).congestion().worked(0);
-      return call.mayRefuse() ? "young" : "old";
-    }
-  }
-
-  @Test
-  void anOldQueryHoldsNoHeavyPlaceWhileItWaitsForMemory() throws Exception {
-    predictedMicros = 2 * Admission.HEAVY_MICROS;
-
-    String answer =
-        ask(
-            call -> {
-              admit(call);
-              Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
-              CompletableFuture<Integer> meanwhile = new CompletableFuture<>();
-              return call.carryThrough(
-                  () -> {
-                    if (meanwhile.isDone()) {
-                      return meanwhile.join();
-                    }
-                    call.exchange()
-                        .loop()
-                        .execute(() -> meanwhile.complete(lane(Admission.Kind.HEAVY).running()));
-                    throw MemoryAccount.spent();
-                  });
-            });
-
-    assertEquals("0", answer);
-  }
-
-  @Test
-  void requestsThatRanShortOfMemoryBeginAgainOneAtATime() throws Exception {
-    AtomicInteger atWork = new AtomicInteger();
-    steps =
-        call -> {
-          Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
-          int[] tries = {0};
-          return call.carryThrough(
-              () -> {
-                if (tries[0]++ == 0) {
-                  throw MemoryAccount.spent();
-                }
-                int together = atWork.incrementAndGet();
-                Fiber.sleepNanos(300_000_000);
-                atWork.decrementAndGet();
-                return together;
-              });
-        };
-    Callable<String> client = () -> new String(server.send(server.request("/")).body(), UTF_8);
-    try (var threads = Executors.newCachedThreadPool()) {
-      for (var answer : threads.invokeAll(Collections.nCopies(4, client))) {
-        assertEquals("1", answer.get());
-      }
-    }
-  }
-
-  @Test
   void aLightQueryHoldsNoPlaceWhileItWaitsForItsClient() throws Exception {
     CompletableFuture<Void> begun = new CompletableFuture<>();
     steps =
@@ -569,18 +292,6 @@ class CallTest {
         Thread.sleep(20);
       }
     }
-  }
-
-  private static int triesAfter(long nanos, Call call) {
-    Fiber.sleepNanos(nanos);
-    int[] tries = {0};
-    return call.carryThrough(
-        () -> {
-          if (++tries[0] < 3) {
-            throw new HindsightException(ErrorCode.OVERLOADED, "no room");
-          }
-          return tries[0];
-        });
   }
 
   private int placesKeptAfter(long nanos, Call call) {

@@ -1,0 +1,227 @@
+package dev.hindsight.gateway.call;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.RequestMemory;
+import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.admission.Lane;
+import dev.hindsight.gateway.http.Recipient;
+import dev.hindsight.gateway.http.UnreadAnswers;
+import dev.hindsight.sparql.Queries;
+import dev.hindsight.wire.Fiber;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A call that finds no room. */
+class CallMemoryTest extends OnOneCall {
+  CallMemoryTest(@TempDir Path scratch) {
+    super(scratch);
+  }
+
+  @Test
+  void aYoungRequestWaitsForMemoryThatWorkHoldsButNotForWhatClientsHold() throws Exception {
+    Function<Call, Object> shortOnce =
+        call -> {
+          int[] tries = {0};
+          return call.carryThrough(
+              () -> {
+                if (tries[0]++ == 0) {
+                  throw MemoryAccount.spent();
+                }
+                return "done";
+              });
+        };
+    try (RequestMemory other = RequestMemory.passing(MemoryAccount.PROCESS)) {
+      other.hold().insist(MemoryAccount.PROCESS.limitBytes() / 4 * 3);
+      assertEquals("done", askYoung(shortOnce));
+
+      other.linger();
+      assertTrue(askYoung(shortOnce).contains("hold this node's memory"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void anOldAnswerWhoseClientReadsNoOtherIsNotRefusedLate() throws Exception {
+    List<Runnable> reads = new CopyOnWriteArrayList<>();
+    try {
+      assertEquals(
+          "begun",
+          ask(
+              call -> {
+                Recipient recipient = call.exchange().recipient();
+                reads.add(UnreadAnswers.fillShareOf(recipient));
+                Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+                return call.carryThrough(
+                    () -> {
+                      recipient.beginDownload(1);
+                      return "begun";
+                    });
+              }));
+    } finally {
+      reads.forEach(Runnable::run);
+    }
+  }
+
+  @Test
+  void whatATryHasParsedIsNotHeldWhileItWaits() throws Exception {
+    String text = "ASK { %s }".formatted("<urn:s> <urn:p> ?o . ".repeat(2000));
+
+    String answer =
+        ask(
+            call -> {
+              Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+              long[] parsedBytes = {0};
+              return call.carryThrough(
+                  () -> {
+                    long held = call.exchange().memory().heldBytes();
+                    if (parsedBytes[0] > 0) {
+                      return held;
+                    }
+                    call.parse(text, () -> Queries.parseUpdate("DELETE WHERE" + text.substring(3)));
+                    parsedBytes[0] = call.exchange().memory().heldBytes();
+                    assertTrue(parsedBytes[0] > 0);
+                    throw MemoryAccount.spent();
+                  });
+            });
+
+    assertEquals("0", answer);
+  }
+
+  @Test
+  void workThatFindsNoRoomIsRefusedWhileYoungAndBeginsAgainOnceOld() throws Exception {
+    assertTrue(ask(call -> triesAfter(0, call)).contains("no room"));
+    assertEquals("3", ask(call -> triesAfter(Lane.MOST_WAIT_NANOS, call)));
+  }
+
+  @Test
+  void aLargeRequestThatLongFindsNoRoomIsNotRefusedLate() throws Exception {
+    String answer =
+        ask(
+            call -> {
+              call.exchange().memory().hold().insist(MemoryAccount.PROCESS.limitBytes() / 16);
+              Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+              int[] tries = {0};
+              return call.carryThrough(
+                  () -> {
+                    if (++tries[0] < 20) {
+                      throw MemoryAccount.spent();
+                    }
+                    return "done";
+                  });
+            });
+
+    assertEquals("done", answer);
+  }
+
+  @Test
+  void aQueryThatGathersRowsWithTooLittleRoomLeftIsRefusedWhileYoung() throws Exception {
+    String answer;
+    // A stalled machine may make a request too old to refuse.
+    do {
+      answer = ask(call -> gatherBesideOthers(8 << 20, call));
+    } while (answer.equals("old"));
+
+    assertTrue(answer.contains("hold this node's memory"), answer);
+  }
+
+  @Test
+  void aSmallOrOldQueryGoesOnWithLittleRoomLeft() throws Exception {
+    assertTrue(Set.of("young", "old").contains(ask(call -> gatherBesideOthers(2 << 20, call))));
+    assertEquals(
+        "old",
+        ask(
+            call -> {
+              Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+              return gatherBesideOthers(8 << 20, call);
+            }));
+  }
+
+  private static String gatherBesideOthers(long bytes, Call call) {
+    try (MemoryAccount.Holding others = MemoryAccount.PROCESS.open()) {
+      others.insist(MemoryAccount.PROCESS.limitBytes() / 9 * 8 - (16 << 20));
+      call.exchange().memory().hold().insist(bytes);
+      admit(call).congestion().worked(0);
+      return call.mayRefuse() ? "young" : "old";
+    }
+  }
+
+  @Test
+  void anOldQueryHoldsNoHeavyPlaceWhileItWaitsForMemory() throws Exception {
+    predictedMicros = 2 * Admission.HEAVY_MICROS;
+
+    String answer =
+        ask(
+            call -> {
+              admit(call);
+              Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+              CompletableFuture<Integer> meanwhile = new CompletableFuture<>();
+              return call.carryThrough(
+                  () -> {
+                    if (meanwhile.isDone()) {
+                      return meanwhile.join();
+                    }
+                    call.exchange()
+                        .loop()
+                        .execute(() -> meanwhile.complete(lane(Admission.Kind.HEAVY).running()));
+                    throw MemoryAccount.spent();
+                  });
+            });
+
+    assertEquals("0", answer);
+  }
+
+  @Test
+  void requestsThatRanShortOfMemoryBeginAgainOneAtATime() throws Exception {
+    AtomicInteger atWork = new AtomicInteger();
+    steps =
+        call -> {
+          Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+          int[] tries = {0};
+          return call.carryThrough(
+              () -> {
+                if (tries[0]++ == 0) {
+                  throw MemoryAccount.spent();
+                }
+                int together = atWork.incrementAndGet();
+                Fiber.sleepNanos(300_000_000);
+                atWork.decrementAndGet();
+                return together;
+              });
+        };
+    Callable<String> client = () -> new String(server.send(server.request("/")).body(), UTF_8);
+    try (var threads = Executors.newCachedThreadPool()) {
+      for (var answer : threads.invokeAll(Collections.nCopies(4, client))) {
+        assertEquals("1", answer.get());
+      }
+    }
+  }
+
+  private static int triesAfter(long nanos, Call call) {
+    Fiber.sleepNanos(nanos);
+    int[] tries = {0};
+    return call.carryThrough(
+        () -> {
+          if (++tries[0] < 3) {
+            throw new HindsightException(ErrorCode.OVERLOADED, "no room");
+          }
+          return tries[0];
+        });
+  }
+}
