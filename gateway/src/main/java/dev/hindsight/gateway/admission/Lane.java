@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  * an equal share of the waiting room; a client that is alone gets all of it.
  *
  * <p>A shedding lane tells a burst from overload by whether its queue drains. Once the queue has
- * stood for {@link Shedding#STANDING_NANOS}, or plainly will, the room shrinks to what the lane has lately
- * been finishing in {@link Shedding#TARGET_DELAY_NANOS}, until refusals have stopped for a while. Those
- * already waiting are still served, unless they have waited for {@link #UNPROMISED_WAIT_NANOS}.
+ * stood for {@link Shedding#STANDING_NANOS}, or plainly will, the room shrinks to what the lane has
+ * lately been finishing in {@link Shedding#TARGET_DELAY_NANOS}, until refusals have stopped for a
+ * while. Those already waiting are still served, unless they have waited for {@link
+ * #UNPROMISED_WAIT_NANOS}.
  *
  * <p>Such a lane runs only as many as its event loop keeps up with: see {@link Width}. The places
  * that it leaves empty go to waiters that it expects to start soon, and those are never refused. So
@@ -239,7 +240,9 @@ public final class Lane {
    */
   public synchronized void screen(Object client) {
     long now = clock.nanos();
-    if (!queue.isEmpty() && !canPromise(queue.size(), Double.POSITIVE_INFINITY, now) && !hasRoom(client, now)) {
+    if (!queue.isEmpty()
+        && !canPromise(queue.size(), Double.POSITIVE_INFINITY, now)
+        && !hasRoom(client, now)) {
       shedding.arrived(now);
       throw shed(now);
     }
@@ -299,8 +302,7 @@ public final class Lane {
 
   /** Whether the next to start has waited for no longer than this. */
   private boolean movesWithin(double nanos, long now) {
-    return queue.isEmpty()
-        || now - queue.next().sinceNanos <= (long) nanos;
+    return queue.isEmpty() || now - queue.next().sinceNanos <= (long) nanos;
   }
 
   /** For a lane that does not shed, whose requests are long and whose width is fixed. */
@@ -371,9 +373,13 @@ public final class Lane {
   private synchronized List<Ticket> takeStale() {
     long now = clock.nanos();
     // A loop that is late may not look again before it is too late.
-    long mostWaitNanos = Math.min(hasShedLately() ? OVERLOADED_WAIT_NANOS : UNPROMISED_WAIT_NANOS, MOST_WAIT_NANOS - width.lateNanos(now));
+    long mostWaitNanos =
+        Math.min(
+            hasShedLately() ? OVERLOADED_WAIT_NANOS : UNPROMISED_WAIT_NANOS,
+            MOST_WAIT_NANOS - width.lateNanos(now));
     List<Ticket> due =
-        queue.all()
+        queue
+            .all()
             .filter(each -> !each.promised && now - each.arrivalNanos > mostWaitNanos)
             .filter(each -> now - each.arrivalNanos <= MOST_WAIT_NANOS)
             .toList();

@@ -9,7 +9,8 @@
  * <ul>
  *   <li>There is a burst, or a stall of under half a second: Requests are queued.
  *   <li>A queue stands for longer, or steady traffic has doubled: It is cut to about 20 ms of work.
- *       A request that finds it full, or has waited for 0.6 s, is refused; 0.3 s once others have been.
+ *       A request that finds it full, or has waited for 0.6 s, is refused; 0.3 s once others have
+ *       been.
  *   <li>A gateway is new, or short of CPU: It runs fewer requests at once, and refuses those that
  *       it could not start in time.
  *   <li>One store is overloaded or stalled: Queries that need it move to a lane of their own, whose

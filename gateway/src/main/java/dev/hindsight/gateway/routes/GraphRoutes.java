@@ -295,7 +295,10 @@ final class GraphRoutes {
     kind.check(call.exchange());
     Commits commits = new Commits(call, () -> Commits.outlineOf(call.exchange()));
     call.enterLoad(
-        likelyStore(call, commits), description(call), UploadedFiles.USUAL_TIMEOUT_MILLIS, readiness::unwritable);
+        likelyStore(call, commits),
+        description(call),
+        UploadedFiles.USUAL_TIMEOUT_MILLIS,
+        readiness::unwritable);
     call.renewCatalog();
     return commits;
   }

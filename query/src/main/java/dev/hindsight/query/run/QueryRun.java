@@ -216,7 +216,9 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   /** Moving to disk takes room too, so a run begins with that while most of its room is left. */
   private long crowdedSpillBytes() {
     return Math.clamp(
-        (federation.memory().roomBytes() + bytesHeld()) / 4, LEAST_SPILL_BYTES, CROWDED_SPILL_BYTES);
+        (federation.memory().roomBytes() + bytesHeld()) / 4,
+        LEAST_SPILL_BYTES,
+        CROWDED_SPILL_BYTES);
   }
 
   @Override
