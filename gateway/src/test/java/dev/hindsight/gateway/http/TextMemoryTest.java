@@ -104,7 +104,8 @@ class TextMemoryTest {
         spool.add(Arrays.copyOfRange(text, at, at + Spool.PIECE_BYTES));
       }
 
-      assertTrue(MemoryAccount.PROCESS.heldBytes() - others.bytes() - before < text.length / 4 * 3);
+      assertTrue(
+          MemoryAccount.PROCESS.heldBytes() - others.bytes() - before < text.length / 4 * 3L);
       assertArrayEquals(text, spool.toArray());
     }
   }
