@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 /** No number of requests that are within every limit exhausts a gateway's heap. */
 class GatewayMemoryTest {
   private static final String LONG = "urn:" + "x".repeat(100) + ":";
+  private static final String INSERT =
+      "PREFIX : <http://example.org/drugs/vocabulary/> INSERT DATA { %s }";
   private static final String N_TRIPLES = "application/n-triples";
 
   private final List<Socket> sockets = new ArrayList<>();
@@ -141,7 +143,6 @@ class GatewayMemoryTest {
   @Test
   void twoLargeInsertsAtOnceAreAppliedAndRefuseNoLongAnswer() throws Exception {
     heaps.load(2000, i -> "<urn:s%d> <urn:long> \"%s\" .".formatted(i, "x".repeat(1000)));
-    String insert = "PREFIX : <http://example.org/drugs/vocabulary/> INSERT DATA { %s }";
     CountDownLatch inserts = new CountDownLatch(2);
 
     List<Endpoint.Reply> replies =
@@ -158,7 +159,7 @@ class GatewayMemoryTest {
               try {
                 IntFunction<String> triple = i -> ":s%d_%d :p :object%d .".formatted(client, i, i);
                 return heaps.endpoint.update(
-                    insert.formatted(SmallHeaps.joined(160_000, triple)), "");
+                    INSERT.formatted(SmallHeaps.joined(160_000, triple)), "");
               } finally {
                 inserts.countDown();
               }
@@ -177,14 +178,13 @@ class GatewayMemoryTest {
 
   @Test
   void largeInsertsAtOnceAreAppliedOrRefused() throws Exception {
-    String insert = "PREFIX : <http://example.org/drugs/vocabulary/> INSERT DATA { %s }";
     int applied =
         heaps
             .together(
                 24,
                 client ->
                     heaps.endpoint.update(
-                        insert.formatted(
+                        INSERT.formatted(
                             SmallHeaps.joined(
                                 60_000, i -> ":s%d_%d :p :o%d .".formatted(client, i, i))),
                         ""))
@@ -196,7 +196,7 @@ class GatewayMemoryTest {
     heaps.patiently(
         _ ->
             heaps.endpoint.update(
-                insert.formatted(SmallHeaps.joined(60_000, ":t :p %d ."::formatted)), ""));
+                INSERT.formatted(SmallHeaps.joined(60_000, ":t :p %d ."::formatted)), ""));
   }
 
   @Test
