@@ -122,7 +122,7 @@ final class Execution {
 
   private RunStats attempt(ResultSink sink) {
     try {
-      sink.plan(plan.id(), source);
+      sink.plan(query.shown(plan.id()), source);
       return engine.run(query, plan, budget, this::overrun, sink);
     } catch (HindsightException failure) {
       boolean gaveUp =

@@ -1,5 +1,8 @@
 package dev.hindsight.learning;
 
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.Planner;
+import dev.hindsight.query.ServingCopy;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Background;
 import dev.hindsight.core.ErrorCode;
@@ -54,6 +57,10 @@ public final class Learner implements QueryRunner, AutoCloseable {
 
   /** A shape that may never come again should not count as heavy by a small error of estimate. */
   private static final double FIRST_ESTIMATE_SHARE = 0.1;
+
+  private static final String WITHIN_RIGHTS =
+      "it is the baseline for the stores that you may read, and analysis runs it on them; the plan"
+          + " in use rests on other stores too, and is not shown";
 
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Background.threads("learning"));
@@ -156,6 +163,42 @@ public final class Learner implements QueryRunner, AutoCloseable {
     // Whoever asks may well look at the shape next, or pin it.
     Cell cell = shapes.remember(query.shape()).cellOf(query);
     Selection selected = select(cell, query);
+    Map<String, Object> report =
+        query.stores() == Query.ALL_STORES
+            ? explain(cell, selected, query, analyze)
+            : explainWithinRights(cell, query, analyze);
+    report.put("sources", engine.explainSources(query, cell.shape.outline));
+    return report;
+  }
+
+  /**
+   * The plan in use, its detours and the work on a copy all follow from the counts of every store.
+   * So whoever may read only some is shown a plan, and a run, in which the others have no part.
+   */
+  private Map<String, Object> explainWithinRights(Cell cell, Query query, boolean analyze) {
+    Outline outline = cell.shape.outline;
+    Choices choices =
+        selector.plan(
+            cell,
+            () -> Planner.within(query.stores(), outline, query.parameters(), query.catalog()));
+    PreparedPlan plan = new PreparedPlan(outline, choices);
+    Selection selection = Selection.ofBaseline(query.catalog(), plan, WITHIN_RIGHTS, 0);
+    Trial.Run actual = null;
+    StepClock clock = new StepClock(System::nanoTime);
+    if (analyze) {
+      long start = System.nanoTime();
+      RunStats stats =
+          runBaseline(query.on(ServingCopy.NONE), selection, ResultSink.discarding(clock));
+      actual = new Trial.Run(stats, System.nanoTime() - start);
+    }
+    Map<String, Object> report =
+        Reports.explanation(cell, selection, plan, PlanSource.BASELINE, actual);
+    Reports.addTimes(report, clock);
+    Reports.hideEstimates(report);
+    return report;
+  }
+
+  private Map<String, Object> explain(Cell cell, Selection selected, Query query, boolean analyze) {
     boolean plain = skipsHistory(query);
     Selection selection =
         plain ? selected.toBaseline("the request asked for the baseline") : selected;
@@ -178,10 +221,6 @@ public final class Learner implements QueryRunner, AutoCloseable {
         cell.prepare(selector.plan(cell, () -> cell.cost(query.catalog(), estimates, choices)));
     Map<String, Object> report = Reports.explanation(cell, selection, costed, source, actual);
     Reports.addTimes(report, clock);
-    if (query.stores() != Query.ALL_STORES) {
-      Reports.hideEstimates(report);
-    }
-    report.put("sources", engine.explainSources(query, cell.shape.outline));
     return report;
   }
 
@@ -270,7 +309,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
   }
 
   private RunStats runBaseline(Query query, Selection selection, ResultSink sink) {
-    sink.plan(selection.baseline().id(), PlanSource.BASELINE);
+    sink.plan(query.shown(selection.baseline().id()), PlanSource.BASELINE);
     return engine.run(query, selection.baseline(), Double.POSITIVE_INFINITY, sink);
   }
 

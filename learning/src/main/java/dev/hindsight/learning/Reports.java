@@ -101,9 +101,7 @@ final class Reports {
     }
   }
 
-  /**
-   * Estimates rest on the counts of all stores, and so are not for a user who may read only some.
-   */
+  /** Classes and estimates are for users who may read every store. */
   static void hideEstimates(Map<String, Object> explanation) {
     explanation.keySet().removeAll(Set.of("class", "predictedWorkMicros"));
     for (Object step : (List<?>) requireNonNull(explanation.get("steps"))) {

@@ -35,6 +35,7 @@ public record Query(
     ServingCopy copy,
     Congestion congestion) {
   public static final long ALL_STORES = -1L;
+  public static final String HIDDEN_PLAN = "hidden";
 
   public Query(
       Shape shape,
@@ -93,6 +94,11 @@ public record Query(
         footprint,
         copy,
         congestion);
+  }
+
+  /** A plan's id, for its user. Which plan runs follows from the counts of all stores. */
+  public String shown(String plan) {
+    return stores == ALL_STORES ? plan : HIDDEN_PLAN;
   }
 
   public boolean mayRead(Term graph) {

@@ -1,5 +1,8 @@
 package dev.hindsight.conformance.http;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -138,6 +141,51 @@ class AccessTest extends OnSmallCluster {
     for (String target : List.of("/stores", "/sparql", "/data?all")) {
       assertFalse(reader.get(target).ok().body().matches("(?s).*(secret|store:b).*"), target);
     }
+  }
+
+  private static String events(String name, int count, String drug, String outcome) {
+    return IntStream.range(0, count)
+        .mapToObj(
+            i ->
+                "<urn:%s%d> <urn:drug> <urn:%s> .\n<urn:%1$s%2$d> <urn:outcome> <urn:%s> .\n"
+                    .formatted(name, i, drug.formatted(i), outcome.formatted(i)))
+        .collect(Collectors.joining());
+  }
+
+  /** All that the reader is told of how some queries run, but for times. */
+  private List<String> plansSeenByReader() {
+    // Those with matches wait for the copy. Many empty requests would call for a key filter.
+    return Stream.of(
+            "?e ?p <urn:aspirin> . ?e <urn:outcome> ?o",
+            "?e <urn:drug> ?d . ?e <urn:outcome> ?o",
+            "?e <urn:drug> <urn:hub> . ?e <urn:outcome> ?o",
+            "?e <urn:drug> <urn:hub> . ?e <urn:outcome> <urn:well>",
+            "?e <urn:drug> <urn:aspirin> . ?e <urn:outcome> <urn:bad>")
+        .map(pattern -> "cache=off&query=" + Client.encode("SELECT * { " + pattern + " }"))
+        .map(
+            query -> {
+              SmallCluster.await(
+                  () -> reader.get("/sparql?" + query).header("Hindsight-Served").equals("copy"));
+              Client.Reply answer = reader.get("/sparql?" + query).ok();
+              return answer.header("Hindsight-Plan")
+                  + answer.header("Hindsight-Plan-Source")
+                  + reader.get("/explain?" + query).ok().body()
+                  + reader.get("/explain?analyze=true&" + query).ok().body();
+            })
+        .map(seen -> seen.replaceAll(",?\"(millis|actualMillis)\":[^,}]+", ""))
+        .toList();
+  }
+
+  @Test
+  void plansAndTheirWorkShowNothingOfAHiddenStoresCounts() {
+    load("a", events("open", 1, "aspirin", "well"));
+    List<String> before = plansSeenByReader();
+    load(
+        "b",
+        events("x", 3000, "hub", "o%d")
+            + events("y", 3000, "d%d", "bad")
+            + events("z", 5000, "d%d", "o%d"));
+    assertEquals(before, plansSeenByReader());
   }
 
   @Test

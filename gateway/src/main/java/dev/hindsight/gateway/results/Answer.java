@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.results;
 
+import dev.hindsight.query.Query;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
 import dev.hindsight.gateway.http.Exchange;
@@ -77,7 +78,7 @@ public abstract sealed class Answer implements ResultSink
 
   @Override
   public final void plan(String id, PlanSource source) {
-    exchange.response().header(PLAN, id).header(PLAN_SOURCE, SOURCES.get(source.ordinal()));
+    exchange.response().header(PLAN, id).header(PLAN_SOURCE, id.equals(Query.HIDDEN_PLAN) ? id : SOURCES.get(source.ordinal()));
   }
 
   @Override

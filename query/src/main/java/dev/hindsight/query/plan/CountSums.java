@@ -55,10 +55,6 @@ final class CountSums {
         });
   }
 
-  Counts total(Term predicate) {
-    return tally(predicate, -1L).counts;
-  }
-
   /** The sum for one predicate, or for all if it is null. */
   Tally tally(@Nullable Term predicate, long stores) {
     if (sums.size() > MAX_SUMS) {
@@ -67,7 +63,7 @@ final class CountSums {
     return sums.computeIfAbsent(
         new Key(predicate, stores),
         _ -> {
-          Counts counts = predicate == null ? everything() : sum(predicate, stores);
+          Counts counts = predicate == null ? everything(stores) : sum(predicate, stores);
           return new Tally(
               counts,
               byWeight(counts.triples(), counts.subjects()),
@@ -85,10 +81,10 @@ final class CountSums {
   }
 
   /** Entities are not counted; a few predicates for each is the usual case. */
-  private Counts everything() {
+  private Counts everything(long stores) {
     long triples = 0;
     for (Term predicate : catalog.summary().predicates()) {
-      for (long rest = catalog.summary().stores(predicate); rest != 0; rest &= rest - 1) {
+      for (long rest = stores & catalog.summary().stores(predicate); rest != 0; rest &= rest - 1) {
         triples += catalog.counts(Long.numberOfTrailingZeros(rest), predicate).triples();
       }
     }

@@ -1,5 +1,6 @@
 package dev.hindsight.query.plan;
 
+import dev.hindsight.core.Term;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Operand;
@@ -49,12 +50,12 @@ public final class Planner {
   private int choices;
 
   private Planner(
-      Outline outline, Catalog catalog, long shapeClass, Estimates estimates, Policy policy) {
+      Outline outline, Catalog catalog, long stores, long shapeClass, Estimates estimates, Policy policy) {
     Sources sources =
         new Sources(
             outline,
             catalog,
-            -1L,
+            stores,
             true,
             ShapeClass.isOnCopy(shapeClass) ? Coverage.ALL : Coverage.NONE);
     model =
@@ -75,6 +76,13 @@ public final class Planner {
         shapeClass,
         estimates,
         ShapeClass.isOnCopy(shapeClass) ? Planner::sensibleOnCopy : Planner::sensible);
+  }
+
+  /** The baseline on the stores if those in a mask were all. No other store's counts shape it. */
+  public static Choices within(long stores, Outline outline, Term[] parameters, Catalog catalog) {
+    long shapeClass = ShapeClass.within(stores, outline, parameters, catalog);
+    return new Planner(outline, catalog, stores, shapeClass, Estimates.CATALOG, Planner::sensible)
+        .best(outline);
   }
 
   /** The same orders and methods, with new predictions. It throws if they are not legal here. */
@@ -141,9 +149,11 @@ public final class Planner {
 
   private static Choices search(
       Outline outline, Catalog catalog, long shapeClass, Estimates estimates, Policy policy) {
-    Partial best =
-        new Planner(outline, catalog, shapeClass, estimates, policy)
-            .plan(outline.root(), Flow.unit(outline.slots()));
+    return new Planner(outline, catalog, -1L, shapeClass, estimates, policy).best(outline);
+  }
+
+  private Choices best(Outline outline) {
+    Partial best = plan(outline.root(), Flow.unit(outline.slots()));
     List<List<Choices.Move>> blocks =
         new ArrayList<>(Collections.nCopies(outline.blocks(), List.of()));
     best.collect(blocks);

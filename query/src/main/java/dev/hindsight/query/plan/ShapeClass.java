@@ -25,11 +25,11 @@ public final class ShapeClass {
 
   /** For each place of an outline, its parameter and the degrees to weigh that by. */
   record Scales(long epoch, int[] parameters, Degrees[] degrees) {
-    static Scales of(List<Place> places, Catalog catalog) {
+    static Scales of(List<Place> places, Catalog catalog, long stores) {
       CountSums tallies = CountSums.of(catalog);
       Degrees[] degrees = new Degrees[places.size()];
       for (int place = 0; place < degrees.length; place++) {
-        Counts counts = tallies.total(places.get(place).predicate);
+        Counts counts = tallies.tally(places.get(place).predicate, stores).counts();
         degrees[place] = places.get(place).subject ? counts.subjects() : counts.objects();
       }
       return new Scales(
@@ -42,9 +42,18 @@ public final class ShapeClass {
   public static long of(Outline outline, Term[] parameters, Catalog catalog) {
     Scales scales = outline.scales;
     if (scales == null || scales.epoch < catalog.statisticsEpoch()) {
-      scales = Scales.of(outline.classPlaces(), catalog);
+      scales = Scales.of(outline.classPlaces(), catalog, -1L);
       outline.scales = scales;
     }
+    return of(scales, parameters);
+  }
+
+  /** The class by the counts of some stores alone. */
+  static long within(long stores, Outline outline, Term[] parameters, Catalog catalog) {
+    return of(Scales.of(outline.classPlaces(), catalog, stores), parameters);
+  }
+
+  private static long of(Scales scales, Term[] parameters) {
     long shapeClass = 0;
     for (int place = 0; place < scales.degrees.length; place++) {
       long degree = scales.degrees[place].heavyDegree(parameters[scales.parameters[place]].hash());
