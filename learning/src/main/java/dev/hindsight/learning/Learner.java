@@ -1,8 +1,5 @@
 package dev.hindsight.learning;
 
-import dev.hindsight.query.plan.Outline;
-import dev.hindsight.query.plan.Planner;
-import dev.hindsight.query.ServingCopy;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Background;
 import dev.hindsight.core.ErrorCode;
@@ -15,8 +12,11 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.RunStats;
+import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.Planner;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;

@@ -1,10 +1,13 @@
 package dev.hindsight.conformance.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.gateway.http.Exchange;
+import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +28,45 @@ class GraphStoreTest extends OnSmallCluster {
     assertHolds("/data?graph=" + SmallCluster.GRAPH_BASE + GRAPH, FIRST);
     assertEquals(200, client.send("PUT", GRAPH, TURTLE, SECOND).status());
     assertHolds(GRAPH, SECOND);
+  }
+
+  /** Sends the path's bytes as they are, and gives the status. */
+  private int putUnescaped(String path) throws IOException {
+    try (Socket socket = new Socket("127.0.0.1", URI.create(client.url()).getPort())) {
+      String request =
+          "PUT %s HTTP/1.0\r\nContent-Type: text/turtle\r\nContent-Length: %d\r\n\r\n%s"
+              .formatted(path, FIRST.length(), FIRST);
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return Integer.parseInt(new String(socket.getInputStream().readNBytes(12), 9, 3, UTF_8));
+    }
+  }
+
+  @Test
+  void everySpellingOfAPathNamesOneGraph() throws IOException {
+    assertEquals(201, client.send("PUT", "/data/caf%c3%a9%7e", TURTLE, FIRST).status());
+    assertEquals(200, putUnescaped("/data/café~"));
+    assertEquals(200, client.send("PUT", "/data/%63af%C3%A9~", TURTLE, SECOND).status());
+    assertHolds("/data/caf%c3%A9%7E", SECOND);
+    assertEquals(
+        List.of(SmallCluster.GRAPH_BASE + "/data/caf%C3%A9~"),
+        client.rows("SELECT DISTINCT ?g { GRAPH ?g { ?s ?p ?o } }"));
+    client.send("PUT", "/data/a%2fb", TURTLE, FIRST).ok();
+    assertEquals(404, client.get("/data/a/b").status());
+  }
+
+  @Test
+  void aGraphThatWasStoredUnderAnotherSpellingIsStillFound() {
+    String named = "/data?graph=" + Client.encode(SmallCluster.GRAPH_BASE + "/data/");
+    for (String old : List.of("th%c3%a9~", "thÃ©~", "th%C3%A9%7E")) {
+      client.send("PUT", named + Client.encode(old), TURTLE, FIRST).ok();
+      assertEquals(200, client.send("PUT", "/data/th%C3%A9~", TURTLE, SECOND).status(), old);
+      assertHolds(named + Client.encode(old), SECOND);
+      client.send("DELETE", "/data/th%C3%A9~").ok();
+    }
+    client.send("PUT", named + Client.encode("th%c3%a9"), TURTLE, FIRST).ok();
+    client.send("PUT", named + Client.encode("th%C3%A9"), TURTLE, SECOND).ok();
+    assertHolds("/data/th%c3%a9", FIRST);
+    assertHolds("/data/th%C3%A9", SECOND);
   }
 
   @Test

@@ -1,11 +1,11 @@
 package dev.hindsight.gateway.results;
 
-import dev.hindsight.query.Query;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Response;
 import dev.hindsight.query.PlanSource;
+import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.Served;
 import dev.hindsight.wire.Fiber;
@@ -78,7 +78,10 @@ public abstract sealed class Answer implements ResultSink
 
   @Override
   public final void plan(String id, PlanSource source) {
-    exchange.response().header(PLAN, id).header(PLAN_SOURCE, id.equals(Query.HIDDEN_PLAN) ? id : SOURCES.get(source.ordinal()));
+    exchange
+        .response()
+        .header(PLAN, id)
+        .header(PLAN_SOURCE, id.equals(Query.HIDDEN_PLAN) ? id : SOURCES.get(source.ordinal()));
   }
 
   @Override

@@ -183,14 +183,10 @@ final class GraphRoutes {
     return usual ? call.catalog().layout().store(0).graph() : null;
   }
 
-  /** A graph that already has the very URL of the request as its name is the one that is meant. */
   private Term graphAtPath(Call call) {
     Exchange exchange = call.exchange();
-    Term shared = TermRules.iri(graphBase + exchange.path());
-    Term asCalled = Term.iri(exchange.origin() + exchange.path());
-    return !asCalled.equals(shared) && exists(call, asCalled) && !exists(call, shared)
-        ? asCalled
-        : shared;
+    return GraphPaths.graph(
+        graphBase, exchange.origin(), exchange.path(), graph -> exists(call, graph));
   }
 
   private Term requiredGraph(Call call) {

@@ -1,10 +1,10 @@
 package dev.hindsight.query.plan;
 
-import dev.hindsight.core.Term;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -50,7 +50,12 @@ public final class Planner {
   private int choices;
 
   private Planner(
-      Outline outline, Catalog catalog, long stores, long shapeClass, Estimates estimates, Policy policy) {
+      Outline outline,
+      Catalog catalog,
+      long stores,
+      long shapeClass,
+      Estimates estimates,
+      Policy policy) {
     Sources sources =
         new Sources(
             outline,
