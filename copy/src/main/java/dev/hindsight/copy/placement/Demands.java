@@ -35,7 +35,16 @@ public final class Demands {
   private final List<CopyScope> oneOffs = new ArrayList<>();
   private long oneOffCount;
   private volatile boolean nearlyFull;
-  private volatile long drainedNanos = System.nanoTime();
+  private volatile long drainedNanos;
+
+  public Demands() {
+    this(System.nanoTime());
+  }
+
+  /** As if a planner had last asked at that time. */
+  Demands(long drainedNanos) {
+    this.drainedNanos = drainedNanos;
+  }
 
   /** It is kept only from a shape's second sighting, so that most of what is made dies young. */
   public ShapeDemand of(Shape shape, long stores, Catalog catalog) {

@@ -1,5 +1,7 @@
 package dev.hindsight.copy.placement;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.copy.CopyScope;
 import dev.hindsight.copy.CopySettings;
@@ -22,6 +24,9 @@ public final class Membership implements ScopeAssigner {
 
   /** All gateways as one group, while everything fits. */
   private volatile Groups alike = Groups.NONE;
+
+  /** Its group's scope, once that has ceased to fit with no planner there to change it. */
+  private volatile @Nullable CopyScope outgrown;
 
   public Membership(String self, List<String> gateways, CopySettings settings, Demands demands) {
     ownShare = new OwnShare(demands, settings.limitBytes());
@@ -76,11 +81,7 @@ public final class Membership implements ScopeAssigner {
         return whole;
       }
       if (wanted.isEmpty()) {
-        CopyScope scope = ownShare.scope(catalog, sizes, each -> isAllowed(each, catalog));
-        return scope.equals(CopyScope.NOTHING)
-            ? whole
-            : new Assignment(
-                scope, List.of(self), "no planner answers, so it holds what it is asked most");
+        return requireNonNullElse(withoutPlanners(catalog, sizes), whole);
       }
       // The planners have not heard of this gateway yet.
       own = wanted.get(Math.floorMod(self.hashCode(), wanted.size()));
@@ -89,10 +90,26 @@ public final class Membership implements ScopeAssigner {
       return new Assignment(
           CopyScope.NOTHING, List.of(self), "its group was made for other settings");
     }
+    if (own.scope().equals(outgrown) || sizes.bytes(catalog, own.scope()) > settings.limitBytes()) {
+      Assignment instead = withoutPlanners(catalog, sizes);
+      outgrown = instead == null ? null : own.scope();
+      if (instead != null) {
+        return instead;
+      }
+    }
     return new Assignment(
         own.scope(),
         own.holders(),
         "its group covers %.1f%% of the queries".formatted(100 * own.share()));
+  }
+
+  /** Null while a planner answers, or if nothing that is asked for fits. */
+  private @Nullable Assignment withoutPlanners(Catalog catalog, Sizes sizes) {
+    CopyScope scope = ownShare.scope(catalog, sizes, each -> isAllowed(each, catalog));
+    return scope.equals(CopyScope.NOTHING)
+        ? null
+        : new Assignment(
+            scope, List.of(self), "no planner answers, so it holds what it is asked most");
   }
 
   /** A placement outlives a restart, which may have changed what can be copied. */

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
@@ -18,6 +19,7 @@ import dev.hindsight.copy.CopyScope;
 import dev.hindsight.copy.CopySettings;
 import dev.hindsight.copy.Sizes;
 import dev.hindsight.core.Term;
+import dev.hindsight.sparql.Queries;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -416,6 +419,26 @@ class PlacerTest {
     assertEquals(groups.of("g1").scope(), assigned(new CopySettings(limit, Set.of())));
     assertEquals(CopyScope.NOTHING, assigned(new CopySettings(limit, Set.of("a"))));
     assertEquals(CopyScope.NOTHING, assigned(CopySettings.NONE));
+  }
+
+  @Test
+  void withNoPlannerAGatewayLeavesAGroupThatHasOutgrownIt() {
+    rounds(2, 1, 9);
+    GroupSettings.write(groups, catalog.settings(), 1)
+        .forEach(change -> catalog = catalog.apply(change));
+    CopyScope ofGroup = groups.of("g1").scope();
+    Demands demands = new Demands(System.nanoTime() - TimeUnit.MINUTES.toNanos(1));
+    Shape asked = Queries.parse("SELECT ?o { ?s <urn:p0> ?o }", null).shape();
+    IntStream.range(0, 3).forEach(_ -> demands.count(demands.of(asked, 1, catalog)));
+    Membership member = new Membership("g1", GATEWAYS, new CopySettings(limit, Set.of()), demands);
+    Catalog grown = loaded(loaded(catalog, 1, PREDICATES), 1, PREDICATES);
+
+    assertEquals(ofGroup, member.assign(catalog, new Sizes()).scope());
+    assertEquals(scope(0), member.assign(grown, new Sizes()).scope());
+    // Its own build changes the estimates, which must not send it back.
+    assertEquals(scope(0), member.assign(catalog, new Sizes()).scope());
+    demands.drain();
+    assertEquals(ofGroup, member.assign(grown, new Sizes()).scope());
   }
 
   private CopyScope assigned(CopySettings settings) {
