@@ -249,7 +249,7 @@ public final class Node {
                             .filter(shard -> !shard.isServing())
                             .map(ShardStatus::state)
                             .findFirst()
-                            .orElse("waiting for the ledger")));
+                            .orElse(replica.diskTakesWrites() ? "waiting for the ledger" : "waiting for its disk")));
   }
 
   private Gateway startGateway(

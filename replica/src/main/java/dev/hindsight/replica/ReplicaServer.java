@@ -33,10 +33,12 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
 
   private final String self;
   private final Hosting hosting;
+  private final DiskWatch watch;
 
   private ReplicaServer(Path folder, Network network, LedgerClient ledger) {
     self = network.self();
     hosting = new Hosting(new Surroundings(network, ledger, Timers.SYSTEM), folder);
+    watch = new DiskWatch(folder);
   }
 
   /**
@@ -90,7 +92,12 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
 
   /** Whether the node knows its shards, and all of them acknowledge writes and answer queries. */
   public boolean ready() {
-    return hosting.knowsLayout() && status().stream().allMatch(ShardStatus::isServing);
+    return hosting.knowsLayout() && diskTakesWrites() && status().stream().allMatch(ShardStatus::isServing);
+  }
+
+  /** False while the disk is full, failing or frozen. */
+  public boolean diskTakesWrites() {
+    return watch.takesWrites();
   }
 
   public List<ShardStatus> status() {
@@ -163,6 +170,9 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
       case ReplicaRequest.Count count ->
           open(shard, count.version(), count.lastCommit())
               .thenCompose(view -> Blocking.call(aside, () -> count(view, count.predicates())));
+      case ReplicaRequest.Probe _ ->
+          lifeOf(shard).replica().probe()
+              .thenApply(applied -> new Encoder(16).number(applied).bool(diskTakesWrites()).toBytes());
       default -> handle(lifeOf(shard), request);
     };
   }
@@ -233,6 +243,7 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
   /** Stops every shard, and waits until its folder is closed. */
   @Override
   public void close() {
+    watch.close();
     hosting.close();
   }
 }

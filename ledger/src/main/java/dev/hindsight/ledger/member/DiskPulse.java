@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  * Syncs a byte each second that the log rests, so that a frozen disk shows before a write fails. A
  * slow sync is followed by another at once, since it counts until a quicker one has ended.
  */
-final class DiskPulse implements AutoCloseable {
+public final class DiskPulse implements AutoCloseable {
   private static final long REST_MILLIS = 1_000;
   private static final long RESTING = Long.MAX_VALUE;
 
@@ -19,7 +19,7 @@ final class DiskPulse implements AutoCloseable {
   /**
    * @param progress changes whenever the log has been synced
    */
-  DiskPulse(Runnable sync, LongSupplier progress) {
+  public DiskPulse(Runnable sync, LongSupplier progress) {
     Thread.ofPlatform().name("ledger-pulse").daemon().start(() -> run(sync, progress));
   }
 
@@ -41,7 +41,7 @@ final class DiskPulse implements AutoCloseable {
   }
 
   /** How long the last sync took, or the one under way if that is longer. */
-  long waitMillis() {
+  public long waitMillis() {
     long began = beganMillis;
     return Math.max(lastMillis, began == RESTING ? 0 : LeaderWatch.nowMillis() - began);
   }
