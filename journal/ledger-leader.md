@@ -81,4 +81,3 @@ A fifth term is now a split vote, not a second leader. Members this starved stil
 - A leader's first start is still cold: with ten busy loops it took 0.6 to 0.9 s, and a second one under 0.1 s. Rehearsing it was not tried.
 - After a split vote, a candidate still waits out its round for a paused voter.
 - An election had to fit the voters' syncs into 0.65 s; see [the bug](bugs/no-election-on-slow-disks.md).
-- A gateway that resumes a long answer from another copy changes a mapped scratch file. A frozen disk at that moment could hold up its whole process.

@@ -150,7 +150,8 @@ final class SplitWrite {
       record.insert(shard, quad);
       draft(shard).inserts.add(quad);
     }
-    if (write.deletes().size() + write.inserts().size() >= Write.LEAST_BULK_QUADS) {
+    if (write.deletes().size() + write.inserts().size() >= Write.LEAST_BULK_QUADS
+        || !stores.cleared().isEmpty()) {
       markLargeChanges(Map.of());
     }
   }
@@ -220,6 +221,7 @@ final class SplitWrite {
   /** Marks as bulk each store of which it changes many quads, with those of a load. */
   private void markLargeChanges(Map<Integer, Long> loaded) {
     Map<Integer, Long> quads = new TreeMap<>(loaded);
+    stores.cleared().forEach((store, cleared) -> quads.merge(store, cleared, Long::sum));
     drafts.forEach(
         (shard, draft) ->
             quads.merge(
@@ -252,11 +254,8 @@ final class SplitWrite {
    * Recounts}.
    */
   private void resetCounts(int store) {
-    List<Map.Entry<Term, Long>> counts = largestCounts(catalog, store, MOST_COUNTS_RESET);
-    counts.forEach(count -> record.deleteMany(store, count.getKey(), count.getValue()));
-    if (counts.stream().mapToLong(Map.Entry::getValue).sum() >= Write.LEAST_BULK_QUADS) {
-      bulk(store);
-    }
+    largestCounts(catalog, store, MOST_COUNTS_RESET)
+        .forEach(count -> record.deleteMany(store, count.getKey(), count.getValue()));
   }
 
   /** Adds segments that were built for a shard under an earlier catalog. */

@@ -29,7 +29,7 @@ public record Write(
     BooleanSupplier cancelled) {
   public static final Write EMPTY = of(List.of(), List.of(), List.of());
 
-  /** A write that adds or removes so many quads of a store is a bulk write. */
+  /** A write that adds, deletes and clears so many quads of a store is a bulk write. */
   public static final int LEAST_BULK_QUADS = 2000;
 
   /**
@@ -41,10 +41,11 @@ public record Write(
    * @param emptied the mask of those whose graphs are all cleared, without being named
    * @param bulk the mask of those in which it is a bulk write however few its quads, if it changes
    *     them
+   * @param cleared by store, how many quads it clears, counted up to {@link #LEAST_BULK_QUADS}
    * @param allowed the mask of those that it may change. Any other is {@code FORBIDDEN}
    */
   public record Stores(
-      @Nullable String named, long emptied, long bulk, long allowed, Repair repair) {}
+      @Nullable String named, long emptied, long bulk, Map<Integer, Long> cleared, long allowed, Repair repair) {}
 
   /**
    * What only the repair of stray graphs does.
@@ -64,7 +65,7 @@ public record Write(
         deletes,
         inserts,
         Map.of(),
-        new Stores(null, 0, 0, -1, Repair.NONE),
+        new Stores(null, 0, 0, Map.of(), -1, Repair.NONE),
         null,
         "",
         () -> false);
@@ -75,23 +76,27 @@ public record Write(
   }
 
   public Write emptying(long mask) {
-    return with(new Stores(stores.named, mask, stores.bulk, stores.allowed, stores.repair));
+    return with(new Stores(stores.named, mask, stores.bulk, stores.cleared, stores.allowed, stores.repair));
   }
 
   public Write withNewGraphStore(@Nullable String store) {
-    return with(new Stores(store, stores.emptied, stores.bulk, stores.allowed, stores.repair));
+    return with(new Stores(store, stores.emptied, stores.bulk, stores.cleared, stores.allowed, stores.repair));
   }
 
   public Write bulkIn(long mask) {
-    return with(new Stores(stores.named, stores.emptied, mask, stores.allowed, stores.repair));
+    return with(new Stores(stores.named, stores.emptied, mask, stores.cleared, stores.allowed, stores.repair));
+  }
+
+  public Write clearing(Map<Integer, Long> quads) {
+    return with(new Stores(stores.named, stores.emptied, stores.bulk, quads, stores.allowed, stores.repair));
   }
 
   public Write allowedIn(long mask) {
-    return with(new Stores(stores.named, stores.emptied, stores.bulk, mask, stores.repair));
+    return with(new Stores(stores.named, stores.emptied, stores.bulk, stores.cleared, mask, stores.repair));
   }
 
   public Write repairing(Repair repair) {
-    return with(new Stores(stores.named, stores.emptied, stores.bulk, stores.allowed, repair));
+    return with(new Stores(stores.named, stores.emptied, stores.bulk, stores.cleared, stores.allowed, repair));
   }
 
   private Write with(Stores other) {

@@ -1,5 +1,7 @@
 package dev.hindsight.conformance.http;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hindsight.core.Folders;
@@ -64,6 +66,30 @@ class BulkWritesTest {
     client.send("POST", "/load?graph=urn:ofB", TRIPLES, LONG_TRIPLES).ok();
     client.send("PUT", "/data?store=b&graph=urn:small", TRIPLES, LONG_TRIPLES).ok();
     client.update("INSERT DATA { GRAPH <urn:ofB> { " + LONG_TRIPLES + " } }").ok();
+
+    assertEquals(1, statesOfB());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000, 2", "100, 0"})
+  void emptyingAStoreIsOneByWhatItHoldsWhateverItsStatisticsSay(int held, int states)
+      throws IOException {
+    client.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
+    client.send("POST", "/load", QUADS, quads(held, "urn:doc:1")).ok();
+    for (int round = 0; round < 4; round++) {
+      client.send("POST", "/load?delete=true", QUADS, quads(1000, "urn:doc:absent")).ok();
+    }
+
+    client.update("DROP ALL").ok();
+
+    assertEquals(states, statesOfB());
+  }
+
+  @Test
+  void whatAWriteClearsAndWhatItAddsCountTogether() throws IOException {
+    client.send("POST", "/load?store=b", QUADS, quads(1500, "urn:ofB")).ok();
+
+    client.send("PUT", "/data?graph=urn:ofB", "text/turtle", OnSmallCluster.numbered(1500)).ok();
 
     assertEquals(1, statesOfB());
   }

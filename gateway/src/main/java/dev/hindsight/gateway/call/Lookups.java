@@ -84,14 +84,14 @@ public record Lookups(Call call, @Nullable Transaction transaction) {
     return new Quad(requireNonNull(row[0]), requireNonNull(row[1]), requireNonNull(row[2]), graph);
   }
 
-  /** Whether some graphs together hold so many quads. */
-  public boolean holdAtLeast(List<Term> graphs, int quads) {
+  /** How many quads a store has in a dataset's named graphs, up to a limit. */
+  public int countQuads(int store, Dataset dataset, int limit) {
     List<Boolean> found = new ArrayList<>();
-    select(
-        Queries.parse("SELECT ?g { GRAPH ?g { ?s ?p ?o } } LIMIT " + quads, null),
-        new Dataset(List.of(), graphs),
-        _ -> found.add(true));
-    return found.size() >= quads;
+    ParsedQuery some = Queries.parse("SELECT ?g { GRAPH ?g { ?s ?p ?o } } LIMIT " + limit, null);
+    call.run(
+        call.query(some, dataset, transaction).within(1L << store),
+        new Decoding(_ -> found.add(true)));
+    return found.size();
   }
 
   /** The triples of some subjects, which may be blank nodes. */

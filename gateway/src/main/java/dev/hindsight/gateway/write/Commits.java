@@ -301,33 +301,6 @@ public final class Commits {
         .withReads(pending.hasRead() ? pending.readSet(call.catalog().version()) : null);
   }
 
-  /**
-   * The mask of the stores in which some graphs hold enough for their clearing to be a bulk write.
-   */
-  private long largeAmong(List<Term> graphs) {
-    Map<Integer, List<Term>> byHome =
-        Fiber.inOneGo(
-            graphs.size(),
-            () -> graphs.stream().collect(Collectors.groupingBy(call.catalog()::home)));
-    byHome.remove(GraphHomes.NONE);
-    return byHome.entrySet().stream()
-        .filter(home -> areLarge(home.getValue()))
-        .mapToLong(home -> 1L << home.getKey())
-        .sum();
-  }
-
-  private boolean areLarge(List<Term> graphs) {
-    try {
-      return new Lookups(call, null).holdAtLeast(graphs, Write.LEAST_BULK_QUADS);
-    } catch (HindsightException failure) {
-      if (failure.code() != ErrorCode.STORE_UNREACHABLE) {
-        throw failure;
-      }
-      // The commit waits longer for the store than a query does.
-      return true;
-    }
-  }
-
   private void requireWritable(long stores) {
     call.rights()
         .require(
@@ -347,9 +320,7 @@ public final class Commits {
                         .map(Quad::graph)));
     Write whole =
         conclude(
-            write.clearedGraphs().isEmpty()
-                ? allowed
-                : allowed.bulkIn(largeAmong(write.clearedGraphs())),
+            Clearings.counted(call, allowed),
             () -> write.inserts().stream().map(Quad::graph),
             pending);
     RequestEvents.note(write, call.exchange());
@@ -399,10 +370,9 @@ public final class Commits {
             prepare(rest),
             () -> Stream.concat(rest.clearedGraphs().stream(), rest.homes().keySet().stream()));
     requireWritable(load.stores());
-    long bulk = rest.stores().bulk();
     Write whole =
         conclude(
-            bulk == 0 ? allowed.bulkIn(largeAmong(rest.clearedGraphs())) : allowed,
+            Clearings.counted(call, allowed),
             () -> load.filledGraphs().stream(),
             pending);
     rightOfWay.give(null);

@@ -104,7 +104,7 @@ public sealed interface ReplicaRequest {
   /** Asks a peer for the files that it holds of loads that have yet to commit. */
   record ListUploads() implements ReplicaRequest {}
 
-  /** Fails unless the replica is serving. The reply is the last commit that it has applied. */
+  /** Fails unless the replica is serving. The reply is the last commit that it has applied, and whether its disk takes writes. */
   record Probe() implements ReplicaRequest {}
 
   /**
