@@ -249,7 +249,10 @@ public final class Node {
                             .filter(shard -> !shard.isServing())
                             .map(ShardStatus::state)
                             .findFirst()
-                            .orElse(replica.diskTakesWrites() ? "waiting for the ledger" : "waiting for its disk")));
+                            .orElse(
+                                replica.diskTakesWrites()
+                                    ? "waiting for the ledger"
+                                    : "waiting for its disk")));
   }
 
   private Gateway startGateway(

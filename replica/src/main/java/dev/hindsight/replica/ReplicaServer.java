@@ -92,7 +92,9 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
 
   /** Whether the node knows its shards, and all of them acknowledge writes and answer queries. */
   public boolean ready() {
-    return hosting.knowsLayout() && diskTakesWrites() && status().stream().allMatch(ShardStatus::isServing);
+    return hosting.knowsLayout()
+        && diskTakesWrites()
+        && status().stream().allMatch(ShardStatus::isServing);
   }
 
   /** False while the disk is full, failing or frozen. */
@@ -171,8 +173,11 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
           open(shard, count.version(), count.lastCommit())
               .thenCompose(view -> Blocking.call(aside, () -> count(view, count.predicates())));
       case ReplicaRequest.Probe _ ->
-          lifeOf(shard).replica().probe()
-              .thenApply(applied -> new Encoder(16).number(applied).bool(diskTakesWrites()).toBytes());
+          lifeOf(shard)
+              .replica()
+              .probe()
+              .thenApply(
+                  applied -> new Encoder(16).number(applied).bool(diskTakesWrites()).toBytes());
       default -> handle(lifeOf(shard), request);
     };
   }

@@ -45,7 +45,12 @@ public record Write(
    * @param allowed the mask of those that it may change. Any other is {@code FORBIDDEN}
    */
   public record Stores(
-      @Nullable String named, long emptied, long bulk, Map<Integer, Long> cleared, long allowed, Repair repair) {}
+      @Nullable String named,
+      long emptied,
+      long bulk,
+      Map<Integer, Long> cleared,
+      long allowed,
+      Repair repair) {}
 
   /**
    * What only the repair of stray graphs does.
@@ -76,27 +81,37 @@ public record Write(
   }
 
   public Write emptying(long mask) {
-    return with(new Stores(stores.named, mask, stores.bulk, stores.cleared, stores.allowed, stores.repair));
+    return with(
+        new Stores(stores.named, mask, stores.bulk, stores.cleared, stores.allowed, stores.repair));
   }
 
   public Write withNewGraphStore(@Nullable String store) {
-    return with(new Stores(store, stores.emptied, stores.bulk, stores.cleared, stores.allowed, stores.repair));
+    return with(
+        new Stores(
+            store, stores.emptied, stores.bulk, stores.cleared, stores.allowed, stores.repair));
   }
 
   public Write bulkIn(long mask) {
-    return with(new Stores(stores.named, stores.emptied, mask, stores.cleared, stores.allowed, stores.repair));
+    return with(
+        new Stores(
+            stores.named, stores.emptied, mask, stores.cleared, stores.allowed, stores.repair));
   }
 
   public Write clearing(Map<Integer, Long> quads) {
-    return with(new Stores(stores.named, stores.emptied, stores.bulk, quads, stores.allowed, stores.repair));
+    return with(
+        new Stores(
+            stores.named, stores.emptied, stores.bulk, quads, stores.allowed, stores.repair));
   }
 
   public Write allowedIn(long mask) {
-    return with(new Stores(stores.named, stores.emptied, stores.bulk, stores.cleared, mask, stores.repair));
+    return with(
+        new Stores(stores.named, stores.emptied, stores.bulk, stores.cleared, mask, stores.repair));
   }
 
   public Write repairing(Repair repair) {
-    return with(new Stores(stores.named, stores.emptied, stores.bulk, stores.cleared, stores.allowed, repair));
+    return with(
+        new Stores(
+            stores.named, stores.emptied, stores.bulk, stores.cleared, stores.allowed, repair));
   }
 
   private Write with(Stores other) {

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -38,8 +39,12 @@ public final class Readiness {
    *
    * @param catalog null if the ledger did not answer
    * @param applied by shard, the version that each of its serving replicas has applied
+   * @param diskless the nodes that serve reads, and whose disks take no writes
    */
-  record Survey(@Nullable Catalog catalog, Map<Integer, Map<String, Long>> applied) {
+  record Survey(
+      @Nullable Catalog catalog, Map<Integer, Map<String, Long>> applied, Set<String> diskless) {
+    static final Survey NO_LEDGER = new Survey(null, Map.of(), Set.of());
+
     /** The fewest serving voters that any of a store's shards has. */
     int servingVoters(Store store) {
       return shards(store).mapToInt(this::servingVoters).min().orElse(0);
@@ -58,7 +63,7 @@ public final class Readiness {
     }
 
     boolean isWritable(Store store) {
-      return shards(store).allMatch(shard -> servingVoters(shard) >= shard.majority());
+      return shards(store).allMatch(shard -> writingVoters(shard) >= shard.majority());
     }
 
     /** Whether this gateway can answer from at least one store. */
@@ -99,6 +104,12 @@ public final class Readiness {
       return applied.getOrDefault(shard.id(), Map.of());
     }
 
+    private long writingVoters(Shard shard) {
+      return shard.voters().stream()
+          .filter(voter -> serving(shard).containsKey(voter) && !diskless.contains(voter))
+          .count();
+    }
+
     private int servingVoters(Shard shard) {
       return (int) shard.voters().stream().filter(serving(shard)::containsKey).count();
     }
@@ -106,8 +117,7 @@ public final class Readiness {
 
   private final Network network;
   private final LedgerClient ledger;
-  private CompletableFuture<Survey> round =
-      CompletableFuture.completedFuture(new Survey(null, Map.of()));
+  private CompletableFuture<Survey> round = CompletableFuture.completedFuture(Survey.NO_LEDGER);
 
   public Readiness(Network network, LedgerClient ledger) {
     this.network = network;
@@ -117,8 +127,7 @@ public final class Readiness {
   /** Callers share a round that is under way, so asking often costs the cluster little. */
   synchronized CompletableFuture<Survey> survey() {
     if (round.isDone()) {
-      round =
-          ledger.snapshot().thenCompose(this::probe).exceptionally(_ -> new Survey(null, Map.of()));
+      round = ledger.snapshot().thenCompose(this::probe).exceptionally(_ -> Survey.NO_LEDGER);
     }
     return round;
   }
@@ -153,6 +162,7 @@ public final class Readiness {
 
   private CompletableFuture<Survey> probe(Catalog catalog) {
     Map<Integer, Map<String, Long>> applied = new HashMap<>();
+    Set<String> diskless = ConcurrentHashMap.newKeySet();
     List<CompletableFuture<?>> probes = new ArrayList<>();
     for (Shard shard : catalog.layout().shards()) {
       Map<String, Long> versions = new ConcurrentHashMap<>();
@@ -165,14 +175,19 @@ public final class Readiness {
                     Service.REPLICA,
                     new ReplicaRequest.Probe().encode(shard.id()),
                     PROBE_MILLIS)
-                .handle(
-                    (reply, failure) ->
-                        failure == null
-                            && versions.put(node, new Decoder(reply).number()) == null));
+                .thenApply(Decoder::new)
+                .thenAccept(
+                    reply -> {
+                      versions.put(node, reply.number());
+                      if (!reply.bool()) {
+                        diskless.add(node);
+                      }
+                    })
+                .exceptionally(_ -> null));
       }
     }
     return CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> new Survey(catalog, applied));
+        .thenApply(_ -> new Survey(catalog, applied, diskless));
   }
 
   void serveStores(Call call) {

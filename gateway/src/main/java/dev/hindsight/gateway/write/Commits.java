@@ -371,10 +371,7 @@ public final class Commits {
             () -> Stream.concat(rest.clearedGraphs().stream(), rest.homes().keySet().stream()));
     requireWritable(load.stores());
     Write whole =
-        conclude(
-            Clearings.counted(call, allowed),
-            () -> load.filledGraphs().stream(),
-            pending);
+        conclude(Clearings.counted(call, allowed), () -> load.filledGraphs().stream(), pending);
     rightOfWay.give(null);
     try {
       return decide(() -> load.commit(whole, call.deadline().remainingMillis()));

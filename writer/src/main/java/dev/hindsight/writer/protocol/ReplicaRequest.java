@@ -104,7 +104,10 @@ public sealed interface ReplicaRequest {
   /** Asks a peer for the files that it holds of loads that have yet to commit. */
   record ListUploads() implements ReplicaRequest {}
 
-  /** Fails unless the replica is serving. The reply is the last commit that it has applied, and whether its disk takes writes. */
+  /**
+   * Fails unless the replica is serving. The reply is the last commit that it has applied, and
+   * whether its disk takes writes.
+   */
   record Probe() implements ReplicaRequest {}
 
   /**
