@@ -1,9 +1,9 @@
-# A cancelled write commits just after its timeout
+# A cancelled write committed just after its timeout
 
-Status: open
+Status: fixed
 
 - **Found by** a tester of the late fixes.
-- **How it showed.** With its replica paused, a write with `timeout=3` was cancelled at 1 s. The replica resumed at 4 s, and the write answered 200.
-- **Cause.** `Deadline.isCutShort` turns false again once the deadline has passed.
-- **Fix.** None yet. `cancel` should record whether time was left.
-- **Test.** None yet.
+- **How it showed.** With its replica paused, a write with `timeout=3` was cancelled at 1 s. The replica resumed at 4 s, and the write answered 200. So did one that was cancelled after its timeout.
+- **Cause.** A cancellation was told from the timer by whether time was left.
+- **Fix.** The timer has its own call, `Deadline.expire`. A cancellation or a closed connection counts whenever it comes.
+- **Test.** `CancelledUpdateTest`. Its late cancellation failed before; its early one did not, since a store that is cut off is asked again in time, unlike a paused one.

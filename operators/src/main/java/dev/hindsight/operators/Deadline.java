@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 /** When a run must stop. Any thread may cancel it. */
 public final class Deadline {
   private final long endNanos;
+  private volatile boolean stopped;
   private volatile boolean cancelled;
 
   private Deadline(long endNanos) {
@@ -20,11 +21,17 @@ public final class Deadline {
 
   public void cancel() {
     cancelled = true;
+    stopped = true;
   }
 
-  /** Whether it was cancelled while there is still time. */
+  /** Stops the run for the timer that watches it, which may be a little early. */
+  public void expire() {
+    stopped = true;
+  }
+
+  /** Whether it was cancelled, before or after its time was up. */
   public boolean isCutShort() {
-    return cancelled && remainingMillis() > 0;
+    return cancelled;
   }
 
   public long remainingMillis() {
@@ -33,7 +40,7 @@ public final class Deadline {
 
   /** Throws {@code CANCELLED} or {@code DEADLINE} if the run must stop. */
   public void check() {
-    if (cancelled) {
+    if (stopped) {
       throw new HindsightException(ErrorCode.CANCELLED, "the query was cancelled");
     }
     if (System.nanoTime() - endNanos > 0) {

@@ -330,13 +330,18 @@ public final class Exchange {
    * alone knows whether it was applied.
    */
   public void interrupt(HindsightException cause) {
-    if (interruption != null || response.hasEnded()) {
+    if (response.hasEnded()) {
+      return;
+    }
+    if (deadline != null && cause.code() == ErrorCode.DEADLINE) {
+      deadline.expire();
+    } else if (deadline != null) {
+      deadline.cancel();
+    }
+    if (interruption != null) {
       return;
     }
     interruption = cause;
-    if (deadline != null) {
-      deadline.cancel();
-    }
     if (outcome == null) {
       fail(cause);
     }
