@@ -42,6 +42,19 @@ public sealed interface Algebra {
     };
   }
 
+  /** Whether every solution needs a triple, so that it proves that its graph exists. */
+  default boolean matchesTriple() {
+    return switch (this) {
+      case Triple _ -> true;
+      case Join(var inputs) -> inputs.stream().anyMatch(Algebra::matchesTriple);
+      case Union(var inputs) -> inputs.stream().allMatch(Algebra::matchesTriple);
+      case Filter(var input, _) -> input.matchesTriple();
+      case Extend(var input, _, _) -> input.matchesTriple();
+      case LeftJoin(var left, _, _) -> left.matchesTriple();
+      default -> false;
+    };
+  }
+
   /** A triple pattern in the active graph. */
   record Triple(Operand subject, Operand predicate, Operand object) implements Algebra {}
 

@@ -40,10 +40,10 @@ record Reach(Operand subject, Operand predicate, @Nullable Operand graph) {
         }
       }
       case Algebra.Graph(Operand name, Algebra input) -> {
-        Set<Reach> inside = new LinkedHashSet<>();
-        collect(input, name, inside);
-        // With no pattern, it asks which graphs there are.
-        into.addAll(inside.isEmpty() ? Set.of(new Reach(ANY, ANY, name)) : inside);
+        collect(input, name, into);
+        if (!input.matchesTriple()) {
+          into.add(new Reach(ANY, ANY, name)); // It asks which graphs there are.
+        }
       }
       default -> pattern.operands().forEach(operand -> collect(operand, graph, into));
     }

@@ -263,7 +263,7 @@ final class Normalizer {
   private void graph(
       BlockDraft draft, Operand name, Algebra input, Slots outside, Context context) {
     boolean fixed = !(name instanceof Operand.Variable);
-    if ((fixed ? matchesTriple(input) : input instanceof Algebra.Closure)
+    if ((fixed ? input.matchesTriple() : input instanceof Algebra.Closure)
         || isConjunctive(input, name)) {
       flatten(draft, input, outside, context.inGraph(name));
       return;
@@ -397,19 +397,6 @@ final class Normalizer {
             graph),
         analysis.of(closure).join(Variables.bound(graph)),
         GraphColumn.findsItsGraph(closure, context.substituted()) ? Slots.NONE : graph);
-  }
-
-  /** Whether every solution needs a triple, so that it proves that its graph exists. */
-  private static boolean matchesTriple(Algebra algebra) {
-    return switch (algebra) {
-      case Algebra.Triple _ -> true;
-      case Algebra.Join(var inputs) -> inputs.stream().anyMatch(Normalizer::matchesTriple);
-      case Algebra.Union(var inputs) -> inputs.stream().allMatch(Normalizer::matchesTriple);
-      case Algebra.Filter(var input, _) -> matchesTriple(input);
-      case Algebra.Extend(var input, _, _) -> matchesTriple(input);
-      case Algebra.LeftJoin(var left, _, _) -> matchesTriple(left);
-      default -> false;
-    };
   }
 
   /** Whether GRAPH around this is no more than a fourth place in each of its patterns. */

@@ -1,0 +1,28 @@
+package dev.hindsight.gateway.call;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.sparql.Queries;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReachTest {
+  @ParameterizedTest
+  @CsvSource({
+    "'', true",
+    "OPTIONAL { ?s <urn:p> ?o }, true",
+    "FILTER NOT EXISTS { ?s <urn:p> ?o }, true",
+    "{ ?s <urn:p> ?o } UNION { }, true",
+    "{ SELECT (COUNT(*) AS ?n) { ?s <urn:p> ?o } }, true",
+    "?s <urn:p> ?o, false",
+    "?s <urn:p> ?o OPTIONAL { ?s <urn:q> ?r }, false"
+  })
+  void whatMatchesWithoutATripleDependsOnEveryPredicateOfAGraph(String body, boolean expected) {
+    var shape = Queries.parse("SELECT ?g { GRAPH ?g { " + body + " } }", null).shape();
+
+    assertEquals(
+        expected,
+        Reach.of(shape).stream().anyMatch(each -> each.predicate() instanceof Operand.Variable));
+  }
+}
