@@ -24,9 +24,9 @@ class CancelledUpdateTest {
       cluster.networks.isolate("b");
       var reply =
           CompletableFuture.supplyAsync(
-              () -> insert(client, TIMEOUT_MILLIS / 1000, 2),
-              Thread::startVirtualThread);
-      SmallCluster.await(() -> reply.isDone() || !client.get("/queries").json().get("queries").isEmpty());
+              () -> insert(client, TIMEOUT_MILLIS / 1000, 2), Thread::startVirtualThread);
+      SmallCluster.await(
+          () -> reply.isDone() || !client.get("/queries").json().get("queries").isEmpty());
 
       Thread.sleep(cancelMillis);
       for (var listed : client.get("/queries").json().get("queries")) {

@@ -436,6 +436,9 @@ public final class Lane {
   /** It does not queue again, since replicas would give up its cursors. Newcomers wait instead. */
   private synchronized void stepBack(Ticket ticket) {
     aside--;
+    if (ticket.state == State.GONE) {
+      return;
+    }
     if (size.sheds()) {
       // Its client's pace is no sign that the gateway is late.
       start(ticket, clock.nanos());

@@ -210,9 +210,9 @@ public final class Call implements AutoCloseable {
             });
   }
 
-  /** See {@link LanePosition#moveTo}. */
-  public boolean moveTo(Lane lane) {
-    return position.moveTo(lane);
+  /** See {@link LanePosition#takeTurn}. */
+  public boolean takeTurn(Lane lane, long mostNanos) {
+    return position.takeTurn(lane, mostNanos);
   }
 
   public long ageNanos() {

@@ -253,7 +253,7 @@ final class LanePosition implements Congestion {
    * refused keeps its place in a lane that sheds, so that newer ones are refused in its stead.
    * Keeping any other could deadlock.
    */
-  boolean moveTo(Lane lane) {
+  private boolean moveTo(Lane lane) {
     light = false;
     Lane.Ticket last = requireNonNull(ticket);
     long ageNanos = ageNanos();
@@ -267,6 +267,17 @@ final class LanePosition implements Congestion {
     if (waited) {
       Fiber.queueUp();
     }
+    return waited;
+  }
+
+  /**
+   * Moves to a lane whose place it loses after some time, though it goes on. Says whether it had to
+   * wait.
+   */
+  boolean takeTurn(Lane lane, long mostNanos) {
+    boolean waited = moveTo(lane);
+    Lane.Ticket turn = requireNonNull(ticket);
+    exchange.loop().schedule(turn::moveOn, mostNanos, TimeUnit.NANOSECONDS);
     return waited;
   }
 

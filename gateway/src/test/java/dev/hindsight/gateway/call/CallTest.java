@@ -115,7 +115,8 @@ class CallTest extends OnOneCall {
   @Test
   void aFullLaneGivesA503WhileTheLedgerIsAway() throws Exception {
     fill(lane(Admission.Kind.HEAVY));
-    Function<Call, Object> moves = call -> call.moveTo(lane(Admission.Kind.HEAVY));
+    Function<Call, Object> moves =
+        call -> call.takeTurn(lane(Admission.Kind.HEAVY), Long.MAX_VALUE);
     ledgerAway = true;
     assertTrue(ask(Call::catalog).contains("LEDGER_UNREACHABLE"));
 
@@ -296,7 +297,7 @@ class CallTest extends OnOneCall {
 
   private int placesKeptAfter(long nanos, Call call) {
     Fiber.sleepNanos(nanos);
-    call.moveTo(admission.contended(0));
+    call.takeTurn(admission.contended(0), Long.MAX_VALUE);
     return lane(Admission.Kind.LIGHT).running();
   }
 
