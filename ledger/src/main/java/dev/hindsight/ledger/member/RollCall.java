@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,8 +127,12 @@ final class RollCall {
         ? null
         : new HindsightException(
             ErrorCode.STORE_UNREACHABLE,
-            "%s to confirm that the cluster is new: start them, or run 'cluster ledger-override'"
-                .formatted(String.join(", ", unheard)));
+            "%s to confirm that the cluster is new, since %s may have moved there: start them, or run 'cluster ledger-override'"
+                .formatted(
+                    String.join(", ", unheard),
+                    layout.liveStores().stream()
+                        .map(store -> "store " + store.name())
+                        .collect(Collectors.joining(" or "))));
   }
 
   static String lostTo(List<String> nodes) {

@@ -111,6 +111,8 @@ class RollCallTest {
     Writes.REPLICAS.forEach(
         node -> running.put(node, new Testimony(0, Mark.NONE, Map.of(0, 0L, 1, 0L), Set.of(0, 1))));
     assertTrue(verdict(rollCall("added"), blank).startsWith("added to confirm"));
+    String store = "store " + Writes.LAYOUT.store(0).name();
+    assertTrue(verdict(rollCall("added"), blank).contains(store), "STORE_UNREACHABLE names one");
     running.put("added", new Testimony(EPOCH + 3, Mark.NONE));
     assertTrue(verdict(rollCall("added"), blank).startsWith("a rebuild"));
     running.put("added", new Testimony(0, Mark.NONE));
