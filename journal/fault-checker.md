@@ -565,3 +565,40 @@ Each ran once, after the changes to the guard: 300,000 edges, one replica for ea
 
 Seed 17, `--nodes 17 --relays 17 --faults relays-down,clock --episodes 2`, on four cores. Two of the upper three relays were cut off, and a clock was put back 5 s. No query failed on a gateway that those spared.
 The run **failed Available** once: before any fault, a scan on the cold cluster ran into its deadline and was not refused.
+
+## The old seeds, with a 429 held to one second
+
+Each ran once on 5093ba66, with its checker and the options above, alone on four cores (9403 on three) of a machine at a load average of 40 to 65. Gateways had `-Xmx1200m`.
+6004 named the kinds of d509d085, and 9603 had `--settle 20s`. No answer was inexact or stale, and no acknowledged write was lost. **Four of the six failed P5.**
+
+| Seed | Episodes | Answers checked | 429s after over 1 s | Result |
+|---|---|---|---|---|
+| 9906 | 3 | 52,217 | 0 of 18,376 | Passed |
+| 9403 | 7 | 55,940 | 16 of 9,202, up to 1.3 s | **16 Quick**, while another node started |
+| 9603 | 4 | 73,209 | 5 of 8,095, up to 1.3 s | **5 Quick**, in the load's first seconds |
+| 9705 | 5 | 161,908 | 624 of 95,387, up to 2.0 s | **624 Quick**, most in `flood`; **782 Available and 33 Writable**, in the first 25 s; **3 Copies** |
+| 9902 | 2 | 49,511 | 68 of 18,176, up to 1.4 s | **68 Quick, 19 Available, 1 Writable**, all but 13 Quick in the first seconds |
+| 6004 | 4 | 128,199 | 0 of 37,094 | Passed |
+
+The slow 429s of 9403 and 9603 look like the tail of a peak at 0.6 s, where a lane refuses its waiters. On full cores the way there and back then took up to 0.7 s.
+The timeouts are [those of a cold start](bugs/cold-start-gives-timeouts.md). The copies were [a group that outgrew them](bugs/group-outgrows-copy-without-planners.md). None of the four was repeated here after a fix.
+
+## The rules that it had missed
+
+Nearly every write touched several shards and predicates that all stores have, so a rebuild had many ways to learn of it. A **memo** is one triple with a new predicate. `ledger-mishap` leaves one in each store,
+and a keyed update that matches nothing, and repeats their keys at the end. `unsynced-and-lost-ledger` holds a memo's staging acknowledgements in the proxy while its voters die, which makes a window of milliseconds certain.
+It needs a store that the ledger, a gateway and another store can outlive, and is otherwise a plain `crash-and-lost-ledger`.
+
+Each rule was one line of 5093ba66, in one episode with `--nodes 6 --replicas 1 --gateways 1 --stores alpha,beta --shards 1 --reads 4 --writes 2`. The third and fourth shared a run.
+
+| Taken out | Draw | Result |
+|---|---|---|
+| A query waits for a commit to be synced | `unsynced-and-lost-ledger` | Caught: a memo was seen, and then gone |
+| A rebuild uses the dossiers' proofs | The same | Caught likewise |
+| A gateway refuses to read a waived store | `ledger-mishap`, 289 | Caught: 53 wrong answers |
+| A rebuild uses the dossiers' keys | The same | Caught: a repeat got a new version |
+| The roll call of nodes outside the layout | `moved-and-lost-ledger`, `--nodes 3` | Caught: 205 acknowledged writes lost |
+| The command skips past the nodes' marks, proofs and epochs | `ledger-mishap`, 23 | **Passed.** The ledger also skips past the mark of any node that has objected to it, and one does before a command can start. |
+| That, and the ledger's skip too | The same | Caught: the second rebuild never worked |
+
+So the command's skip matters only if no node has reached the empty ledger. [The simulation](ledger-simulation.md) has that case: `RandomFaultsTest.noAimedLossOfTheLedgerBreaksAPromise` with `REBUILD_UNHEARD`.

@@ -21,13 +21,18 @@ The test requires a seed that fails without the rule and passes with it. These c
 | Queries wait for confirmation | 1 of 50 | A seen write lost |
 | Holds | 4 of 45 | A torn write |
 | A confirmation names its write | 2 of 90 | An acknowledged write lost |
+| Dossiers keep idempotency keys | 1 of 20 | A write applied twice |
+| A shard's gaps* | 3 of 20 | A shard never comes back |
+| A rebuild has nodes note its mark* | 20 of 20 | Two rebuilds give one version |
+| The roll call of nodes outside the layout* | 20 of 20 | A version given twice |
 
-No seed of 90 failed without a shard's gaps, or without the mark that a rebuild has nodes note. `LedgerRebuildTest` and `LostHistoryTest` have a case of each.
+Chance does not meet those marked *, so `AimedLosses` adds a scene for each, in seeds of their own. A later write covers up a missing gap, so that scene comes last.
+A gateway's refusal to read a waived store is in `gateway`, which the simulation does not run. [The fault checker](fault-checker.md#the-rules-that-it-had-missed) catches it.
 
 ## What it found
 
 [A write acknowledged by a later commit](bugs/ack-by-a-later-commit.md), [a query that outlived a rebuild](bugs/waiting-query-outlives-rebuild.md), [a waived shard ended at one copy](bugs/rebuild-ends-waived-shard.md),
-three mistakes in [the holds](bugs/waived-store-tears-write.md), and [facts that only a waived store noted](bugs/waived-store-alone-noted-a-claim.md), which is open.
+[a rebuild from an old layout](bugs/rebuild-from-old-layout-empties-stores.md), three mistakes in [the holds](bugs/waived-store-tears-write.md), and [facts that only a waived store noted](bugs/waived-store-alone-noted-a-claim.md), which is open.
 
 ## On real clusters
 
