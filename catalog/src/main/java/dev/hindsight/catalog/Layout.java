@@ -7,6 +7,10 @@ import dev.hindsight.core.HindsightException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
+import java.util.function.Predicate;
+import java.util.Set;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -144,6 +148,29 @@ public final class Layout {
   /** The same under a later epoch. */
   public Layout inEpoch(long later) {
     return new Layout(later, stores, shards, addresses);
+  }
+
+  /**
+   * For a rebuild. A shard that was split off starts empty, as any other would, if it is lost and
+   * so are all that it came from.
+   */
+  public Layout withoutHistoryOf(Predicate<Shard> lost) {
+    Set<Integer> empty = new HashSet<>();
+    for (Shard shard : shards) {
+      List<Shard> line =
+          Stream.iterate(
+                  shard.id(), id -> id != Shard.NO_PARENT, id -> shard(id).parent())
+              .map(this::shard)
+              .toList();
+      if (!shard.retired() && line.stream().allMatch(lost)) {
+        line.forEach(each -> empty.add(each.id()));
+      }
+    }
+    return new Layout(
+        epoch,
+        stores,
+        shards.stream().map(each -> empty.contains(each.id()) ? each.bornEmpty() : each).toList(),
+        addresses);
   }
 
   /** The layout after a change made before any data exists. An impossible change is thrown. */

@@ -49,6 +49,11 @@ public record Shard(
         id, store, fromKey, toKey, List.of(), List.of(), epoch, parent, bornVersion, true);
   }
 
+  /** As if its parent had never been written, so that it has nothing to inherit. */
+  Shard bornEmpty() {
+    return new Shard(id, store, fromKey, toKey, voters, followers, epoch, parent, 0, retired);
+  }
+
   /** Whether its store was dropped. That counts as its last commit. */
   public boolean isDropped() {
     return voters.isEmpty();

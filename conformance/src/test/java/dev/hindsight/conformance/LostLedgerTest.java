@@ -46,6 +46,34 @@ class LostLedgerTest {
   }
 
   @Test
+  void aLostDefaultStoreThatWasSplitIsUsedAgainAfterARebuild() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.up(
+            "--stores=a,b", "--gateways=1", "--replicas=1", "--ledgers=1", "--planners=1")) {
+      LocalCluster local = cluster.local();
+      String url = "--url=" + cluster.gateway();
+      succeeds("update", url, "INSERT DATA { <urn:s> <urn:p> 'lost' }");
+      succeeds("update", url, "INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:p> 'kept' } }");
+      cluster.command("split", "a");
+      succeeds("update", url, "INSERT DATA { <urn:t> <urn:p> 'lost' }");
+      cluster.command("split", "a");
+      cluster.command("split", "b");
+      cluster.command("down");
+      Folders.delete(local.process("a-s0-r1").folder());
+      Folders.delete(local.process("ledger-1").folder().resolve("ledger"));
+      local.names().forEach(node -> cluster.command("start", node));
+
+      cluster.command("ledger-rebuild");
+
+      cluster.command("up");
+      succeeds("update", url, "INSERT DATA { <urn:s> <urn:p> 'new' . <urn:t> <urn:p> 'new' }");
+      assertEquals(
+          "?o\n\"kept\"\n\"new\"\n\"new\"\n",
+          succeeds("query", url, "SELECT ?o { ?s <urn:p> ?o } ORDER BY ?o"));
+    }
+  }
+
+  @Test
   void aRebuildEndsTheTokensOfASurvivingLogWithoutTlsToo() throws IOException {
     try (TestCluster cluster =
         TestCluster.up(

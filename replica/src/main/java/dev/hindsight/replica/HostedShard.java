@@ -67,9 +67,14 @@ final class HostedShard {
   }
 
   synchronized void place(Layout next) {
+    boolean reborn = next.shard(shard).bornVersion() != placement().bornVersion();
     layout = next;
     Life current = life;
-    if (current != null) {
+    if (current != null && reborn) {
+      current
+          .replica()
+          .stop(new HindsightException(ErrorCode.NOT_READY, "a rebuild has started it empty"));
+    } else if (current != null) {
       current.replica().place(next);
     }
   }

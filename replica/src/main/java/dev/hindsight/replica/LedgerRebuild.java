@@ -195,6 +195,12 @@ public final class LedgerRebuild {
             .filter(shard -> !isWaived(shard.report().shard()))
             .map(shard -> shard.report(links))
             .toList();
+    Set<Integer> found =
+        reports.stream()
+            .filter(report -> report.applied() > 0)
+            .map(ReplicaReport::shard)
+            .collect(Collectors.toSet());
+    layout = layout.withoutHistoryOf(shard -> !isWaived(shard.id()) && !found.contains(shard.id()));
     Weighed weighed =
         new Weighed(
             ofHomes.homesAt(),

@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * @param keys the idempotency keys of its writes. Formats 1 and 2 have none
  * @param keysOf for the stores that have any, a set of bits that says which keys are of their
  *     writes. Formats before 4 have none
+ * @param othersUnder for the stores that are not saved, their graphs whose names are under these
+ *     prefixes. Formats before 5 have none
  */
 record Backup(
     int format,
@@ -46,9 +48,11 @@ record Backup(
         Map<String, List<String>> prefixes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) byte[] keys,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<String, byte[]> keysOf) {
+        Map<String, byte[]> keysOf,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, List<String>> othersUnder) {
 
-  private static final int FORMAT = 4;
+  private static final int FORMAT = 5;
   static final String DATA = "data.nq.gz";
   private static final String MANIFEST = "backup.json";
   private static final String SUMS = "SHA256SUMS";
@@ -67,7 +71,7 @@ record Backup(
     try {
       JsonNode tree = ConfigJson.MAPPER.readTree(TextFiles.read(file));
       Usage.require(
-          Set.of(1, 2, 3, FORMAT).contains(tree.path("format").asInt()),
+          Set.of(1, 2, 3, 4, FORMAT).contains(tree.path("format").asInt()),
           file + " is not of format 1 to " + FORMAT);
       requireIntact(folder, DATA, sums);
       return ConfigJson.MAPPER.treeToValue(tree, Backup.class);
@@ -147,13 +151,32 @@ record Backup(
         });
     prefixes.values().removeIf(List::isEmpty);
     return new Backup(
-        !keysOf.isEmpty() ? FORMAT : keys.length > 0 ? 3 : prefixes.isEmpty() ? 1 : 2,
+        !keysOf.isEmpty() ? 4 : keys.length > 0 ? 3 : prefixes.isEmpty() ? 1 : 2,
         version,
         bytes,
         graphs,
         prefixes,
         keys,
-        keysOf);
+        keysOf,
+        Map.of());
+  }
+
+  /** With the names that its prefixes must leave to the other stores of a listing. */
+  Backup among(JsonNode listing) {
+    Function<String, @Nullable String> homes = homes();
+    Map<String, List<String>> others = new LinkedHashMap<>();
+    readable(listing)
+        .forEach(
+            (name, store) ->
+                others.put(
+                    name,
+                    texts(store.required("graphs")).stream()
+                        .filter(graph -> !graphs.containsKey(name) && homes.apply(graph) != null)
+                        .toList()));
+    others.values().removeIf(List::isEmpty);
+    return others.isEmpty()
+        ? this
+        : new Backup(FORMAT, version, bytes, graphs, prefixes, keys, keysOf, others);
   }
 
   /** The keys of one store's writes. */

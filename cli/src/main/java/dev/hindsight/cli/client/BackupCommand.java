@@ -115,7 +115,7 @@ public final class BackupCommand implements Callable<Integer> {
       throw new HindsightException(ErrorCode.NOT_READY, "a store was emptied during the backup");
     }
     JsonNode keys = keys(client, body.version());
-    return Backup.of(body.version(), Files.size(data), stores, keys);
+    return Backup.of(body.version(), Files.size(data), stores, keys).among(listing);
   }
 
   private JsonNode keys(GatewayClient client, long version) {

@@ -120,6 +120,14 @@ final class RestoredHomes {
                                     && claims.stream()
                                         .anyMatch(claim -> Backup.covers(claim.getValue(), graph))))
                     .forEach(graph -> want(graph, store)));
+    backup
+        .othersUnder()
+        .forEach(
+            (store, graphs) ->
+                graphs.stream()
+                    .filter(_ -> present.graphs().containsKey(store))
+                    .filter(graph -> presentHomes.apply(graph) == null)
+                    .forEach(graph -> want(graph, store)));
     try {
       for (Map.Entry<String, Set<String>> each : toPlace.entrySet()) {
         place(each.getKey(), each.getValue());

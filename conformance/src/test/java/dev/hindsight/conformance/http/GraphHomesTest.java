@@ -441,6 +441,25 @@ class GraphHomesTest {
   }
 
   @Test
+  void backupsOfSingleStoresAreRestoredThoughEachHasAGraphUnderTheOthersPrefix() throws Exception {
+    insert(client, "store=a", "urn:doc:ofA").ok();
+    insert(client, "store=b", "urn:note:ofB").ok();
+    client.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
+    client.send("POST", "/claim?store=a&prefix=urn:note:").ok();
+    insert(client, "", "urn:doc:ofB").ok();
+    try (SmallCluster second = new SmallCluster(folder.resolve("second"))) {
+      Client target = second.gateway();
+      for (String store : List.of("b", "a")) {
+        Path saved = folder.resolve("saved-" + store);
+        assertEquals(0, run(client.url(), "backup", "--store", store, saved));
+        assertEquals(0, run(target.url(), "restore", "--store", store, saved));
+      }
+      insert(target, "", "urn:doc:later").ok();
+      assertEquals(List.of(1L, 3L), List.of(quadsOf(target, "a"), quadsOf(target, "b")));
+    }
+  }
+
+  @Test
   void aBackupStartsAgainIfAStoreIsDroppedWhileItsDataIsOnTheWay() throws IOException {
     insert(client, "", "urn:open").ok();
     insert(client, "store=b", "urn:secret").ok();
