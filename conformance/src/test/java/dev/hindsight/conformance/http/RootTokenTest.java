@@ -41,13 +41,15 @@ class RootTokenTest {
     return cluster.gateway(token, List.of(), List.of()).token(token);
   }
 
+  private static Client heirOn(Client gateway, String root) {
+    String order = "{\"name\": \"heir\", \"admin\": [\"*\"]}";
+    Client.Reply made = gateway.token(root).send("POST", "/tokens", "application/json", order);
+    return gateway.token(made.ok().json().get("token").asText());
+  }
+
   private void revokeRootElsewhere() {
     Client gateway = cluster.gateway("another-root", List.of(), List.of());
-    Client root = gateway.token("another-root");
-    String order = "{\"name\": \"heir\", \"admin\": [\"*\"]}";
-    String heir =
-        root.send("POST", "/tokens", "application/json", order).ok().json().get("token").asText();
-    gateway.token(heir).send("DELETE", "/tokens/root").ok();
+    heirOn(gateway, "another-root").send("DELETE", "/tokens/root").ok();
   }
 
   private void restartWithoutGatewaysOrTheirNotes() throws Exception {
@@ -91,6 +93,17 @@ class RootTokenTest {
     cluster.gateway();
     List.of("a", "b").forEach(cluster.networks::stop);
     cluster.unreadyGateway(BY_HAND, List.of(), List.of()).token(BY_HAND).get("/tokens").ok();
+  }
+
+  @Test
+  void aRevocationThatNoStoreCanNoteIsInForceForEveryRootToken() {
+    Client first = rootOfNewGateway(BY_HAND);
+    Client second = cluster.gateway("another-root", List.of(), List.of());
+    Client heir = heirOn(second, "another-root");
+    List.of("a", "b").forEach(cluster.networks::stop);
+    assertEquals("503 WRITE_OUTCOME_UNKNOWN", heir.send("DELETE", "/tokens/root").problem());
+    assertEquals(401, first.get("/tokens").status());
+    assertEquals(401, second.token("another-root").get("/tokens").status());
   }
 
   @Test

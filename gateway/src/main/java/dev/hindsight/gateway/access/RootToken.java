@@ -90,11 +90,9 @@ final class RootToken {
     refuseIf(latest == null ? revocation.isNoted() : isRevoked(latest));
   }
 
-  /** Ends it, and every other that a snapshot has. It waits. */
-  void revokeAll(Catalog catalog) {
-    ending(Stream.concat(RootHashes.inForce(catalog), Stream.of(hash)))
-        .toList()
-        .forEach(setting -> Fiber.await(ledger.amend(setting)));
+  /** The settings that end it, and every other that a snapshot has. */
+  Stream<Change.Setting> endingAll(Catalog catalog) {
+    return ending(Stream.concat(Stream.of(hash), RootHashes.inForce(catalog)));
   }
 
   private boolean isRevoked(Catalog catalog) {

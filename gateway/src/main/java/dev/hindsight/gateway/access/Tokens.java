@@ -222,7 +222,7 @@ public final class Tokens {
             ErrorCode.CONFLICT,
             "revoke the root token with another that has admin on '*', so that one is left");
       }
-      root.revokeAll(catalog);
+      setAll(root.endingAll(catalog));
       return;
     }
     NavigableMap<String, Token> named = named(name, rights, catalog);
@@ -240,9 +240,10 @@ public final class Tokens {
           "your own token came from %s, and would end with it; use another, or keep-made"
               .formatted(name));
     }
-    for (String hash : named.descendingKeySet()) {
-      set(keepMade ? new Change.Setting(ENDED_PREFIX + hash, "ended") : removing(hash));
-    }
+    setAll(
+        named.descendingKeySet().stream()
+            .map(
+                hash -> keepMade ? new Change.Setting(ENDED_PREFIX + hash, "ended") : removing(hash)));
   }
 
   /** Tells what {@link #revoke} would end last from a later token. Empty if there is none. */
@@ -281,6 +282,29 @@ public final class Tokens {
   /** A change, even one of nothing, is acknowledged only once a store has noted all before it. */
   private void witnessEarlierChanges() {
     set(new Change.Setting(KEY_PREFIX, ""));
+  }
+
+  /**
+   * In order. With every store down each is in force though not acknowledged, so the rest must
+   * follow before that is told.
+   */
+  private void setAll(Stream<Change.Setting> settings) {
+    HindsightException unknown = null;
+    for (Change.Setting setting : settings.toList()) {
+      try {
+        set(setting);
+      } catch (HindsightException failure) {
+        if (failure.code() != ErrorCode.WRITE_OUTCOME_UNKNOWN) {
+          throw unknown == null
+              ? failure
+              : new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN, "it may be in force in part", failure);
+        }
+        unknown = failure;
+      }
+    }
+    if (unknown != null) {
+      throw unknown;
+    }
   }
 
   private void set(Change.Setting setting) {
