@@ -6,14 +6,14 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.List;
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.Set;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,8 +158,7 @@ public final class Layout {
     Set<Integer> empty = new HashSet<>();
     for (Shard shard : shards) {
       List<Shard> line =
-          Stream.iterate(
-                  shard.id(), id -> id != Shard.NO_PARENT, id -> shard(id).parent())
+          Stream.iterate(shard.id(), id -> id != Shard.NO_PARENT, id -> shard(id).parent())
               .map(this::shard)
               .toList();
       if (!shard.retired() && line.stream().allMatch(lost)) {

@@ -243,7 +243,8 @@ public final class Tokens {
     setAll(
         named.descendingKeySet().stream()
             .map(
-                hash -> keepMade ? new Change.Setting(ENDED_PREFIX + hash, "ended") : removing(hash)));
+                hash ->
+                    keepMade ? new Change.Setting(ENDED_PREFIX + hash, "ended") : removing(hash)));
   }
 
   /** Tells what {@link #revoke} would end last from a later token. Empty if there is none. */
@@ -297,7 +298,8 @@ public final class Tokens {
         if (failure.code() != ErrorCode.WRITE_OUTCOME_UNKNOWN) {
           throw unknown == null
               ? failure
-              : new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN, "it may be in force in part", failure);
+              : new HindsightException(
+                  ErrorCode.WRITE_OUTCOME_UNKNOWN, "it may be in force in part", failure);
         }
         unknown = failure;
       }
