@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,17 @@ public record ReadSet(long version, List<Entry> entries, long stores) {
   /** Each that {@link #graphNamesOf} was given. */
   public int[] listedStores() {
     return marked(NAMES);
+  }
+
+  /** The mask of the stores whose writes could change it. */
+  public long reach() {
+    if (entries.stream().anyMatch(entry -> !entry.isMark() && entry.graph == ANY)) {
+      return ALL_STORES;
+    }
+    return IntStream.concat(IntStream.of(homes()), IntStream.of(listedStores()))
+        .mapToLong(store -> store == GraphHomes.NONE ? ALL_STORES : 1L << store)
+        .reduce((some, more) -> some | more)
+        .orElse(ALL_STORES);
   }
 
   private int[] marked(long mark) {

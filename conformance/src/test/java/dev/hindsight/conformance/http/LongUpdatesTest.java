@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -34,6 +35,7 @@ class LongUpdatesTest extends OnSmallCluster {
   void startEndpoint() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", this::answer);
+    server.setExecutor(Thread::startVirtualThread);
     server.start();
     String address = "http://127.0.0.1:" + server.getAddress().getPort();
     allowing = cluster.gateway(null, List.of(), List.of(address));
@@ -126,6 +128,59 @@ class LongUpdatesTest extends OnSmallCluster {
     allowing.update("INSERT { ?s <urn:seen> ?o } WHERE { ?s <urn:p> ?o" + pause + "}").ok();
     rivals.forEach(rival -> rival.join().ok());
     assertEquals(attempts.get(), client.rows("SELECT * { <urn:rival> <urn:p> ?o }").size());
+  }
+
+  @Test
+  void itsTurnHoldsUpNoLargeWriteToAnotherStore() {
+    load("a", numbered(5));
+    attempts.set(0);
+    List<Integer> statuses = new CopyOnWriteArrayList<>();
+    meanwhile =
+        () -> {
+          if (attempts.get() < 3) {
+            // It claims its turn after two long attempts.
+            client.update("INSERT DATA { <urn:rival> <urn:p> " + attempts.get() + " }").ok();
+            Fiber.sleepNanos(TimeUnit.SECONDS.toNanos(4));
+          } else {
+            for (int size : List.of(2000, 20_000)) {
+              statuses.add(
+                  client
+                      .send("POST", "/load?store=b&timeout=10", "text/turtle", numbered(size))
+                      .status());
+            }
+          }
+        };
+    allowing
+        .update(
+            "INSERT { GRAPH <urn:out> { ?s <urn:seen> ?o } } WHERE { GRAPH <urn:store:a> { ?s <urn:p> ?o } { SELECT (1 AS ?one) {%s} } }"
+                .formatted(pause))
+        .ok();
+    assertEquals(List.of(200, 200), statuses);
+  }
+
+  @Test
+  void aLongSecondAttemptHoldsUpNoOtherLoser() {
+    load("a", numbered(5));
+    // Both first read the same, so they would take turns.
+    String update =
+        "INSERT { GRAPH <urn:out> { ?s <urn:seen> ?o } } WHERE { GRAPH <urn:store:a> { ?s <urn:p> ?o } { SELECT (1 AS ?one) {%s} } }"
+            .formatted(pause);
+    attempts.set(0);
+    List<Integer> statuses = new CopyOnWriteArrayList<>();
+    meanwhile =
+        () -> {
+          int attempt = attempts.get();
+          if (attempt == 1 || attempt == 3) {
+            client.update("INSERT DATA { <urn:rival> <urn:p> " + attempt + " }").ok();
+          } else if (attempt == 2) {
+            statuses.add(
+                allowing
+                    .send("POST", "/update?timeout=60", "application/sparql-update", update)
+                    .status());
+          }
+        };
+    allowing.update(update).ok();
+    assertEquals(List.of(200), statuses);
   }
 
   @Test

@@ -372,7 +372,7 @@ public final class Commits {
     requireWritable(load.stores());
     Write whole =
         conclude(Clearings.counted(call, allowed), () -> load.filledGraphs().stream(), pending);
-    rightOfWay.give(null);
+    rightOfWay.give(load.stores(), whole);
     try {
       return decide(() -> load.commit(whole, call.deadline().remainingMillis()));
     } finally {

@@ -10,6 +10,7 @@ import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Call;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +45,7 @@ final class RightOfWay implements AutoCloseable {
 
   /** Its time runs from when this process first saw it, so no clocks need agree. */
   private record Claim(
-      long owner, long endNanos, boolean graphNames, Predicate<CommitRecord> overlap) {
+      long owner, long endNanos, long stores, boolean graphNames, Predicate<CommitRecord> overlap) {
     static Claim parse(String value) {
       Decoder in = new Decoder(Base64.getDecoder().decode(value));
       Lease lease = Lease.decode(in);
@@ -51,6 +53,7 @@ final class RightOfWay implements AutoCloseable {
       return new Claim(
           lease.owner(),
           System.nanoTime() + lease.nanos(),
+          reads.reach(),
           reads.entries().contains(ReadSet.GRAPH_NAMES) || reads.listedStores().length > 0,
           reads.overlap());
     }
@@ -67,28 +70,50 @@ final class RightOfWay implements AutoCloseable {
     this.call = call;
   }
 
-  /** Waits while another update has claimed what a write may change. Null may change anything. */
-  void give(@Nullable Write write) {
+  /** Waits while another update has claimed what a write may change. */
+  void give(Write write) {
+    giveWhile((claim, catalog) -> isInTheWay(write, claim, catalog));
+  }
+
+  /** The same for a load into some stores, and what goes with it. */
+  void give(long stores, Write rest) {
+    giveWhile((claim, catalog) -> (claim.stores & stores) != 0 || isInTheWay(rest, claim, catalog));
+  }
+
+  private void giveWhile(BiPredicate<Claim, Catalog> inTheWay) {
     Catalog catalog = call.backend().ledger().latest();
-    while (catalog != null && isInTheWay(write, catalog)) {
+    while (catalog != null) {
+      Claim claim = current(catalog);
+      if (claim == null || claim.owner == owner || !inTheWay.test(claim, catalog)) {
+        return;
+      }
       Fiber.sleepNanos(POLL_NANOS);
       call.exchange().check();
       catalog = snapshot();
     }
   }
 
-  private boolean isInTheWay(@Nullable Write write, Catalog catalog) {
-    Claim claim = current(catalog);
-    return claim != null
-        && claim.owner != owner
-        && (write == null
-            || write.emptiedStores() != 0
-            || write.clearedGraphs().size() + write.deletes().size() + write.inserts().size()
-                > MOST_COMPARED_QUADS
-            || (claim.graphNames
-                && write.inserts().stream().anyMatch(quad -> catalog.home(quad.graph()) < 0))
-            || (claim.graphNames && !write.homes().isEmpty())
-            || claim.overlap.test(outline(write, catalog)));
+  private static boolean isInTheWay(Write write, Claim claim, Catalog catalog) {
+    int size = write.clearedGraphs().size() + write.deletes().size() + write.inserts().size();
+    if ((write.emptiedStores() & claim.stores) != 0
+        || (claim.graphNames && !write.homes().isEmpty())) {
+      return true;
+    }
+    if (size > MOST_COMPARED_QUADS) {
+      return Fiber.inOneGo(size, () -> mayReach(write, claim.stores, catalog));
+    }
+    return (claim.graphNames
+            && write.inserts().stream().anyMatch(quad -> catalog.home(quad.graph()) < 0))
+        || claim.overlap.test(outline(write, catalog));
+  }
+
+  /** A graph that has no home yet may get any. */
+  private static boolean mayReach(Write write, long stores, Catalog catalog) {
+    return Stream.concat(
+            write.clearedGraphs().stream(),
+            Stream.concat(write.deletes().stream(), write.inserts().stream()).map(Quad::graph))
+        .mapToInt(catalog::home)
+        .anyMatch(home -> home < 0 || (stores >>> home & 1) != 0);
   }
 
   private static @Nullable Claim current(Catalog catalog) {
@@ -114,7 +139,7 @@ final class RightOfWay implements AutoCloseable {
     if (isBetterOffTrying()) {
       return;
     }
-    give(null);
+    giveWhile((_, _) -> true);
     Catalog catalog = snapshot();
     if (current(catalog) != null) {
       return;
