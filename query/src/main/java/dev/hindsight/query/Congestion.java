@@ -2,6 +2,7 @@ package dev.hindsight.query;
 
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
+import java.util.function.Supplier;
 
 /**
  * Holds a query back from a store that is overloaded while others are not, and from memory that
@@ -39,6 +40,15 @@ public interface Congestion {
    */
   default boolean worked(long remoteNanos) {
     return false;
+  }
+
+  /**
+   * Runs a wait for a server outside the cluster.
+   *
+   * @throws HindsightException {@code OVERLOADED} if too many wait for it already
+   */
+  default <T> T awaitServer(String address, Supplier<T> wait) {
+    return wait.get();
   }
 
   /** The account of the query's request, if it has one of its own. */

@@ -42,6 +42,10 @@ public final class ShapeDemand {
     needs = find(catalog);
   }
 
+  public boolean callsService() {
+    return outline.callsService();
+  }
+
   void update(Catalog catalog) {
     if (needs.summary != catalog.summary() || needs.layout != catalog.layout()) {
       needs = find(catalog);

@@ -52,7 +52,7 @@ public final class Lane {
   private static final int MANY_LATE = 12;
 
   /** Each that stands aside still has its buffers and cursors. A roomier lane lets more. */
-  private static final int MOST_ASIDE = 256;
+  private static final int MOST_ASIDE = 1024;
 
   /** Time, so that a simulation can stand in for it. */
   public interface Clock {
@@ -138,16 +138,20 @@ public final class Lane {
       return waiting() > 0;
     }
 
-    /** Lets another request have the place during a wait that takes no work. */
-    public void standAside(Runnable wait) {
-      boolean stood = stepAside(this);
+    /** Lets another request have the place during a wait, and returns what takes it back. */
+    public Runnable stepAside() {
+      boolean stood = setAside(this);
       admitWaiting();
+      return stood ? () -> stepBack(this) : () -> {};
+    }
+
+    /** The same around a wait. */
+    public void standAside(Runnable wait) {
+      Runnable stepBack = stepAside();
       try {
         wait.run();
       } finally {
-        if (stood) {
-          stepBack(this);
-        }
+        stepBack.run();
       }
     }
 
@@ -425,7 +429,7 @@ public final class Lane {
     ticket.state = State.GONE;
   }
 
-  private synchronized boolean stepAside(Ticket ticket) {
+  private synchronized boolean setAside(Ticket ticket) {
     boolean may =
         aside < Math.max(MOST_ASIDE, size.room())
             && (running.remove(ticket) || slow.remove(ticket));

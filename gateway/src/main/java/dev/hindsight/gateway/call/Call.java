@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ public final class Call implements AutoCloseable {
   private final LanePosition position;
   private final List<MemoryAccount.Holding> parses = new ArrayList<>(1);
   private final AtomicLong neededStores = new AtomicLong();
+  private final AtomicInteger fetches = new AtomicInteger();
   private @Nullable UploadWatch watch;
   private volatile String text = "";
   private volatile String shape = "";
@@ -158,7 +160,12 @@ public final class Call implements AutoCloseable {
         () -> begin(description, () -> checkWrite(Set.of())));
     watch =
         new UploadWatch(
-            exchange, position, store < 0 ? 0 : 1L << store, neededStores::get, unwritable);
+            exchange,
+            position,
+            store < 0 ? 0 : 1L << store,
+            neededStores::get,
+            () -> fetches.get() > 0,
+            unwritable);
   }
 
   /** Notes a store that an upload writes to. Any thread may. */
@@ -208,6 +215,21 @@ public final class Call implements AutoCloseable {
               }
               catalog = null;
             });
+  }
+
+  /** See {@link OutsideWaits}. For the call's own fiber. */
+  public <T> T awaitServer(String address, Supplier<T> wait) {
+    return position.awaitServer(address, wait);
+  }
+
+  /** Fetches a document that a file refers to, on a thread that reads the file. */
+  public byte[] fetchForFile(String address, String accept) {
+    fetches.incrementAndGet();
+    try {
+      return backend.fetcher().fetch(address, accept, deadline()).body();
+    } finally {
+      fetches.decrementAndGet();
+    }
   }
 
   /** See {@link LanePosition#takeTurn}. */

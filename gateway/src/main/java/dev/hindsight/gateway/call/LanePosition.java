@@ -26,6 +26,7 @@ final class LanePosition implements Congestion {
   private final List<ShapeCosts.Meter> meters = new ArrayList<>(1);
   private Lane.@Nullable Ticket ticket;
   private Lane.@Nullable Ticket uploadTicket;
+  private @Nullable OutsideWaits outside;
   private long timeoutMillis;
   private boolean light;
   private boolean heavy;
@@ -183,6 +184,21 @@ final class LanePosition implements Congestion {
     requireNonNull(ticket).standAside(wait);
   }
 
+  @Override
+  public <T> T awaitServer(String address, Supplier<T> wait) {
+    if (outside == null) {
+      outside =
+          new OutsideWaits(
+              exchange,
+              client,
+              () -> {
+                leaveOthers();
+                return requireNonNull(ticket).stepAside();
+              });
+    }
+    return outside.await(address, wait);
+  }
+
   private Lane.Ticket ticketFor(Lane lane, long ageNanos) {
     try {
       return lane.enter(
@@ -304,6 +320,9 @@ final class LanePosition implements Congestion {
   void leave() {
     while (!meters.isEmpty()) {
       ran(exchange.response().isCommitted() && exchange.failure() == null);
+    }
+    if (outside != null) {
+      outside.close();
     }
     if (ticket != null) {
       ticket.leave();

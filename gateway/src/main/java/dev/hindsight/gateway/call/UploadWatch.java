@@ -4,12 +4,14 @@ import dev.hindsight.gateway.http.Exchange;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Moves an upload out of the way of others once it only waits: for a store that takes no writes, or
- * to end after it was cancelled. Which stores it needs shows only as it is read.
+ * Moves an upload out of the way of others once it only waits: for a store that takes no writes,
+ * for another server, or to end after it was cancelled. Which stores it needs shows only as it is
+ * read.
  */
 final class UploadWatch implements AutoCloseable {
   private static final long LOOK_MILLIS = 500;
@@ -18,9 +20,11 @@ final class UploadWatch implements AutoCloseable {
   private final LanePosition position;
   private final long ownStore;
   private final LongSupplier needed;
+  private final BooleanSupplier fetching;
   private final Supplier<CompletableFuture<Long>> unwritable;
   private final Future<?> timer;
   private boolean asking;
+  private int fetchingLooks;
 
   /**
    * Stores are given as masks.
@@ -33,11 +37,13 @@ final class UploadWatch implements AutoCloseable {
       LanePosition position,
       long ownStore,
       LongSupplier needed,
+      BooleanSupplier fetching,
       Supplier<CompletableFuture<Long>> unwritable) {
     this.exchange = exchange;
     this.position = position;
     this.ownStore = ownStore;
     this.needed = needed;
+    this.fetching = fetching;
     this.unwritable = unwritable;
     timer =
         exchange
@@ -46,7 +52,8 @@ final class UploadWatch implements AutoCloseable {
   }
 
   private void look() {
-    if (exchange.isInterrupted()) {
+    fetchingLooks = fetching.getAsBoolean() ? fetchingLooks + 1 : 0;
+    if (exchange.isInterrupted() || (fetchingLooks > 2 && position.holdsUpUploads(true))) {
       position.strand();
     } else if (!asking && position.holdsUpUploads(needed.getAsLong() != ownStore)) {
       asking = true;

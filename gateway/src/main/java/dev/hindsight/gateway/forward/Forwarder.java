@@ -185,7 +185,9 @@ public final class Forwarder {
         demands.count(demand);
       }
       Groups groups = membership.groups(known);
+      // An endpoint that hangs would keep a place both here and at the holder.
       if (demand.isCoveredBy(own)
+          || demand.callsService()
           || demand.holdingGroups(groups).length == 0
           || text.length() >= Call.LONG_TEXT_CHARACTERS) {
         return null;

@@ -8,7 +8,7 @@ import java.util.Map;
  * Shares out room that clients hold for as long as they please, as by reading slowly. Each may have
  * twice what is left, so however many stall, the next finds room. For any thread.
  */
-final class ClientShares {
+public final class ClientShares {
   /** Long answers that have begun. */
   static final ClientShares DOWNLOADS =
       new ClientShares(MemoryAccount.PROCESS.limitBytes() / 3 * 2);
@@ -22,7 +22,7 @@ final class ClientShares {
   private final Map<Object, Long> byClient = new HashMap<>();
   private volatile long totalBytes;
 
-  ClientShares(long poolBytes) {
+  public ClientShares(long poolBytes) {
     this.poolBytes = poolBytes;
   }
 
@@ -31,7 +31,7 @@ final class ClientShares {
   }
 
   /** A client that holds nothing has room, until so many have come that the pool is held twice. */
-  boolean hasRoom(Object client) {
+  public boolean hasRoom(Object client) {
     long total = totalBytes;
     long allowed = Math.max(0, HELD_PER_FREE * (poolBytes - total));
     return total <= allowed || (total < 2 * poolBytes && heldBy(client) <= allowed);
@@ -42,7 +42,7 @@ final class ClientShares {
   }
 
   /** Counts some bytes as a client's, and returns what ends that. */
-  Runnable hold(Object client, long bytes) {
+  public Runnable hold(Object client, long bytes) {
     change(client, bytes);
     return () -> change(client, -bytes);
   }

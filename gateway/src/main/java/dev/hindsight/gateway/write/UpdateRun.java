@@ -400,9 +400,12 @@ final class UpdateRun {
     List<Quad> quads;
     try {
       quads =
-          Fiber.await(
-              CompletableFuture.supplyAsync(
-                  () -> fetch(load.getSource(), graph), call.backend().workers()));
+          call.awaitServer(
+              load.getSource(),
+              () ->
+                  Fiber.await(
+                      CompletableFuture.supplyAsync(
+                          () -> fetch(load.getSource(), graph), call.backend().workers())));
     } catch (HindsightException failure) {
       // SILENT excuses the document, not the gateway's own limits.
       if (load.isSilent()

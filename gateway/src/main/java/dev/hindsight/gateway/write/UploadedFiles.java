@@ -10,7 +10,6 @@ import dev.hindsight.gateway.access.TokenSecrets;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
-import dev.hindsight.gateway.outbound.Fetcher;
 import dev.hindsight.query.Query;
 import dev.hindsight.rdf.Delivery;
 import dev.hindsight.rdf.Document;
@@ -258,14 +257,11 @@ public final class UploadedFiles {
   }
 
   static RdfReader readerFor(Call call, Omissions omissions) {
-    Fetcher fetcher = call.backend().fetcher();
     return new RdfReader(
         call.backend().workers(),
         context ->
             new ByteArrayInputStream(
-                fetcher
-                    .fetch(context.toString(), Syntax.JSON_LD.mediaType(), call.deadline())
-                    .body()),
+                call.fetchForFile(context.toString(), Syntax.JSON_LD.mediaType())),
         omissions);
   }
 

@@ -300,7 +300,7 @@ final class RemoteService {
     long rows = 0;
     try (Endpoints.Solutions answer =
         run.federation().endpoints().select(address, prologue + query, deadline, run.account())) {
-      for (var page = answer.next(); !page.isEmpty(); page = answer.next()) {
+      for (var page = next(answer); !page.isEmpty(); page = next(answer)) {
         rows += page.size();
         if (!reader.test(page)) {
           return -1;
@@ -308,6 +308,10 @@ final class RemoteService {
       }
     }
     return rows;
+  }
+
+  private List<Map<String, Term>> next(Endpoints.Solutions answer) {
+    return run.query().congestion().awaitServer(address, answer::next);
   }
 
   private Batch batchOf(List<Map<String, Term>> solutions) {
