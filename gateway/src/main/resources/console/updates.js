@@ -6,6 +6,8 @@ import { notify } from "./notices.js";
 
 const DOUBLE_CLICK_MILLIS = 1000;
 const SHOWN_CHARACTERS = 80;
+/** The statuses that any earlier try would have had too. */
+const LASTING = [400, 403, 404, 405, 413, 414, 415];
 const UNSETTLED = "unsettled update ";
 const CARRIED = "#unsettled/";
 const ADVICE = "The update may have been applied. Run the same text again on this gateway, as the same user, and it is applied only once.";
@@ -61,8 +63,9 @@ export async function sendUpdate(text, signal) {
     const repeat = sameSender ? " This settles the earlier try of the same text: the two applied once." : "";
     return `Committed as version ${response.headers.get("Hindsight-Version")}.${repeat}${skipped.join("")}`;
   } catch (failure) {
-    // A refusal of a repeat says nothing of the first try.
-    if (!earlier && (failure.outcome === "WRITE_NOT_APPLIED" || (failure.status < 500 && !failure.outcome))) {
+    // A refusal of a repeat says nothing of the first try. The browser may repeat a request by itself,
+    // which the gateway's outcome allows for, and a proxy's status does not.
+    if (!earlier && (failure.outcome === "WRITE_NOT_APPLIED" || (LASTING.includes(failure.status) && !failure.outcome))) {
       localStorage.removeItem(entry);
       throw failure;
     }

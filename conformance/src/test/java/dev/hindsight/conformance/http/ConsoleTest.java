@@ -164,6 +164,16 @@ class ConsoleTest extends OnSmallCluster {
   }
 
   @Test
+  void anUpdateAppliesOnceThoughAProxyRefusedTheBrowsersOwnRepeat() {
+    String update = "INSERT DATA { [] <urn:p> 1 }";
+    intercept("update", "(send) => send().then(() => new Response('', { status: 429 }))");
+    submit("Run", update, "may have been applied");
+    browser.open(client.url());
+    submit("Run", update, "Committed as version");
+    assertEquals(1, client.quads().size());
+  }
+
+  @Test
   void anUnsettledUpdateIsNotRepeatedUnaskedUnderAnotherToken() {
     intercept("update", "(send) => send().then(() => { throw new TypeError('Failed to fetch') })");
     submit("Run", "INSERT DATA { [] <urn:p> 1 }", "may have been applied");

@@ -280,16 +280,24 @@ public final class Exchange {
 
   /** The body as it comes, of any length. Reading it waits. */
   public InputStream stream() {
-    if (!HttpUtil.isContentLengthSet(request) && !HttpUtil.isTransferEncodingChunked(request)) {
-      // Netty would take the body to be empty, and a PUT would empty its graph.
-      throw new HindsightException(ErrorCode.BAD_REQUEST, "a body needs Content-Length or chunks");
-    }
+    requireLength();
     response.inviteBody();
     return body;
   }
 
+  /** Netty would take the body to be empty: a PUT would empty its graph, an update do nothing. */
+  private void requireLength() {
+    if (!HttpUtil.isContentLengthSet(request) && !HttpUtil.isTransferEncodingChunked(request)) {
+      throw new HindsightException(ErrorCode.BAD_REQUEST, "a body needs Content-Length or chunks");
+    }
+  }
+
   /** Waits for the whole body, which must be within the limit of a query's or update's text. */
   public byte[] bytes() {
+    // A form's fields may all be in the URL.
+    if (method().equals("POST") && !mediaType().equals(FORM)) {
+      requireLength();
+    }
     return text.read(HttpUtil.getContentLength(request, 0L), scratch);
   }
 
@@ -388,6 +396,11 @@ public final class Exchange {
       outcome = failure.code();
     } else if (outcome != null && failure.code().httpStatus() == 503) {
       failure = new HindsightException(outcome, failure.getMessage());
+    }
+    if (outcome != ErrorCode.WRITE_OUTCOME_UNKNOWN
+        && UnseenRepeats.leaveOpen(this, failure.code())) {
+      outcome = ErrorCode.WRITE_OUTCOME_UNKNOWN;
+      failure = UnseenRepeats.inDoubt(failure);
     }
     int status = failure.code().httpStatus();
     if (response.hasEnded()) {
