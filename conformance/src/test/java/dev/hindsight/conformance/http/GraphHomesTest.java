@@ -17,6 +17,7 @@ import dev.hindsight.cli.Main;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.Waivers;
 import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -311,6 +312,28 @@ class GraphHomesTest {
         assertEquals(503, refusal.status(), refusal::body);
       }
     }
+  }
+
+  @Test
+  void whileAnotherStoreIsWaivedOnlyNamesLikeTheStraysAreRefused() {
+    LedgerClient ledger = cluster.ledger();
+    claim();
+    insert(client, "", "urn:doc:1").ok();
+    losePrefixesOfB();
+    client.quads();
+    insert(client, "", "urn:doc:1").ok();
+    insert(client, "", "urn:other").ok();
+    ledger.amend(new LayoutChange.AddStore("gone", List.of(List.of("nobody")))).join();
+    ledger.amend(Waivers.setting(ledger.snapshot().join(), 2, true)).join();
+
+    Client later = cluster.unreadyGateway(null, List.of(), List.of());
+
+    later.get("/data?graph=urn:other").ok();
+    insert(later, "", "urn:other").ok();
+    assertEquals("503 NOT_READY", later.get("/data?graph=urn:doc:1").problem());
+    assertEquals(503, later.get("/data?graph=urn:unknown").status());
+    ledger.amend(new LayoutChange.DropStore("gone")).join();
+    SmallCluster.await(() -> later.get("/data?graph=urn:doc:1").status() == 200);
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.ledger.Waivers;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;
 import dev.hindsight.sparql.ParsedQuery;
@@ -53,7 +54,9 @@ public final class StrayGraphs {
   private static final Duration REQUEST_PATIENCE = Duration.ofSeconds(20);
   private static final Duration POLL = Duration.ofMillis(200);
 
-  private static final int FAILURES_BEFORE_PUTTING_OFF = 3;
+  /** A repair that fails so long after its first try is put off. */
+  private static final Duration INSISTENCE = Duration.ofSeconds(4);
+
   private static final long RETRY_SECONDS = 2;
   private static final int BATCH_QUADS = 4096;
 
@@ -69,7 +72,7 @@ public final class StrayGraphs {
   /** The mask of the stores that are dealt with. */
   private long done;
 
-  private final Map<Store, Integer> failures = new HashMap<>();
+  private final Map<Store, Long> firstTryNanos = new HashMap<>();
 
   /**
    * Starts the search.
@@ -153,6 +156,7 @@ public final class StrayGraphs {
       if (!catalog.mayHoldStrays(store.id()) || (done & store.mask()) != 0) {
         continue;
       }
+      long beganNanos = firstTryNanos.computeIfAbsent(store, _ -> System.nanoTime());
       try {
         if (!found.containsKey(store)) {
           found.put(store, straysOf(store, snapshot()));
@@ -174,7 +178,7 @@ public final class StrayGraphs {
           LOG.warn("Store {} cannot be searched for graphs yet{}", store.name(), cause);
         }
         finished = false;
-        if (failures.merge(store, 1, Integer::sum) >= FAILURES_BEFORE_PUTTING_OFF) {
+        if (System.nanoTime() - beganNanos >= INSISTENCE.toNanos()) {
           putOff(store);
         }
       }
@@ -201,6 +205,13 @@ public final class StrayGraphs {
    * even as empty.
    */
   private void repair(Store store, List<Term> strays, Catalog catalog) {
+    long waived = Waivers.in(catalog);
+    if (waived != 0 && !strays.isEmpty()) {
+      // The ledger would change no home, and a load would ask it for a minute.
+      throw new HindsightException(
+          ErrorCode.STORE_UNREACHABLE,
+          Waivers.explain(catalog.layout().store(Long.numberOfTrailingZeros(waived))));
+    }
     Map<Term, String> homes = new HashMap<>();
     Map<Term, Term> renamed = new HashMap<>();
     List<Term> moved = new ArrayList<>();
