@@ -1,5 +1,7 @@
 package dev.hindsight.conformance.http;
 
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.hindsight.conformance.http.SmallCluster.await;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -110,6 +112,17 @@ class RootTokenTest {
   void aNewTokenReadsMetricsWhileTheLedgerIsDown() {
     cluster.stopLedger();
     cluster.unreadyGateway(BY_HAND, List.of(), List.of()).token(BY_HAND).get("/metrics").ok();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aRevokedOneDoesNotThoughItsGatewayLostItsFolder() throws Exception {
+    rootOfNewGateway(BY_HAND);
+    revokeRootElsewhere();
+    restartWithoutGatewaysOrTheirNotes();
+    cluster.stopLedger();
+    Client root = cluster.unreadyGateway(BY_HAND, List.of(), List.of()).token(BY_HAND);
+    assertNotEquals(200, root.get("/metrics").status());
   }
 
   @ParameterizedTest
