@@ -4,39 +4,24 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ## Open
 
-- [Large updates that arrive briskly get others' long answers refused](brisk-uploads-refuse-long-answers.md)
 - [A write that lists no keys drops cached results that it does not touch](cache-dropped-by-writes-without-keys.md)
-- [A cancelled write commits just after its timeout](cancel-forgotten-at-deadline.md)
-- [Under a claimed prefix, a POST repeated across an upgrade names a graph that it did not make](claimed-repeat-names-another-graph.md)
 - [Conditional updates time out on a cold cluster (J6)](cold-rivals-time-out.md)
 - [Just after a start on a fraction of a core, requests time out (J5)](cold-start-gives-timeouts.md)
+- [A long answer whose client reads none of its others is refused late](download-past-share-refused-late.md)
 - [A gateway kept running a plan that suited only another's queries](gateway-keeps-anothers-plan.md)
-- [A root token that was set by hand survives its revocation](hand-set-root-survives-a-wipe.md)
 - [A very large `BIND` behind a join or a subquery breaks the answer off](large-bind-behind-join-breaks-off.md)
-- [A large request that finds no memory for ten seconds is refused late](large-request-refused-late.md)
-- [A flood of long query texts gets some of others' look-ups refused](long-texts-crowd-out-lookups.md)
-- [Nodes that share a disk each take a quarter of it for old versions](nodes-on-one-disk-push-out-kept-states.md)
-- [A query too old to refuse waits for memory in a heavy place](old-query-waits-for-memory.md)
-- [/ready comes and goes while the ledger's disks are very slow](ready-flaps-with-slow-ledger-disks.md)
-- [A rebuild just after the start leaves a gateway's own root token](rebuild-misses-starting-gateways-root.md)
-- [A keyed repeat of a PUT may have another status than the first try](repeat-gives-other-status.md)
-- [Replacing a store that has a prefix drops the copy of another that is down](replace-drops-dead-stores-copy.md)
-- [The token of an earlier release's rebuild loses its keys at the next rebuild](second-rebuild-drops-admins-keys.md)
-- [A store that gave a stray back cannot be rolled back to before that](stray-repair-ends-rollback.md)
-- [Quads for a dead store hold up other uploads that name no store](unnamed-uploads-share-one-lane.md)
-- [What only a waived store had noted is lost in a rebuild](waived-store-alone-noted-a-claim.md)
-- [Nothing is served while stray graphs cannot be repaired](waiver-stops-upgraded-cluster.md)
+- [An unacknowledged write that only a waived store had proved is dropped, though a query saw it](waived-store-alone-proved-a-write.md)
 
 ## Not reproduced
 
 - [A gateway was killed for memory in its first build of a copy (J3)](first-build-kills-gateway.md)
-- [Long work held an event loop for a second (J9)](long-work-holds-loop.md)
 - [Queries timed out, and were not refused, when relays or commits fell behind (J4)](slow-ledger-gives-timeouts.md)
 
 ## Fixed
 
 - [A write was acknowledged because its replicas had passed its version](ack-by-a-later-commit.md)
 - [Commands side by side gave two nodes one name](add-node-twice-at-once.md)
+- [Plans and their work showed the hubs of hidden stores](analyze-reveals-hidden-hubs.md)
 - [A crash lost the audit lines of acknowledged writes](audit-lost-in-a-crash.md)
 - [The audit line of a large write named the wrong graph](audit-names-wrong-graph.md)
 - [A 403 for an address was not audited](audit-omits-refused-service.md)
@@ -45,10 +30,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A backup's list of graphs was older than its data](backup-lists-graphs-of-an-older-version.md)
 - [A graph with a non-ASCII blank label made a backup useless](backup-with-accented-blank-graph.md)
 - [A malformed picture made an update drop every value](bad-picture-deletes-values.md)
+- [A base in SPARQL, or given to a Turtle load, was rewritten](base-is-rewritten.md)
 - [A borrowed copy could be older than a drop or a rebuild](borrowed-copy-misses-a-drop.md)
+- [Large updates that arrive briskly get others' long answers refused](brisk-uploads-refuse-long-answers.md)
 - [Unrelated writes emptied the result cache](cache-dropped-by-unrelated-writes.md)
+- [A cancelled write committed just after its timeout](cancel-forgotten-at-deadline.md)
 - [A cancelled load commits when its store returns](cancelled-load-commits-later.md)
 - [The fault checker was weaker than the manual](checker-weaker-than-manual.md)
+- [Under a claimed prefix, a POST repeated across an upgrade named a graph that it had not made](claimed-repeat-names-another-graph.md)
 - [Two idempotency keys from the command line were one](cli-idempotency-keys-collide.md)
 - [A command whose output was lost exited with 0](cli-ignores-full-output.md)
 - [A clock that was a week ahead deleted every kept state](clock-ahead-deletes-kept-states.md)
@@ -58,18 +47,23 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Eight groupings at once killed all three replicas of a store](concurrent-groupings-kill-all-replicas.md)
 - [Twenty INSERT DATA requests of 6 MB at once killed the gateway](concurrent-insert-data-kills-gateway.md)
 - [The console's only CSV changed values unannounced](console-csv-changes-values.md)
+- [The console failed on a graph whose IRIs hold a no-break space](console-graph-answer-odd-space.md)
 - [The console hid what became of an update](console-hides-update-outcome.md)
 - [The console's link lacked the key of an update that was just sent](console-link-lacks-newest-key.md)
 - [The console promised that a repeat applies once, where it could not](console-repeat-applies-twice.md)
+- [The console called an applied update not applied](console-repeat-says-not-applied.md)
 - [The console showed an old result under a new text](console-shows-old-result.md)
 - [A CONSTRUCT answer over 16 MiB repeated triples](construct-repeats-triples.md)
 - [A copy refused a large `BIND`, grouping or `DISTINCT` that the stores answer](copy-keeps-computed-terms.md)
 - [A copy refused a sort that the stores answer](copy-refuses-sort-that-stores-answer.md)
 - [`CREATE GRAPH` ignored `store=` for a name used before](create-graph-ignores-store.md)
 - [Two `CREATE GRAPH`s of one name both succeeded](create-graph-race.md)
+- [A handshake that was cut was blamed on `--authority`](cut-handshake-blames-authority.md)
+- [A revocation that was cut off before its key was recorded applied again](cut-off-revocation-applies-twice.md)
 - [One damaged byte in the leader's log kept a follower out](damaged-leader-log-blocks-a-follower.md)
 - [Jena's `loadDataset` got 415 from `/sparql`](dataset-posted-to-sparql-refused.md)
 - [A dead gateway's right of way delayed loads after every gateway start](dead-claim-delays-writes.md)
+- [With the ledger dead, look-ups got 429](dead-ledger-gives-429.md)
 - [Uploads to a silent store hold up those to healthy stores](dead-store-blocks-loads.md)
 - [A delete from one named graph emptied the cluster](delete-from-jena-default-graph-empties-all.md)
 - [A delete was refused because of a predicate in the data](delete-refused-by-stored-predicate.md)
@@ -80,6 +74,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [One crash of the source during a drain ends the states kept for a rollback](drain-loses-kept-states.md)
 - [A mirror was forgotten while it shared nodes with its store](drain-loses-mirror-on-shared-node.md)
 - [An interrupted `drain` left one voter too many](drain-run-again-leaves-extra-voter.md)
+- [DROP ALL kept no state when a store's statistics were too low](drop-all-cannot-be-rolled-back.md)
 - [`DROP ALL` gave up a dropped store's prefixes](drop-all-frees-dropped-prefix.md)
 - [An acknowledged `DROP GRAPH` dropped nothing](drop-graph-after-store-readded.md)
 - [`drop-replica` deleted the last live copy](drop-replica-deletes-last-live-copy.md)
@@ -87,6 +82,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Dropping a large graph kept no state](dropped-graph-cannot-be-rolled-back.md)
 - [An archive of no bytes emptied a store](empty-archive-replaces-store.md)
 - [A delete of nothing gave the graph's name to the deleter's store](empty-delete-claims-graph-name.md)
+- [A ledger that looked new gave `STORE_UNREACHABLE` and named no store](empty-ledger-names-no-store.md)
 - [A replica on an empty folder vouched for an old ledger](empty-replica-confirms-old-ledger.md)
 - [A blank password was the root token](empty-root-token-opens-cluster.md)
 - [`using-graph-uri=` with no value let a delete empty every store](empty-using-graph-deletes-everywhere.md)
@@ -103,30 +99,40 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Seventeen function values differed from XPath's](function-values.md)
 - [A ledger lost just after an emptying could leave one graph name in two stores](graph-in-two-stores-after-emptying.md)
 - [An update that read graphs' names missed one made meanwhile](graph-names-phantom.md)
+- [A query could see a new graph before its commit was safe](graph-names-read-before-confirmed.md)
+- [One URL named several graphs](graph-path-outside-ascii.md)
 - [Overlapping PUTs both got 201, and DELETEs both 200](graph-store-existence-race.md)
+- [With the planners down, a group that outgrew its copies had none](group-outgrows-copy-without-planners.md)
 - [A slow plan stayed for queries with long constants](guard-ignores-long-constants.md)
+- [A root token that was set by hand survived its revocation](hand-set-root-survives-a-wipe.md)
 - [A provider that hung stopped every sign-in](hanging-provider-stops-sign-ins.md)
 - [Behind HAProxy 2.6 a broken answer looked whole over HTTP/2](haproxy-http2-cut-answer-looks-whole.md)
 - [The heavy lane let in queries that had to time out](heavy-lane-admits-what-must-time-out.md)
 - [The heavy lane let in queries that could only time out](heavy-lane-misjudges-its-wait.md)
 - [Three queries with a popular constant stopped every cheap query of their shape](hub-makes-cheap-lookups-heavy.md)
+- [A SERVICE endpoint that hung stopped every other client's queries](hung-service-stops-look-ups.md)
 - [About a thousand idle connections exhausted a gateway's heap](idle-connections-exhaust-gateway.md)
 - [An idle gateway followed a withdrawn policy](idle-gateway-keeps-old-policy.md)
 - [IRI() failed for IRIs that the store holds](iri-function-rejects-stored-iris.md)
+- [Some relative ids of JSON-LD did not resolve as in Turtle](jsonld-ids-resolve-otherwise.md)
 - [Numbers in JSON literals changed](jsonld-json-literal-numbers.md)
 - [The JSON-LD number 0.99999999999999999999 became 0](jsonld-numbers-truncated.md)
+- [JSON-LD refused language tags that its own export wrote](jsonld-refuses-old-language-tags.md)
 - [The context of a type leaked from a JSON-LD type map](jsonld-type-map-context-leaks.md)
 - [A JSON-LD term that was mapped to an unknown keyword got another predicate](jsonld-unknown-keyword-mapping.md)
 - [JSON with a forgotten context emptied a graph](jsonld-without-context-empties-graph.md)
+- [The JVM's warnings landed among a command's data](jvm-warnings-in-output.md)
 - [`--keep-made` undid a concurrent revocation](keep-made-revives-tokens.md)
 - [With tokens, the keys that a rebuild kept could never be used](keys-end-with-tokens.md)
 - [A repeated write applied twice after a rebuild or a restore](keys-forgotten-in-rebuild-or-restore.md)
-- [N-Triples took any character into a label, and Turtle refused `<a&#91;1&#93;>`](labels-and-references-misread.md)
+- [N-Triples took any character into a label, and Turtle refused `<a[1]>`](labels-and-references-misread.md)
 - [A string compared without case if a subquery might bind its variable to a tag](lang-from-subquery-ignores-case.md)
 - [A language tag compared with case if its variable had a second source](lang-in-union-heeds-case.md)
 - [Strings compared without case if LANG bound their variable elsewhere](lang-variable-ignores-case.md)
 - [A large PUT to an existing graph gives its store 4 s, not 60](large-put-gives-up-early.md)
+- [A large request that finds no memory for ten seconds is refused late](large-request-refused-late.md)
 - [A late record of a load kept a replica's log from being trimmed](late-staged-record-keeps-the-log.md)
+- [A change of the layout during a waiver made the next rebuild drop acknowledged writes](layout-change-in-waiver-loses-writes.md)
 - [With no leader a write took six seconds to fail](leaderless-writes-wait.md)
 - [After an election on a full disk, the ledger never had a leader again](ledger-never-elects-after-a-full-disk.md)
 - [A stray that the repair left was in two stores](leftover-stray-answers-differ.md)
@@ -136,29 +142,38 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A load gave its store ten seconds, not sixty](load-gives-up-early.md)
 - [`LOAD` committed part of a document whose server died](load-of-a-cut-unframed-document.md)
 - [A store's writer could not load quads into its own graphs](load-of-own-graph-refused.md)
+- [`hindsight update` and the console did not say what a `LOAD` left out](load-omissions-hidden-by-update-clients.md)
 - [A load fails if its shard's voters are emptied in turn](load-trusts-emptied-voters.md)
 - [Loaded datatypes filled the heap of a gateway](loaded-datatypes-exhaust-gateway.md)
 - [Forty small loads end a running query's snapshot](loads-end-running-snapshots.md)
+- [An Error in Ratis' log worker stopped a member for good](log-worker-error-stops-member.md)
 - [Reading, loading or transforming long literals killed replicas and gateways](long-literals-in-answers-and-loads-kill-nodes.md)
 - [Two dozen long literals killed every replica, and again at every start](long-literals-kill-replicas-at-every-start.md)
+- [A long update's second attempt held up small updates of other data](long-rerun-stops-unrelated-updates.md)
 - [Eight long queries made a replica refuse the cheap ones of their shape](long-runs-refuse-cheap-lookups.md)
 - [A text of megabytes got its 429 after it had been sent](long-text-refused-late.md)
+- [A flood of long query texts gets some of others' look-ups refused](long-texts-crowd-out-lookups.md)
+- [Long work held an event loop for a second (J9)](long-work-holds-loop.md)
+- [A lost default store that was once split could not be used again](lost-default-store-stuck-after-split.md)
 - [An empty ledger served, and intact replicas deleted their data](lost-ledger-serves-empty-after-drain.md)
 - [Thousands of graph operations in one update took quadratic time](many-graph-operations-quadratic.md)
 - [A member that missed a rebuild brought the old Raft history back](member-returns-after-rebuild.md)
 - [A mirror had no copy once another left its node](mirror-lost-when-its-store-moves.md)
 - [A form with no file emptied a graph or a store](multipart-without-file-empties-graph.md)
 - [A new gateway took a root token that had been replaced](new-gateway-takes-replaced-root-token.md)
-- [A gateway preferred its own older keys to the ledger's](new-sign-on-key-refused-in-outage.md)
 - [A provider's new key was refused unless it had a new name](new-sign-on-key-refused.md)
+- [A gateway preferred its own older keys to the ledger's](new-sign-on-key-refused-in-outage.md)
+- [Behind nginx an applied DELETE was answered as not applied](nginx-repeat-says-not-applied.md)
 - [Behind nginx a DELETE or a PUT applied twice](nginx-resends-delete-and-put.md)
 - [No copy was built while no planner had run](no-copies-without-planners.md)
 - [Gateways cached a `--no-copy` store's data](no-copy-store-in-cache.md)
 - [No leader was elected while all members' disks were slow](no-election-on-slow-disks.md)
+- [Nodes that share a disk each took a quarter of it for old versions](nodes-on-one-disk-push-out-kept-states.md)
 - [A NUL in a datatype stored another literal](nul-in-datatype-changes-literal.md)
 - [An old ledger reused versions under a running gateway](old-ledger-reuses-versions.md)
 - [An old ledger undid `cluster set`](old-ledger-reverts-settings.md)
 - [A revoked token came back with an old ledger](old-ledger-revives-token.md)
+- [A query too old to refuse waits for memory in a heavy place](old-query-waits-for-memory.md)
 - [Tokens of the first release shared the root token's idempotency keys](old-tokens-share-keys.md)
 - [Old versions push out the states for a rollback](old-versions-push-out-kept-states.md)
 - [One GROUP_CONCAT of short values killed all three replicas](one-group-concat-kills-replicas.md)
@@ -185,7 +200,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An answer in RDF/XML could be ill-formed](rdfxml-answer-ill-formed.md)
 - [RDF/XML lost the attributes after `rdf:type`](rdfxml-attributes-after-type.md)
 - [Valid RDF/XML gave other triples](rdfxml-misread-forms.md)
+- [/ready came and went while the ledger's disks were very slow](ready-flaps-with-slow-ledger-disks.md)
 - [`/ready` stays 200 while all the ledger's disks are frozen](ready-with-frozen-ledger-disks.md)
+- [/ready stayed 200 while a store's disks took no writes](ready-with-frozen-replica-disks.md)
 - [A rebuild threw away the copy of a store that was down](rebuild-drops-dead-stores-copy.md)
 - [A query saw a write that a rebuild then dropped](rebuild-drops-seen-write.md)
 - [A rebuild took one copy of a waived shard for its end](rebuild-ends-waived-shard.md)
@@ -193,10 +210,13 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A rebuild forgot claimed prefixes](rebuild-forgets-claimed-prefix.md)
 - [A rebuild forgot the homes of empty graphs](rebuild-forgets-created-graph.md)
 - [Under large writes a rebuild forgot the keys of the last seconds](rebuild-forgets-trimmed-keys.md)
+- [A rebuild from an old note of the layout emptied the stores](rebuild-from-old-layout-empties-stores.md)
+- [A rebuild just after the start left a gateway's own root token](rebuild-misses-starting-gateways-root.md)
 - [A rebuild needed a node that had been removed](rebuild-needs-removed-node.md)
 - [A later rebuild brought back the revoked token of an interrupted one](rebuild-revives-kept-token.md)
 - [A rebuild revived a revoked root token](rebuild-revives-root-token.md)
 - [A rebuild undid an acknowledged update](rebuild-undoes-acknowledged-update.md)
+- [After a rebuild that left a node out, the next one applied a write twice or in part](rebuilds-in-a-row-misplace-writes.md)
 - [A redirect to `?release=2` fetched another document](redirect-to-a-query-string.md)
 - [On a cold or starved gateway, a 429 took over a second](refusals-take-over-a-second.md)
 - [A late copy of a refused commit landed without its batch](refused-commit-lands-late.md)
@@ -211,8 +231,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`remove-node` removed a node that a drain was filling](remove-node-beside-drain.md)
 - [`renew` put a replaced root token back](renew-rewrites-root-token.md)
 - [A repeat of a keyed write could stay unknown after a split](repeat-asks-a-split-shard.md)
+- [A keyed repeat of a PUT had another status than the first try](repeat-gives-other-status.md)
 - [A repeated POST named a graph that it had not made](repeat-names-another-graph.md)
 - [Replacing a store conflicted with new graphs in another](replace-conflicts-with-other-store.md)
+- [Replacing a store that has a prefix dropped the copy of another that was down](replace-drops-dead-stores-copy.md)
 - [`replace` forgot the zone and the ports](replace-forgets-zone.md)
 - [Replacing a store left its graphs without a home](replace-loses-graph-homes.md)
 - [A large `BIND` on a scan filled a replica](replica-keeps-computed-terms.md)
@@ -228,11 +250,15 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Revoking root left other gateways' root tokens](revoke-root-misses-other-gateways.md)
 - [A revoked plan came back with new counts, and leases crossed unlike gateways](revoked-plan-put-back.md)
 - [A revoked token read `/metrics` while the ledger was down](revoked-token-reads-metrics.md)
+- [An update that had lost twice held back large writes to every store](right-of-way-holds-other-stores-loads.md)
+- [After a rebuild, a rollback did not claim its graphs' prefix again](rollback-after-rebuild-gives-up-prefix.md)
 - [After a rebuild, a rollback emptied a store that had been added again](rollback-empties-readded-store.md)
 - [A rollback gave up a prefix that was in use](rollback-gives-up-used-prefix.md)
 - [A revoked root token worked on a gateway with an empty folder](root-of-wiped-gateway-survives.md)
+- [Revoking root with every store down revoked nothing](root-revoked-with-stores-down.md)
 - [`SAMPLE(LANG(?l))` compared with case](sampled-tag-heeds-case.md)
 - [A query failed with "unknown kind of term"](scouts-keep-forgotten-ids.md)
+- [The token of an earlier release's rebuild lost its keys at the next rebuild](second-rebuild-drops-admins-keys.md)
 - [A second rebuild gave out the first one's versions](second-rebuild-reuses-versions.md)
 - [`SERVICE` accepted malformed answers](service-bad-answer-accepted.md)
 - [`IRI()` inside `SERVICE` ignored the base](service-base-lost.md)
@@ -244,6 +270,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Whether `SERVICE` got its keys depended on a hash](service-keys-sent-by-chance.md)
 - [`SERVICE` sent another pattern](service-list-patterns.md)
 - [`SERVICE` gave rows that an endpoint which matches by value does not have](service-lookup-invents-rows.md)
+- [A `SERVICE` gave several values of `NOW` in one answer](service-now-differs-by-batch.md)
 - [An endpoint that stopped at 250 rows gave a partial answer](service-odd-cap.md)
 - [`SERVICE` failed on a healthy HTTP/1.0 endpoint](service-reuses-a-closed-connection.md)
 - [A SERVICE ran before the pattern that names its endpoint](service-runs-before-its-values.md)
@@ -253,6 +280,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`cluster set --no-copy` took a misspelt store](set-accepts-misspelt-no-copy.md)
 - [A repeated `cluster set` succeeded though no store had noted it](set-again-not-witnessed.md)
 - [A gateway that started while the provider was down refused its users](sign-on-keys-lost-in-outage.md)
+- [Sign-on took a token with an empty subject](sign-on-takes-empty-subject.md)
 - [`skip-bad` took a file with no good line from a zip](skip-bad-takes-bad-file-in-zip.md)
 - [A pause outside an event loop could end at once](sleep-ends-early.md)
 - [Slow downloads of a CONSTRUCT answer killed the gateway](slow-construct-readers-kill-gateway.md)
@@ -261,6 +289,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [45 slow downloads of a 15 MB SELECT killed the gateway](slow-select-readers-kill-gateway.md)
 - [Two slowly sent updates got others' long answers refused](slow-uploads-refuse-long-answers.md)
 - [A small load gives its store seconds, not a load's minute](small-upload-gives-up-early.md)
+- [Five writes of one triple each ended a store's state for a rollback](small-writes-end-rollback-state.md)
 - [A sort took the heavy lane's refusal for a lack of memory, and ran on in no lane](sort-swallows-heavy-refusal.md)
 - [A sort waits until its deadline for memory that unread answers hold](sort-waits-for-unread-answers.md)
 - [Scope errors inside EXISTS, and odd relative IRIs, gave other rows](sparql-accepts-what-it-misreads.md)
@@ -272,33 +301,44 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The cache served a deleted value after a change of replica](stale-cache-after-failover.md)
 - [Stalled downloads made an idle gateway refuse all answers over 1 MiB](stalled-downloads-refuse-others.md)
 - [One client's stalled downloads could take a gateway's whole account](stalled-downloads-take-all-memory.md)
+- [A backup or restore of one store left out the keys from before an upgrade](store-backup-omits-old-keys.md)
+- [Backups of single stores did not restore in any order](store-backups-restore-in-one-order.md)
 - [Data sent with `store=secret` went to a dropped graph's former store](store-parameter-ignored-for-dropped-graph.md)
 - [`restore --store` restored no idempotency keys](store-restore-forgets-keys.md)
 - [After `restore --store`, a repeat was acknowledged though another store lacked the write](store-restore-swallows-shared-write.md)
+- [A store that gave a stray back could not be rolled back to before that](stray-repair-ends-rollback.md)
 - [The repair of stray graphs took the home of healthy ones](stray-repair-unlists-other-graphs.md)
+- [A sound zip was refused as damaged](streamed-zip-called-damaged.md)
 - [A repeated revocation ended the successor too](token-requests-ignore-idempotency-key.md)
 - [`drain` said "holds nothing" of a node that held shards](two-drains-fill-each-other.md)
 - [Two rebuilds at once could both fail, or print a token that did not work](two-rebuilds-at-once.md)
+- [Of two long SERVICE solutions at once, one was refused](two-service-solutions-refused.md)
 - [A type map's context still reached inner nodes in two forms](type-map-context-still-leaks.md)
 - [A load that outgrows its gateway's disk can fail when its shard is drained](unkept-load-files-lost-in-drains.md)
+- [Quads for a dead store hold up other uploads that name no store](unnamed-uploads-share-one-lane.md)
 - [An unpin succeeded and was ignored](unpin-ignored-after-restart.md)
 - [Answers that nobody read took all of a gateway's direct memory](unread-answers-exhaust-direct-memory.md)
 - [Writes to other graphs made an update fail all its attempts](unrelated-writes-starve-update.md)
 - [A query that was asked after each write was slower than its baseline](unused-results-slow-their-queries.md)
+- [An update with no length got a version, and did nothing](update-without-length-acknowledged.md)
 - [An upgrade replayed refused commands under new rules](upgrade-replays-refused-commands.md)
 - [An upload ignored `Content-Encoding` and `charset`](upload-ignores-its-headers.md)
 - [A waiting ledger gave STORE_UNREACHABLE with no store's name](waiting-ledger-blames-unnamed-store.md)
 - [A waiting query could see a write that a rebuild had dropped](waiting-query-outlives-rebuild.md)
 - [A waived store was skipped on an old proof](waive-answers-stale.md)
+- [What only a waived store had noted was lost in a rebuild](waived-store-alone-noted-a-claim.md)
 - [One write made a returning waived store unreadable](waived-store-returns.md)
 - [A write that only a waived store had applied stayed there alone](waived-store-tears-write.md)
 - [A waiver's message advised dropping the default store](waiver-advises-impossible-drop.md)
+- [A waived store came back without a write whose key the rebuild had kept](waiver-ends-without-a-proven-write.md)
 - [A token worked again if only a waived store had noted its revocation](waiver-revives-token.md)
+- [Nothing was served while stray graphs could not be repaired](waiver-stops-upgraded-cluster.md)
 - [Deletes ignored `store`, `using-graph-uri` and `delete`](write-parameters-not-heeded.md)
 - [A write just after an upgrade was undone by the repair of stray graphs](writes-before-stray-repair-undone.md)
 - [Writes were refused while only queries overloaded the gateway](writes-refused-at-peak-query-load.md)
 - [Nodes that reached only the ledger's followers could not write](writes-stop-while-cut-from-the-leader.md)
 - [Without the ledger's majority, a write waited twelve seconds](writes-wait-for-dead-ledger.md)
+- [One gateway's wrong clock spoiled the stored sign-on keys](wrong-clock-spoils-sign-on-keys.md)
 - [An XML entity lost its characters beyond U+FFFF](xml-entities-lose-characters.md)
 - [Files of a zip were skipped without notice](zip-files-skipped-without-notice.md)
 - [A damaged zip loaded in part](zip-loads-in-part.md)

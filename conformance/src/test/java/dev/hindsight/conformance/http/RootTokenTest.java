@@ -1,9 +1,8 @@
 package dev.hindsight.conformance.http;
 
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.hindsight.conformance.http.SmallCluster.await;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import dev.hindsight.catalog.Change;
 import dev.hindsight.core.SealedFile;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Revoking root ends the token of a gateway that is down, whatever becomes of its folder. */
 @Timeout(180)
