@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rebuilds in a row, of which the first has not heard every replica. */
 class RestorationTest {
@@ -63,6 +64,15 @@ class RestorationTest {
     assertEquals(
         Set.of(FIRST.id(), SECOND.id()),
         Set.copyOf(ids(rebuild(true, List.of(FIRST, SECOND), behind))));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aWriteThatIsFoundLateKeepsItsPlaceBeforeALaterOne() {
+    ReplicaReport behind = replica(5, FIRST.id(), SECOND.id());
+    rebuild(false, List.of(SECOND), behind);
+    assertEquals(
+        List.of(FIRST.id(), SECOND.id()), ids(rebuild(true, List.of(FIRST, SECOND), behind)));
   }
 
   @Test
