@@ -602,3 +602,6 @@ Each rule was one line of 5093ba66, in one episode with `--nodes 6 --replicas 1 
 | That, and the ledger's skip too | The same | Caught: the second rebuild never worked |
 
 So the command's skip matters only if no node has reached the empty ledger. [The simulation](ledger-simulation.md) has that case: `RandomFaultsTest.noAimedLossOfTheLedgerBreaksAPromise` with `REBUILD_UNHEARD`.
+
+With nothing taken out, just before 23e81201: `unsynced-and-lost-ledger` passed on eight nodes, and so did the seed of `LedgerMishapsTest`. Seed 591 of `ledger-mishap`, on one core, failed 11 Quick and 1 Available.
+`moved-and-lost-ledger` [failed Explicit](bugs/empty-ledger-names-no-store.md), and passed its one repeat after that fix. Neither new kind runs in CI.
