@@ -55,6 +55,19 @@ class GraphStoreTest extends OnSmallCluster {
   }
 
   @Test
+  void aNewGraphHasTheSpellingThatHasAHomeOrElseItsRequests() {
+    String data = SmallCluster.GRAPH_BASE + "/data/";
+    client.send("POST", "/claim?store=b&prefix=" + Client.encode(data + "sant%c3%a9/")).ok();
+    for (String path : List.of("sant%c3%a9/1", "sant%C3%A9/2", "%c3%a9t%c3%a9")) {
+      assertEquals(201, client.send("PUT", "/data/" + path, TURTLE, FIRST).status());
+    }
+    assertEquals(
+        List.of(data + "%c3%a9t%c3%a9", data + "sant%c3%a9/1", data + "sant%c3%a9/2"),
+        client.rows("SELECT DISTINCT ?g { GRAPH ?g { ?s ?p ?o } } ORDER BY ?g"));
+    assertHolds("/data/%C3%A9t%C3%A9", FIRST);
+  }
+
+  @Test
   void aGraphThatWasStoredUnderAnotherSpellingIsStillFound() {
     String named = "/data?graph=" + Client.encode(SmallCluster.GRAPH_BASE + "/data/");
     for (String old : List.of("th%c3%a9~", "thÃ©~", "th%C3%A9%7E")) {

@@ -2,6 +2,7 @@ package dev.hindsight.gateway.routes;
 
 import dev.hindsight.core.Term;
 import dev.hindsight.rdf.TermRules;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -19,31 +20,41 @@ final class GraphPaths {
   private GraphPaths() {}
 
   /**
-   * A new graph is named by the base and the path in the normal form of RFC 3986. One that exists
-   * under a usual other spelling, or under the request's own origin, is the one that is meant. If
-   * several do, the spelling of the request comes first.
+   * A graph that exists under a usual spelling, with the base or the request's own origin, is the
+   * one that is meant. Next comes a name that has a home. Otherwise a new graph is spelled as the
+   * request is, if other clients would find that, and else in the normal form of RFC 3986.
    *
    * @param path has a character for each byte of the request
    */
-  static Term graph(String base, String origin, String path, Predicate<Term> exists) {
+  static Term graph(
+      String base, String origin, String path, Predicate<Term> exists, Predicate<Term> hasHome) {
     String normal = respell(path, GraphPaths::escaped);
-    Term usual = TermRules.iri(base + normal);
+    List<String> usual =
+        List.of(
+            normal,
+            respell(path, unit -> escaped(unit).toLowerCase(Locale.ROOT)),
+            normal.replace("~", "%7E"));
+    Term fresh = TermRules.iri(base + (usual.contains(path) ? path : normal));
+    List<String> spellings = new ArrayList<>(List.of(path));
+    spellings.addAll(usual);
+    spellings.add(respell(path, unit -> unit < 0x80 ? escaped(unit) : Character.toString(unit)));
     List<Term> names =
-        Stream.of(
-                path,
-                normal,
-                respell(path, unit -> escaped(unit).toLowerCase(Locale.ROOT)),
-                respell(path, unit -> unit < 0x80 ? escaped(unit) : Character.toString(unit)),
-                normal.replace("~", "%7E"))
+        spellings.stream()
             .flatMap(spelling -> Stream.of(base + spelling, origin + spelling))
             .distinct()
             .map(Term::iri)
             .toList();
+    // The common request has one name, and asks no store here.
     return names.stream()
-        .filter(name -> !name.equals(usual) && exists.test(name))
+        .filter(name -> !name.equals(fresh) && exists.test(name))
         .findFirst()
-        .filter(other -> names.indexOf(other) < names.indexOf(usual) || !exists.test(usual))
-        .orElse(usual);
+        .filter(other -> names.indexOf(other) < names.indexOf(fresh) || !exists.test(fresh))
+        .or(
+            () ->
+                Stream.concat(Stream.of(fresh), spellings.stream().map(it -> Term.iri(base + it)))
+                    .filter(hasHome)
+                    .findFirst())
+        .orElse(fresh);
   }
 
   private static String escaped(int unit) {

@@ -186,7 +186,11 @@ final class GraphRoutes {
   private Term graphAtPath(Call call) {
     Exchange exchange = call.exchange();
     return GraphPaths.graph(
-        graphBase, exchange.origin(), exchange.path(), graph -> exists(call, graph));
+        graphBase,
+        exchange.origin(),
+        exchange.path(),
+        graph -> exists(call, graph),
+        graph -> call.catalog().home(graph) >= 0);
   }
 
   private Term requiredGraph(Call call) {
