@@ -1,5 +1,10 @@
 package dev.hindsight.copy;
 
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.core.Slice;
+import java.util.List;
+import java.util.Arrays;
+import java.util.BitSet;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Store;
@@ -12,10 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The stores that a copy no longer follows. It cannot empty one store of those that it has merged,
- * so it hides that store's rows, and serves the others until it has a successor. Its copy's lock
- * guards it.
+ * so it hides that store's rows, and serves the others until it has a successor, or has purged
+ * those rows. Its copy's lock guards it.
  */
 final class Abandoned {
+  private static final int BATCH_ROWS = 4096;
+
   /** The prefixes under which hidden rows may have graphs that another store can be given. */
   private final Set<GraphHomes.Claim> prefixes = new HashSet<>();
 
@@ -23,6 +30,12 @@ final class Abandoned {
 
   long stores() {
     return stores;
+  }
+
+  /** For when no hidden row is left. */
+  void clear() {
+    stores = 0;
+    prefixes.clear();
   }
 
   boolean has(int store) {
@@ -69,6 +82,28 @@ final class Abandoned {
         .filter(
             name -> after.home(name) != GraphHomes.NONE && after.home(name) != before.home(name))
         .forEach(name -> stores |= 1L << after.home(name));
+  }
+
+  /** Reads all of a view, and closes it. */
+  static List<Term> graphsIn(ShardView view) {
+    try (view) {
+      BitSet ids = new BitSet();
+      int[] graphs = new int[BATCH_ROWS];
+      ShardView.Cursor cursor = view.cursor();
+      cursor.seekQuads(ShardView.ANY, ShardView.ANY, ShardView.ANY, null);
+      for (int count = BATCH_ROWS; count == BATCH_ROWS; ) {
+        count = cursor.next(null, null, null, graphs, 0, BATCH_ROWS);
+        Arrays.stream(graphs, 0, count).forEach(ids::set);
+      }
+      Slice name = new Slice();
+      return ids.stream()
+          .mapToObj(
+              id -> {
+                view.read(id, name);
+                return name.toTerm();
+              })
+          .toList();
+    }
   }
 
   /** The graphs that may be read at a catalog's version, or null for all. */

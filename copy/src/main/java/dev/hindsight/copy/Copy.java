@@ -1,5 +1,7 @@
 package dev.hindsight.copy;
 
+import java.util.function.Consumer;
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -105,12 +107,16 @@ final class Copy {
     stores = scope.anyStores();
     for (Store each : heard.layout().stores()) {
       if ((stores & each.mask()) != 0) {
-        Lag lag = new Lag(null);
-        lag.add(new Lag.Missing(heard), heard);
-        lags.put(each.id(), lag);
+        lackBase(each.id());
       }
     }
     coverage = Holdings.of(scope, lags);
+  }
+
+  private void lackBase(int id) {
+    Lag lag = new Lag(null);
+    lag.add(new Lag.Missing(heard), heard);
+    lags.put(id, lag);
   }
 
   ServingCopy.State at(long version) {
@@ -201,6 +207,36 @@ final class Copy {
     }
     if (abandoned.stores() != 0 && !inService) {
       end("a store was emptied");
+    }
+  }
+
+  /**
+   * Deletes the hidden rows, so that the abandoned stores are extracted again. It does nothing while
+   * one of them is still being worked on. It blocks; one thread at a time.
+   */
+  void purge(Consumer<List<Term>> clearer) {
+    long hidden;
+    ShardView view;
+    synchronized (this) {
+      hidden = abandoned.stores();
+      Predicate<Term> shown = abandoned.shown(heard);
+      if (shown == null
+          || ended
+          || lags.entrySet().stream().anyMatch(lag -> abandoned.has(lag.getKey()) && lag.getValue().claimed)) {
+        return;
+      }
+      ShardStore open = requireNonNull(store);
+      view = open.view(open.appliedVersion(), shown.negate());
+    }
+    clearer.accept(Abandoned.graphsIn(view));
+    synchronized (this) {
+      // A store that was abandoned meanwhile still has its rows.
+      if (abandoned.stores() == hidden) {
+        abandoned.clear();
+        BitSet.valueOf(new long[] {hidden & stores}).stream().forEach(this::lackBase);
+        coverage = Holdings.of(scope, lags);
+        publish();
+      }
     }
   }
 

@@ -61,6 +61,15 @@ final class CopyCatchUp {
             .toArray(CompletableFuture[]::new));
   }
 
+  /** See {@link Copy#purge}. */
+  synchronized void purge() {
+    try {
+      copy.purge(graphs -> inParts(graphs, some -> ShardChange.of(some, List.of(), List.of())));
+    } catch (HindsightException failure) {
+      LOG.debug("The copy keeps the rows of emptied stores for now: {}", failure.getMessage());
+    }
+  }
+
   private void attempt(int store) {
     try {
       if (copy.position(store) == null) {

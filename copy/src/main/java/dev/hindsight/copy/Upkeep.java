@@ -298,6 +298,7 @@ final class Upkeep implements AutoCloseable {
       stalled = true;
       lending.end();
       held.retire(kept);
+      mendServing();
       return;
     }
     lending.end();
@@ -310,6 +311,16 @@ final class Upkeep implements AutoCloseable {
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start),
         why);
     save();
+  }
+
+  /** With no successor to be had, it takes its emptied stores in again, if it has the room. */
+  private void mendServing() {
+    Kept serving = held.current();
+    if (serving != null
+        && serving.copy().bytes() + held.sizes().bytes(serving.copy().heard(), serving.copy().scope)
+            <= settings.limitBytes()) {
+      serving.catchUp().purge();
+    }
   }
 
   /** Saves the copy in service. */

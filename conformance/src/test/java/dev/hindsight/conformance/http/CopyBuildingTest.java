@@ -76,6 +76,8 @@ class CopyBuildingTest {
       String ofDead = "SELECT ?o { <urn:s> <urn:q> ?o }";
       String ofGraph = "SELECT ?o { GRAPH <http://doc/1> { ?s <urn:p> ?o } }";
       gateway.send("POST", "/load?store=b", TRIPLES, "<urn:s> <urn:q> <urn:o> .").ok();
+      gateway.send("POST", "/load?store=b", TRIPLES, "<urn:s> <urn:shared> <urn:b> .").ok();
+      gateway.send("POST", "/load?store=a", TRIPLES, "<urn:s> <urn:shared> <urn:a> .").ok();
       gateway.send("POST", "/load?store=c", TRIPLES, "<urn:s> <urn:p> <urn:c> .").ok();
       gateway.send("POST", "/claim?store=a&prefix=http://doc/").ok();
       gateway.send("POST", "/load?graph=http://doc/1", TRIPLES, "<urn:s> <urn:p> <urn:old> .").ok();
@@ -96,6 +98,14 @@ class CopyBuildingTest {
           .ok();
       assertEquals(List.of("urn:new"), gateway.rows(ofGraph));
       assertTrue(comesFromACopy(gateway, ofDead, 1));
+
+      // The stores that share a predicate with the dead one come back into the copy.
+      String ofAll = "SELECT ?g ?o { GRAPH ?g { <urn:s> <urn:shared> ?o } }";
+      String target = "/sparql?cache=off&query=" + Client.encode(ofAll);
+      assertTrue(Polling.await(Duration.ofSeconds(60), () -> gateway.get(target).status() == 200));
+      assertEquals(List.of("urn:store:b,urn:b"), gateway.rows(ofAll));
+      assertTrue(comesFromACopy(gateway, ofGraph, 60));
+      assertEquals(List.of("urn:new"), gateway.rows(ofGraph));
     }
   }
 }
