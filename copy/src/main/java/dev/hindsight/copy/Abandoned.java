@@ -1,15 +1,15 @@
 package dev.hindsight.copy;
 
-import dev.hindsight.storage.ShardView;
-import dev.hindsight.core.Slice;
-import java.util.List;
-import java.util.Arrays;
-import java.util.BitSet;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import dev.hindsight.storage.ShardView;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;

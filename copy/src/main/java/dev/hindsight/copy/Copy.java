@@ -1,7 +1,5 @@
 package dev.hindsight.copy;
 
-import java.util.function.Consumer;
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -22,6 +20,7 @@ import dev.hindsight.writer.protocol.ShardBatch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -211,8 +211,8 @@ final class Copy {
   }
 
   /**
-   * Deletes the hidden rows, so that the abandoned stores are extracted again. It does nothing while
-   * one of them is still being worked on. It blocks; one thread at a time.
+   * Deletes the hidden rows, so that the abandoned stores are extracted again. It does nothing
+   * while one of them is still being worked on. It blocks; one thread at a time.
    */
   void purge(Consumer<List<Term>> clearer) {
     long hidden;
@@ -222,7 +222,8 @@ final class Copy {
       Predicate<Term> shown = abandoned.shown(heard);
       if (shown == null
           || ended
-          || lags.entrySet().stream().anyMatch(lag -> abandoned.has(lag.getKey()) && lag.getValue().claimed)) {
+          || lags.entrySet().stream()
+              .anyMatch(lag -> abandoned.has(lag.getKey()) && lag.getValue().claimed)) {
         return;
       }
       ShardStore open = requireNonNull(store);

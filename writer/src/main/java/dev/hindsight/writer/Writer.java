@@ -67,11 +67,20 @@ public final class Writer implements AutoCloseable {
     return write(write, small -> committer.commit(small, _ -> {}, millis, millis, Runnable::run));
   }
 
+  /** For how long {@link #write} waits for a store that cannot be reached. */
+  public static long patienceMillis(Write write) {
+    return isSmall(write) ? Committer.PATIENCE_MILLIS : BulkLoad.PATIENCE_MILLIS;
+  }
+
+  private static boolean isSmall(Write write) {
+    return write.clearedGraphs().size() + write.deletes().size() + write.inserts().size()
+            <= SMALL_QUADS
+        && write.quadBytes() <= SMALL_BYTES;
+  }
+
   private CompletableFuture<Long> write(
       Write write, Function<Write, CompletableFuture<Long>> commitSmall) {
-    if (write.clearedGraphs().size() + write.deletes().size() + write.inserts().size()
-            <= SMALL_QUADS
-        && write.quadBytes() <= SMALL_BYTES) {
+    if (isSmall(write)) {
       return commitSmall
           .apply(write)
           .exceptionallyCompose(

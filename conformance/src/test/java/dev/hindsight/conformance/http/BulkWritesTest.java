@@ -6,6 +6,8 @@ import dev.hindsight.core.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -92,6 +94,23 @@ class BulkWritesTest {
     client.send("PUT", "/data?graph=urn:ofB", "text/turtle", OnSmallCluster.numbered(1500)).ok();
 
     assertEquals(1, statesOfB());
+  }
+
+  @Test
+  void aSmallClearThatWaitsOutAnOutageIsNone() throws IOException {
+    Client uncopied = cluster.gatewayNotCopying("b");
+    String update =
+        "DROP SILENT GRAPH <urn:g>; INSERT DATA { GRAPH <urn:g> { <urn:s> <urn:p> 1 } }";
+    uncopied.send("POST", "/load?store=b", QUADS, quads(1, "urn:g")).ok();
+    cluster.networks.isolate("b");
+    CompletableFuture<Void> healed =
+        CompletableFuture.runAsync(
+            cluster.networks::heal, CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS));
+
+    SmallCluster.await(() -> uncopied.update(update).status() == 200);
+
+    healed.join();
+    assertEquals(0, statesOfB());
   }
 
   @Test

@@ -2,8 +2,6 @@ package dev.hindsight.gateway.write;
 
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.GraphHomes;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
@@ -22,7 +20,7 @@ import java.util.stream.Collectors;
 final class Clearings {
   private Clearings() {}
 
-  static Write counted(Call call, Write write) {
+  static Write counted(Call call, Write write, long patienceMillis) {
     List<Term> graphs = write.clearedGraphs();
     if (write.stores().bulk() != 0 || (graphs.isEmpty() && write.emptiedStores() == 0)) {
       return write;
@@ -36,19 +34,19 @@ final class Clearings {
     BitSet.valueOf(new long[] {write.emptiedStores()}).stream()
         .forEach(store -> cleared.put(store, Dataset.EVERYTHING));
     Map<Integer, Long> quads = new HashMap<>();
-    cleared.forEach((store, dataset) -> quads.put(store, count(call, store, dataset)));
+    cleared.forEach(
+        (store, dataset) -> quads.put(store, count(call, store, dataset, patienceMillis)));
     return write.clearing(quads);
   }
 
-  private static long count(Call call, int store, Dataset dataset) {
-    try {
-      return new Lookups(call, null).countQuads(store, dataset, Write.LEAST_BULK_QUADS);
-    } catch (HindsightException failure) {
-      if (failure.code() != ErrorCode.STORE_UNREACHABLE) {
-        throw failure;
-      }
-      // The commit waits longer for the store than a query does.
-      return Write.LEAST_BULK_QUADS;
-    }
+  /**
+   * It waits for the store as the commit would. A guess would either lose this write's state for a
+   * rollback, or push out that of another.
+   */
+  private static long count(Call call, int store, Dataset dataset, long patienceMillis) {
+    return StorePatience.insist(
+        call,
+        patienceMillis,
+        () -> new Lookups(call, null).countQuads(store, dataset, Write.LEAST_BULK_QUADS));
   }
 }

@@ -320,7 +320,12 @@ public final class Commits {
                         .map(Quad::graph)));
     Write whole =
         conclude(
-            Clearings.counted(call, allowed),
+            Clearings.counted(
+                call,
+                allowed,
+                StorePatience.isLoad(call)
+                    ? BulkLoad.PATIENCE_MILLIS
+                    : Writer.patienceMillis(write)),
             () -> write.inserts().stream().map(Quad::graph),
             pending);
     RequestEvents.note(write, call.exchange());
@@ -371,7 +376,10 @@ public final class Commits {
             () -> Stream.concat(rest.clearedGraphs().stream(), rest.homes().keySet().stream()));
     requireWritable(load.stores());
     Write whole =
-        conclude(Clearings.counted(call, allowed), () -> load.filledGraphs().stream(), pending);
+        conclude(
+            Clearings.counted(call, allowed, BulkLoad.PATIENCE_MILLIS),
+            () -> load.filledGraphs().stream(),
+            pending);
     rightOfWay.give(load.stores(), whole);
     try {
       return decide(() -> load.commit(whole, call.deadline().remainingMillis()));

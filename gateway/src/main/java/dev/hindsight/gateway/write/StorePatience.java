@@ -47,4 +47,26 @@ final class StorePatience {
       call.renewCatalog();
     }
   }
+
+  /** Repeats one read on the call's snapshot, for so long after its store was first missed. */
+  static long insist(Call call, long patienceMillis, LongSupplier read) {
+    for (Long endNanos = null; ; ) {
+      long beganNanos = System.nanoTime();
+      try {
+        return read.getAsLong();
+      } catch (HindsightException failure) {
+        long now = System.nanoTime();
+        endNanos =
+            endNanos == null ? now + TimeUnit.MILLISECONDS.toNanos(patienceMillis) : endNanos;
+        long nextTryMillis = TimeUnit.NANOSECONDS.toMillis(now - beganNanos + 2 * PAUSE_NANOS);
+        if (failure.code() != ErrorCode.STORE_UNREACHABLE
+            || now - endNanos > 0
+            || call.deadline().remainingMillis() < nextTryMillis) {
+          throw failure;
+        }
+      }
+      Fiber.sleepNanos(PAUSE_NANOS);
+      call.exchange().check();
+    }
+  }
 }
