@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.conformance.http.MockServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,12 +74,14 @@ class GatewayMemoryTest {
     socket.setReceiveBufferSize(4096);
     socket.setSoTimeout(300_000);
     socket.connect(new InetSocketAddress("127.0.0.1", heaps.endpoint.base().getPort()));
-    String head =
-        "GET /sparql?query=%s HTTP/1.1\r\nHost: localhost\r\n\r\n"
-            .formatted(Endpoint.encode(query));
-    socket.getOutputStream().write(head.repeat(times).getBytes(US_ASCII));
+    socket.getOutputStream().write(headOf(query).repeat(times).getBytes(US_ASCII));
     String status = new String(socket.getInputStream().readNBytes(12), US_ASCII);
     assertTrue(status.matches("HTTP/1.1 (200|429)"), status);
+  }
+
+  private static String headOf(String query) {
+    return "GET /sparql?query=%s HTTP/1.1\r\nHost: localhost\r\n\r\n"
+        .formatted(Endpoint.encode(query));
   }
 
   private void loadThings(int count) {
@@ -166,6 +170,23 @@ class GatewayMemoryTest {
             });
 
     assertEquals(3, replies.size());
+  }
+
+  @Test
+  void joinsWithAServiceThatNeverAnswersWaitOrAreRefused() throws Exception {
+    loadThings(20_000);
+    try (ServerSocket silent = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress())) {
+      String address = "http://127.0.0.1:" + silent.getLocalPort() + "/";
+      heaps.cluster.command("set", "--allow-address", address);
+      String query = "SELECT * { ?s <urn:in> ?g SERVICE <%s> { ?s ?p ?o } }".formatted(address);
+      for (int i = 0; i < 400; i++) {
+        sockets.add(new Socket("127.0.0.1", heaps.endpoint.base().getPort()));
+        sockets.getLast().getOutputStream().write(headOf(query).getBytes(US_ASCII));
+        Thread.sleep(50);
+      }
+
+      heaps.assertRows(20_000, heaps.patiently(_ -> heaps.select("SELECT * { ?s <urn:in> ?g }")));
+    }
   }
 
   @Test

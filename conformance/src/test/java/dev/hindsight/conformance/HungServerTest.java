@@ -45,6 +45,7 @@ class HungServerTest {
             "--planners=1",
             "--replicas=1",
             "--loops=gateway=1",
+            "--java-options=gateway=-Xmx1500m",
             "--allow-address=" + site.address());
     endpoint = new Endpoint(cluster.gateway());
   }

@@ -82,6 +82,7 @@ final class FreshStarts {
     switch (lack) {
       case MemoryAccount.Spent _ -> position.standAside(() -> awaitMemory(nanos));
       case Recipient.Behind _ -> position.standAside(() -> awaitClient(lack, nanos));
+      case OutsideWaits.Crowded crowded -> position.standAside(() -> awaitShare(crowded, nanos));
       // Its place holds newer requests back from whatever is overloaded.
       default -> sleep(nanos);
     }
@@ -104,6 +105,12 @@ final class FreshStarts {
       }
       sleep(LOOK_NANOS + nanos);
     } while (!exchange.recipient().hasRoom());
+  }
+
+  private void awaitShare(OutsideWaits.Crowded crowded, long nanos) {
+    do {
+      sleep(LOOK_NANOS + nanos);
+    } while (!crowded.isOver());
   }
 
   private void sleep(long nanos) {

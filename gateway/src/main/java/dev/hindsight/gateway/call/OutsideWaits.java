@@ -2,24 +2,48 @@ package dev.hindsight.gateway.call;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.gateway.http.ClientShares;
 import dev.hindsight.gateway.http.Exchange;
-import dev.hindsight.wire.Fiber;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One call's waits for servers outside the cluster, which may never answer. It gives its place in a
- * lane to another during a long one. What bounds such calls is each client's share of them.
+ * lane to another during a long one. What bounds such calls is each client's share of memory.
  */
 final class OutsideWaits implements AutoCloseable {
-  /** Each holds a thread and a connection while it waits. */
-  private static final ClientShares CALLERS = new ClientShares(1024);
+  /** The memory of the calls that have had to wait for long. */
+  private static final ClientShares WAITERS =
+      new ClientShares(MemoryAccount.PROCESS.limitBytes() / 3);
 
+  /** A thread, a connection with its buffers, and the batches of the steps before. */
+  private static final long WAITER_BYTES = 256 << 10;
+
+  /** Each holds a thread, so no heap is large enough for any number. */
+  private static final int MOST_WAITERS = 1024;
+
+  private static final Pattern SERVER = Pattern.compile("(//[^/?#]*).*");
+  private static final int LEAST_WAITERS = 12;
   private static final long BRIEF_MILLIS = 100;
-  private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long LASTING_MILLIS = 2000;
+
+  /** The client has too many requests that wait for the server. */
+  static final class Crowded extends HindsightException {
+    private final transient Route route;
+
+    private Crowded(Route route) {
+      super(ErrorCode.OVERLOADED, "too many requests are waiting for " + route.server);
+      this.route = route;
+    }
+
+    boolean isOver() {
+      return WAITERS.hasRoom(route);
+    }
+  }
 
   /** A server that hangs leaves a client its calls to others. */
   private record Route(Object client, String server) {}
@@ -27,6 +51,7 @@ final class OutsideWaits implements AutoCloseable {
   private final Exchange exchange;
   private final Object client;
   private final Supplier<Runnable> stepAside;
+  private final MemoryAccount.Holding memory;
   private @Nullable Runnable giveBack;
   private Runnable stepBack = () -> {};
 
@@ -35,43 +60,46 @@ final class OutsideWaits implements AutoCloseable {
     this.exchange = exchange;
     this.client = client;
     this.stepAside = stepAside;
+    memory = exchange.memory().hold();
   }
 
   <T> T await(String address, Supplier<T> wait) {
-    Future<?> timer =
-        exchange
-            .loop()
-            .schedule(
-                () -> {
-                  stepBack = stepAside.get();
-                },
-                BRIEF_MILLIS,
-                TimeUnit.MILLISECONDS);
-    try {
-      if (giveBack == null) {
-        giveBack = takeShare(new Route(client, address.replaceFirst("(//[^/?#]*).*", "$1")));
+    Route route = new Route(client, SERVER.matcher(address).replaceFirst("$1"));
+    if (giveBack == null && !exchange.response().isCommitted() && !WAITERS.hasRoom(route)) {
+      Crowded refusal = new Crowded(route);
+      if (exchange.mayRefuse()) {
+        // An operator could take a mere exception for a cue to move to disk, and go on.
+        exchange.interrupt(refusal);
       }
+      throw refusal;
+    }
+    memory.resize(WAITER_BYTES);
+    Future<?> brief = after(BRIEF_MILLIS, () -> settleDown(route));
+    Future<?> lasting = after(LASTING_MILLIS, exchange.memory()::linger);
+    try {
       return wait.get();
     } finally {
-      timer.cancel(false);
+      brief.cancel(false);
+      lasting.cancel(false);
       stepBack.run();
       stepBack = () -> {};
+      memory.close();
     }
   }
 
-  private Runnable takeShare(Route route) {
-    while (!CALLERS.hasRoom(route)) {
-      if (exchange.mayRefuse()) {
-        // An operator could take a mere exception for a cue to move to disk, and go on.
-        exchange.interrupt(
-            new HindsightException(
-                ErrorCode.OVERLOADED, "too many requests are waiting for " + route.server));
-      } else {
-        Fiber.sleepNanos(LOOK_NANOS);
-      }
-      exchange.check();
-    }
-    return CALLERS.hold(route, 1);
+  private Future<?> after(long millis, Runnable task) {
+    return exchange.loop().schedule(task, millis, TimeUnit.MILLISECONDS);
+  }
+
+  /** It counts against its client's share from now until it ends. */
+  private void settleDown(Route route) {
+    close();
+    long pool = WAITERS.poolBytes();
+    giveBack =
+        WAITERS.hold(
+            route,
+            Math.clamp(exchange.memory().chargedBytes(), pool / MOST_WAITERS, pool / LEAST_WAITERS));
+    stepBack = stepAside.get();
   }
 
   @Override

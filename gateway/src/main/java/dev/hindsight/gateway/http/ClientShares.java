@@ -26,7 +26,7 @@ public final class ClientShares {
     this.poolBytes = poolBytes;
   }
 
-  long poolBytes() {
+  public long poolBytes() {
     return poolBytes;
   }
 

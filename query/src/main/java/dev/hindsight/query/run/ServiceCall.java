@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.core.Terms;
@@ -85,10 +86,17 @@ final class ServiceCall {
     recall();
     BitSet joined = new BitSet();
     if (whole == null) {
-      Round round = new Round(ServiceRequest.of(run, input, names, slots));
-      while (round.ask()) {
-        if (!round.passOn(input, joined, sink)) {
-          return false;
+      List<ServiceRequest> requests = ServiceRequest.of(run, input, names, slots);
+      // Not reserved by the run, which forgets its reservations along with its terms.
+      try (MemoryAccount.Holding held = run.account().open()) {
+        held.resize(
+            requests.stream().mapToLong(ServiceRequest::bytes).sum()
+                + (long) Integer.BYTES * input.size() * input.columns().length);
+        Round round = new Round(requests);
+        while (round.ask()) {
+          if (!round.passOn(input, joined, sink)) {
+            return false;
+          }
         }
       }
     }

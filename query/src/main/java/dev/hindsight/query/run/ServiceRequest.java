@@ -17,6 +17,11 @@ import java.util.stream.IntStream;
  * @param rowsOfKeys for each key, the rows of the input that have it
  */
 record ServiceRequest(RemoteService.Keys keys, List<int[]> rowsOfKeys) {
+  /** A key's list and its array of rows; and a term, besides its text. */
+  private static final int KEY_BYTES = 128;
+
+  private static final int TERM_BYTES = 48;
+
   /** Which variables a row binds, and which to blank nodes. */
   private record Form(List<String> variables, BitSet blanks) {}
 
@@ -63,6 +68,14 @@ record ServiceRequest(RemoteService.Keys keys, List<int[]> rowsOfKeys) {
 
   int size() {
     return rowsOfKeys.size();
+  }
+
+  long bytes() {
+    return (long) KEY_BYTES * size()
+        + keys.rows().stream()
+            .flatMap(List::stream)
+            .mapToLong(term -> TERM_BYTES + term.bytes().length)
+            .sum();
   }
 
   ServiceRequest part(int from, int to) {
