@@ -98,7 +98,8 @@ final class OutsideWaits implements AutoCloseable {
     giveBack =
         WAITERS.hold(
             route,
-            Math.clamp(exchange.memory().chargedBytes(), pool / MOST_WAITERS, pool / LEAST_WAITERS));
+            Math.clamp(
+                exchange.memory().chargedBytes(), pool / MOST_WAITERS, pool / LEAST_WAITERS));
     stepBack = stepAside.get();
   }
 
