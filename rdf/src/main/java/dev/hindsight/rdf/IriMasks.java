@@ -19,16 +19,18 @@ import java.util.regex.Pattern;
  */
 final class IriMasks {
   private static final char MASK = '~';
-
-  /** Stands for an empty path or reference, which Titanium resolves wrongly. */
-  private static final String NOTHING = MASK + "-";
-
-  private static final Pattern MASKS = Pattern.compile(MASK + "(\\p{XDigit}{4})|[/#]" + NOTHING);
-  private static final Pattern WITHOUT_PATH =
-      Pattern.compile("^([^:/?#]++:)?//[^/?#]++(?<=\\p{Alnum})(?!/)");
+  private static final Pattern MASKS = Pattern.compile(MASK + "(\\p{XDigit}{4})");
 
   /** What follows is no scheme's or prefix's colon. */
   private static final Pattern PAST_SCHEME = Pattern.compile("[^:/?#]*+[/?#]");
+
+  private static final Pattern WITHOUT_PATH = Pattern.compile("^([^:/?#]++:)?//[^/?#]++(?!/)");
+
+  /** The marks of {@link #maskBase}. */
+  private static final Pattern BASE_MARKS = Pattern.compile("/~-|~[()]");
+
+  /** The same with the fragment between them, which no reference inherits. */
+  private static final Pattern NOT_INHERITED = Pattern.compile("/~-|#~\\(.*?~\\)");
 
   private static final String ALWAYS_MASKED = MASK + "%<>\"{}|^`\\";
   private static final JsonProvider JSON = JsonProvider.provider();
@@ -37,7 +39,7 @@ final class IriMasks {
 
   static JsonValue mask(JsonValue json) {
     return JsonLdContexts.withTerms(
-        map(json, IriMasks::mask, IriMasks::maskValue),
+        map(json, IriMasks::mask, IriMasks::maskValue, IriMasks::maskBase),
         (_, definition) -> unmaskMapping(definition));
   }
 
@@ -45,8 +47,6 @@ final class IriMasks {
   private static JsonValue unmaskMapping(JsonValue definition) {
     return switch (definition) {
       case JsonString iri when Keywords.matchForm(unmask(iri.getString())) -> unmask(iri);
-      // With it, a term is a prefix if the vocabulary ends like one.
-      case JsonString iri when unmask(iri.getString()).isEmpty() -> unmask(iri);
       case JsonObject expanded ->
           JsonTrees.withMembers(
               expanded,
@@ -59,20 +59,25 @@ final class IriMasks {
   }
 
   static JsonValue unmask(JsonValue json) {
-    return map(json, IriMasks::unmask, IriMasks::unmask);
+    return map(json, IriMasks::unmask, IriMasks::unmask, base -> unmask(BASE_MARKS.matcher(base).replaceAll("")));
   }
 
   /** An id such as {@code @alice} looks like a future keyword, and would be dropped. */
   private static String maskValue(String text) {
-    if (text.isEmpty()) {
-      return "#" + NOTHING;
-    }
     return Keywords.matchForm(text) && !Keywords.contains(text)
         ? maskOf('@') + text.substring(1)
         : mask(text);
   }
 
-  static String mask(String text) {
+  /**
+   * Titanium resolves wrongly against an empty path, so that gets a stand-in. It also passes a
+   * base's fragment on to an empty reference, so that is marked.
+   */
+  static String maskBase(String base) {
+    return WITHOUT_PATH.matcher(mask(base)).replaceFirst("$0/~-").replaceFirst("#(.*)", "#~($1~)");
+  }
+
+  private static String mask(String text) {
     boolean relative = !TermRules.isAbsolute(text);
     int fragment = text.indexOf('#');
     boolean pastScheme = relative && PAST_SCHEME.matcher(text).lookingAt();
@@ -80,10 +85,7 @@ final class IriMasks {
     for (int at = 0; at < text.length(); at++) {
       char unit = text.charAt(at);
       boolean misplaced =
-          unit == '['
-              || unit == ']'
-              || (unit == '#' && at > fragment)
-              || (unit == ':' && (at == 0 || pastScheme));
+          unit == '[' || unit == ']' || (unit == '#' && at > fragment) || (unit == ':' && (at == 0 || pastScheme));
       if (ALWAYS_MASKED.indexOf(unit) >= 0
           || Character.isSpaceChar(unit)
           || Character.isISOControl(unit)
@@ -93,7 +95,7 @@ final class IriMasks {
         masked.append(unit);
       }
     }
-    return WITHOUT_PATH.matcher(masked).replaceFirst("$0/" + NOTHING);
+    return masked.length() == text.length() ? text : masked.toString();
   }
 
   private static String maskOf(char unit) {
@@ -104,25 +106,23 @@ final class IriMasks {
     return text.indexOf(MASK) < 0
         ? text
         : MASKS
-            .matcher(text)
+            .matcher(NOT_INHERITED.matcher(text).replaceAll(""))
             .replaceAll(
                 mask ->
-                    mask.group(1) == null
-                        ? ""
-                        : Matcher.quoteReplacement(
-                            Character.toString(HexFormat.fromHexDigits(mask.group(1)))));
+                    Matcher.quoteReplacement(
+                        Character.toString(HexFormat.fromHexDigits(mask.group(1)))));
   }
 
   private static JsonValue map(
-      JsonValue json, UnaryOperator<String> ofKey, UnaryOperator<String> ofValue) {
+      JsonValue json, UnaryOperator<String> ofKey, UnaryOperator<String> ofValue, UnaryOperator<String> ofBase) {
     return switch (json) {
       case JsonString string -> {
         String mapped = ofValue.apply(string.getString());
         yield mapped.equals(string.getString()) ? json : JSON.createValue(mapped);
       }
-      case JsonArray array -> JsonTrees.withItems(array, item -> map(item, ofKey, ofValue));
+      case JsonArray array -> JsonTrees.withItems(array, item -> map(item, ofKey, ofValue, ofBase));
       case JsonObject object ->
-          JsonTrees.withMembers(object, ofKey, (_, value) -> map(value, ofKey, ofValue));
+          JsonTrees.withMembers(object, ofKey, (key, value) -> map(value, ofKey, key.equals(Keywords.BASE) ? ofBase : ofValue, ofBase));
       default -> json;
     };
   }

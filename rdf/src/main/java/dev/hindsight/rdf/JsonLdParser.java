@@ -79,7 +79,7 @@ final class JsonLdParser implements RdfQuadConsumer {
     // Otherwise a statement with a bad IRI would be dropped.
     made.setUriValidation(UriValidationPolicy.None);
     if (document.base() != null) {
-      made.setBase(URI.create(IriMasks.mask(document.base())));
+      made.setBase(URI.create(IriMasks.maskBase(document.base())));
     }
     return made;
   }

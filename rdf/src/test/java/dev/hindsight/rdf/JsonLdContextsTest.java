@@ -64,6 +64,26 @@ class JsonLdContextsTest {
     assertEquals("@unknown", reading.object().text());
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[{'@vocab': 'http://v#'}, {'@vocab': ''}], 'p': 1",
+        "{'@vocab': 'http://v#', 'p': {'@type': ''}}, 'p': 'x'",
+        "{'x': {'@id': 'http://v', '@prefix': true}, 'x:/p': {'@id': 'http://v/p'}}, 'http://v#p': 1",
+        "{'@base': 'http://v#old', '@vocab': ''}, '#p': 1"
+      })
+  void anEmptyPathOrReferenceInAContextIsNoError(String rest) {
+    assertEquals(List.of("http://v#p"), predicates("{'@context': " + rest + "}"));
+  }
+
+  @Test
+  void aBaseInAJsonLiteralKeepsItsText() {
+    String literal = "{'@base':'http://v#old'}";
+    assertEquals(
+        literal.replace('\'', '"'),
+        read("{'urn:p': {'@type': '@json', '@value': " + literal + "}}").object().text());
+  }
+
   @Test
   void aKeyIsAppendedToTheVocabularyWhateverEitherHolds() {
     assertEquals(
