@@ -59,7 +59,11 @@ final class IriMasks {
   }
 
   static JsonValue unmask(JsonValue json) {
-    return map(json, IriMasks::unmask, IriMasks::unmask, base -> unmask(BASE_MARKS.matcher(base).replaceAll("")));
+    return map(
+        json,
+        IriMasks::unmask,
+        IriMasks::unmask,
+        base -> unmask(BASE_MARKS.matcher(base).replaceAll("")));
   }
 
   /** An id such as {@code @alice} looks like a future keyword, and would be dropped. */
@@ -85,7 +89,10 @@ final class IriMasks {
     for (int at = 0; at < text.length(); at++) {
       char unit = text.charAt(at);
       boolean misplaced =
-          unit == '[' || unit == ']' || (unit == '#' && at > fragment) || (unit == ':' && (at == 0 || pastScheme));
+          unit == '['
+              || unit == ']'
+              || (unit == '#' && at > fragment)
+              || (unit == ':' && (at == 0 || pastScheme));
       if (ALWAYS_MASKED.indexOf(unit) >= 0
           || Character.isSpaceChar(unit)
           || Character.isISOControl(unit)
@@ -114,7 +121,10 @@ final class IriMasks {
   }
 
   private static JsonValue map(
-      JsonValue json, UnaryOperator<String> ofKey, UnaryOperator<String> ofValue, UnaryOperator<String> ofBase) {
+      JsonValue json,
+      UnaryOperator<String> ofKey,
+      UnaryOperator<String> ofValue,
+      UnaryOperator<String> ofBase) {
     return switch (json) {
       case JsonString string -> {
         String mapped = ofValue.apply(string.getString());
@@ -122,7 +132,11 @@ final class IriMasks {
       }
       case JsonArray array -> JsonTrees.withItems(array, item -> map(item, ofKey, ofValue, ofBase));
       case JsonObject object ->
-          JsonTrees.withMembers(object, ofKey, (key, value) -> map(value, ofKey, key.equals(Keywords.BASE) ? ofBase : ofValue, ofBase));
+          JsonTrees.withMembers(
+              object,
+              ofKey,
+              (key, value) ->
+                  map(value, ofKey, key.equals(Keywords.BASE) ? ofBase : ofValue, ofBase));
       default -> json;
     };
   }

@@ -22,7 +22,9 @@ import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Graphs keep their stores through replacements, drops, backups and old catalogs. */
 @Timeout(180)
@@ -479,6 +482,28 @@ class GraphHomesTest {
       }
       insert(target, "", "urn:doc:later").ok();
       assertEquals(List.of(1L, 3L), List.of(quadsOf(target, "a"), quadsOf(target, "b")));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void soAreThoseOfATokenThatCannotSeeTheOthersGraph() throws Exception {
+    insert(client, "store=a", "urn:doc:ofA").ok();
+    client.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
+    Client root = cluster.gateway("root", List.of(), List.of()).token("root");
+    try (SmallCluster second = new SmallCluster(folder.resolve("second"))) {
+      Client target = second.gateway();
+      List<Integer> statuses = new ArrayList<>();
+      for (String store : List.of("b", "a")) {
+        String order = "{\"name\": \"of-%1$s\", \"read\": [\"%1$s\"]}".formatted(store);
+        String secret =
+            root.send("POST", "/tokens", "application/json", order).json().get("token").asText();
+        Path token = Files.writeString(folder.resolve("token"), secret);
+        Path saved = folder.resolve("saved-" + store);
+        statuses.add(run(root.url(), "backup", "--token-file", token, "--store", store, saved));
+        statuses.add(run(target.url(), "restore", "--store", store, saved));
+      }
+      assertEquals(List.of(0, 0, 0, 0), statuses);
     }
   }
 
