@@ -490,6 +490,7 @@ class GraphHomesTest {
   void soAreThoseOfATokenThatCannotSeeTheOthersGraph() throws Exception {
     insert(client, "store=a", "urn:doc:ofA").ok();
     client.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
+    insert(client, "", "urn:doc:ofB").ok();
     Client root = cluster.gateway("root", List.of(), List.of()).token("root");
     try (SmallCluster second = new SmallCluster(folder.resolve("second"))) {
       Client target = second.gateway();
