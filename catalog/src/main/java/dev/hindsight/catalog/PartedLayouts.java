@@ -32,6 +32,16 @@ public final class PartedLayouts {
         taken |= store.mask();
       }
     }
+    for (Shard shard : other.shards()) {
+      // A store that is added again gets its old id.
+      if (shard.id() >= present.shards().size()
+          && shard.parent() == Shard.NO_PARENT
+          && !shard.isDropped()
+          && shard.store() < present.stores().size()
+          && present.shardsOf(shard.store()).isEmpty()) {
+        taken |= 1L << shard.store();
+      }
+    }
     if (taken == 0) {
       return present;
     }
@@ -52,6 +62,27 @@ public final class PartedLayouts {
     Map<String, String> addresses = new TreeMap<>(other.addresses());
     addresses.putAll(present.addresses());
     return new Layout(present.epoch(), all, shards, addresses);
+  }
+
+  /**
+   * The one with the higher epoch, unless the other cannot have come from the present one. It is
+   * then of a lost history, whose epochs say nothing.
+   */
+  public static Layout later(Layout present, Layout other) {
+    return other.epoch() > present.epoch()
+            && other.shards().size() >= present.shards().size()
+            && present.shards().stream()
+                .allMatch(shard -> mayBecome(shard, other.shard(shard.id())))
+        ? other
+        : present;
+  }
+
+  private static boolean mayBecome(Shard shard, Shard later) {
+    return shard.store() == later.store()
+        && shard.fromKey() == later.fromKey()
+        && shard.toKey() == later.toKey()
+        && (later.retired() || !shard.retired())
+        && (later.isDropped() || !shard.isDropped());
   }
 
   /** The epoch in which a store last got other shards or voters. */

@@ -234,13 +234,11 @@ public final class LedgerRebuild {
   private Layout presentLayout(Map<String, Answer> answers, Dossier newest) {
     boolean parted = newest.hasWaivers();
     return Stream.concat(
-            Stream.of(newest.layout()),
+            parted ? Stream.empty() : Stream.of(layout),
             answers.values().stream()
                 .filter(answer -> !parted || answer.dossier().isInWaiver())
                 .map(Answer::layout))
-        .reduce(
-            parted ? newest.layout() : layout,
-            (best, other) -> other.epoch() > best.epoch() ? other : best);
+        .reduce(newest.layout(), PartedLayouts::later);
   }
 
   private boolean isWaived(int shard) {

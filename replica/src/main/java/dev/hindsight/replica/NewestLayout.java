@@ -1,6 +1,7 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.PartedLayouts;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Testimony;
@@ -16,6 +17,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Finds the layout that a {@link LedgerRebuild} must start from. The one that an operator's folder
@@ -52,11 +55,20 @@ public final class NewestLayout {
           "the replicas that answer are empty, so the data may be on %s: start them, or name them with --without"
               .formatted(String.join(", ", unheard)));
     }
+    // Marks rise from one history to the next, and epochs only within one.
+    Layout present = layoutOfHighest(network, heard, testimony -> testimony.mark().version());
+    return Stream.of(noted, layoutOfHighest(network, heard, Testimony::layoutEpoch))
+        .reduce(present, PartedLayouts::later);
+  }
+
+  private static Layout layoutOfHighest(
+      Network network, Map<String, Testimony> heard, ToLongFunction<Testimony> measure) {
     return heard.entrySet().stream()
-        .filter(answer -> answer.getValue().layoutEpoch() > noted.epoch())
-        .max(Map.Entry.comparingByValue(Comparator.comparingLong(Testimony::layoutEpoch)))
-        .map(newest -> layoutOn(network, newest.getKey()))
-        .orElse(noted);
+        .max(
+            Map.Entry.comparingByValue(
+                Comparator.comparingLong(measure).thenComparingLong(Testimony::layoutEpoch)))
+        .map(highest -> layoutOn(network, highest.getKey()))
+        .orElse(Layout.EMPTY);
   }
 
   private static Layout layoutOn(Network network, String node) {

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.conformance.TestFolders;
 import dev.hindsight.core.Folders;
@@ -19,7 +20,9 @@ import dev.hindsight.ledger.Waivers;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.replica.LedgerRebuild;
+import dev.hindsight.replica.NewestLayout;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -188,6 +191,41 @@ class LoneWitnessTest {
       endWaiver(cluster);
       assertEquals(Set.of("far"), catalog(cluster).layout().addresses().keySet());
       assertEquals(numbers, cluster.gateway().rows("SELECT ?o { ?s <urn:p> ?o }"));
+    }
+  }
+
+  @Test
+  void theLayoutOfAStoreThatWasWaivedAndDroppedMisleadsNoRebuild() throws Exception {
+    Layout lost;
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      cluster.gateway();
+      cluster.networks.isolate("a");
+      haveNoted(cluster);
+      TestFolders.copy(folder.resolve("ledger"), folder.resolve("old"));
+      for (int shard : List.of(2, 3, 4)) {
+        LostHistoryTest.amend(cluster.ledger(), new LayoutChange.SplitShard(shard));
+      }
+      SmallCluster.await(() -> Files.exists(folder.resolve("b/shard-9")));
+      lost = catalog(cluster).layout();
+    }
+    putLedgerBack();
+    Layout present;
+    try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
+      admin(cluster).override(Set.of("b"));
+      LostHistoryTest.amend(cluster.ledger(), new LayoutChange.DropStore("b"));
+      LostHistoryTest.amend(cluster.ledger(), new LayoutChange.SplitShard(0));
+      haveNoted(cluster);
+      SmallCluster.await(() -> Files.exists(folder.resolve("a/shard-5")));
+      present = catalog(cluster).layout();
+    }
+    Folders.delete(folder.resolve("ledger"));
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Network operator = cluster.networks.start("rebuilder");
+      Layout newest = NewestLayout.among(operator, List.of("a", "b"), SmallCluster.LAYOUT);
+      LedgerRebuild.run(operator, List.of("hub"), lost, LedgerRebuild.Absent.NONE, List.of());
+      assertEquals(present.shards(), newest.shards());
+      assertEquals(present.liveStores(), catalog(cluster).layout().liveStores());
+      assertEquals(present.shards().size(), catalog(cluster).layout().shards().size());
     }
   }
 
