@@ -26,6 +26,7 @@ final class LanePosition implements Congestion {
   private final List<ShapeCosts.Meter> meters = new ArrayList<>(1);
   private Lane.@Nullable Ticket ticket;
   private Lane.@Nullable Ticket uploadTicket;
+  private Lane.@Nullable Ticket rivalsTurn;
   private @Nullable OutsideWaits outside;
   private long timeoutMillis;
   private boolean light;
@@ -193,7 +194,8 @@ final class LanePosition implements Congestion {
               client,
               () -> {
                 leaveOthers();
-                return requireNonNull(ticket).stepAside();
+                // Rivals that ran meanwhile would only spoil its attempt, and a turn is short.
+                return ticket == rivalsTurn ? () -> {} : requireNonNull(ticket).stepAside();
               });
     }
     return outside.await(address, wait);
@@ -293,6 +295,7 @@ final class LanePosition implements Congestion {
   boolean takeTurn(Lane lane, long mostNanos) {
     boolean waited = moveTo(lane);
     Lane.Ticket turn = requireNonNull(ticket);
+    rivalsTurn = turn;
     exchange.loop().schedule(turn::moveOn, mostNanos, TimeUnit.NANOSECONDS);
     return waited;
   }

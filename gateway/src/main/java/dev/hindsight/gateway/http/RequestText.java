@@ -35,6 +35,7 @@ final class RequestText {
   private long likelyBytes;
   private long readBytes;
   private long readBefore;
+  private long heldBefore;
 
   RequestText(Exchange exchange) {
     this.exchange = exchange;
@@ -145,7 +146,15 @@ final class RequestText {
     }
     hold(text.size());
     own.begun();
+    watch = exchange.loop().scheduleWithFixedDelay(() -> settle(own), 1, 1, TimeUnit.SECONDS);
     return text.toArray();
+  }
+
+  /** One that holds its text alone has yet to be parsed, or waits to begin again. */
+  private void settle(TextQueue.Place own) {
+    long now = exchange.memory().heldBytes();
+    own.settle(now == heldBefore && now > held.bytes());
+    heldBefore = now;
   }
 
   private long timeoutMillis() {

@@ -2,7 +2,9 @@ package dev.hindsight.gateway.http;
 
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.RequestMemory;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -25,6 +27,7 @@ final class TextQueue {
   private final ClientShares backlog;
 
   private final LinkedHashSet<Place> waiting = new LinkedHashSet<>();
+  private final Map<Object, Long> atWorkByClient = new HashMap<>();
   private long atWorkBytes;
 
   TextQueue(long accountBytes) {
@@ -32,8 +35,15 @@ final class TextQueue {
     backlog = new ClientShares(accountBytes / 6);
   }
 
-  /** Texts leave a part of the account to answers, and only small ones pass the eldest waiter. */
+  /**
+   * Texts leave a part of the account to answers, and only small ones pass the eldest waiter. A
+   * client that has little at work has some more room, so that it need not wait for another's.
+   */
   private boolean isTurnOf(Place place) {
+    if (atWorkByClient.getOrDefault(place.client, 0L) + place.wantedBytes <= accountBytes / 16
+        && atWorkBytes + place.wantedBytes <= accountBytes / 4 * 3) {
+      return true;
+    }
     boolean behind =
         !waiting.isEmpty() && waiting.getFirst() != place && place.wantedBytes > accountBytes / 256;
     long aheadBytes = atWorkBytes + (behind ? waiting.getFirst().wantedBytes : 0);
@@ -50,8 +60,7 @@ final class TextQueue {
   private synchronized boolean tryStart(Place place) {
     if (isTurnOf(place) && (place.memory.tryExpect(place.wantedBytes) || atWorkBytes == 0)) {
       waiting.remove(place);
-      place.workBytes = place.wantedBytes;
-      atWorkBytes += place.workBytes;
+      count(place, place.wantedBytes);
       return true;
     }
     if (waiting.add(place)) {
@@ -62,8 +71,15 @@ final class TextQueue {
 
   private synchronized void remove(Place place) {
     waiting.remove(place);
-    atWorkBytes -= place.workBytes;
-    place.workBytes = 0;
+    count(place, 0);
+  }
+
+  private synchronized void count(Place place, long bytes) {
+    long more = bytes - place.workBytes;
+    place.workBytes = bytes;
+    atWorkBytes += more;
+    atWorkByClient.put(place.client, atWorkByClient.getOrDefault(place.client, 0L) + more);
+    atWorkByClient.remove(place.client, 0L);
   }
 
   /** Where one request's text stands. For its event loop. */
@@ -114,6 +130,14 @@ final class TextQueue {
     /** Takes it out of the backlog. */
     void begun() {
       weigh(0);
+    }
+
+    /** Counts what it holds in place of the guess, for as long as it has stopped growing. */
+    void settle(boolean settled) {
+      if (settled) {
+        memory.expectNothing();
+      }
+      count(this, settled ? Math.min(wantedBytes, memory.heldBytes()) : wantedBytes);
     }
 
     @Override

@@ -147,6 +147,25 @@ class CallTest extends OnOneCall {
   }
 
   @Test
+  void anUpdateKeepsItsTurnAmongRivalsWhileItWaitsForAnotherServer() throws Exception {
+    Lane rivals = admission.contended(0);
+
+    String answer =
+        ask(
+            call -> {
+              call.takeTurn(rivals, PATIENT_NANOS);
+              return call.awaitServer(
+                  "http://127.0.0.1/",
+                  () -> {
+                    Fiber.sleepNanos(500_000_000);
+                    return rivals.running();
+                  });
+            });
+
+    assertEquals("1", answer);
+  }
+
+  @Test
   void aWriteDoesNotQueueWithQueries() throws Exception {
     fill(lane(Admission.Kind.LIGHT));
     kind = Admission.Kind.WRITE;

@@ -40,6 +40,25 @@ class TextQueueTest {
   }
 
   @Test
+  void oneClientsTextsThatNeverEndStopNoModestTextOfAnother() {
+    List<Boolean> begun = Stream.generate(() -> approaching("a", MIB).tryBegin()).limit(20).toList();
+    assertFalse(begun.getLast());
+
+    assertTrue(approaching("b", MIB).tryBegin());
+  }
+
+  @Test
+  void aTextThatHasStoppedGrowingCountsForWhatItHolds() {
+    TextQueue.Place first = approaching("a", 10 * MIB);
+    TextQueue.Place second = approaching("b", 10 * MIB);
+    assertTrue(first.tryBegin());
+    assertFalse(second.tryBegin());
+
+    first.settle(true);
+    assertTrue(second.tryBegin());
+  }
+
+  @Test
   void aClientsBacklogRefusesItsOwnNextTextUnlessThatIsSlow() {
     List<TextQueue.Place> backlog =
         Stream.generate(() -> approaching("a", 8 * MIB)).limit(6).toList();
