@@ -122,14 +122,23 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
     return Math.max(total, advanceBytes);
   }
 
+  /** Changes what it holds, and gives the change in its charge. */
+  private synchronized long change(long more) {
+    long total = held.addAndGet(more);
+    return charge(total) - charge(total - more);
+  }
+
   @Override
   boolean take(long more, long ownerBytes) {
-    long total = held.addAndGet(more);
-    long beyond = charge(total) - charge(total - more);
+    long beyond = change(more);
     boolean granted =
-        beyond == 0 || root.take(beyond, charge(total)) || (answering && root.takeUrgently(beyond));
-    if (!granted) {
-      held.addAndGet(-more);
+        beyond == 0
+            || root.take(beyond, chargedBytes())
+            || (answering && root.takeUrgently(beyond));
+    // They differ only if the advance has ended meanwhile.
+    long unbooked = granted ? 0 : beyond + change(-more);
+    if (unbooked != 0) {
+      root.book(unbooked);
     }
     recount();
     return granted;
@@ -137,8 +146,7 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
 
   @Override
   void book(long change) {
-    long total = held.addAndGet(change);
-    root.book(charge(total) - charge(total - change));
+    root.book(change(change));
     recount();
   }
 
@@ -148,12 +156,17 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
     expectNothing();
   }
 
-  /** Gives up what was set aside and is not in use. */
+  /** Gives up what was set aside and is not in use. A worker may be charging it meanwhile. */
   public void expectNothing() {
     if (advanceBytes > 0) {
-      root.book(held.get() - charge(held.get()));
-      advanceBytes = 0;
+      root.book(-endAdvance());
       recount();
     }
+  }
+
+  private synchronized long endAdvance() {
+    long unused = chargedBytes() - held.get();
+    advanceBytes = 0;
+    return unused;
   }
 }

@@ -41,7 +41,8 @@ class TextQueueTest {
 
   @Test
   void oneClientsTextsThatNeverEndStopNoModestTextOfAnother() {
-    List<Boolean> begun = Stream.generate(() -> approaching("a", MIB).tryBegin()).limit(20).toList();
+    List<Boolean> begun =
+        Stream.generate(() -> approaching("a", MIB).tryBegin()).limit(20).toList();
     assertFalse(begun.getLast());
 
     assertTrue(approaching("b", MIB).tryBegin());

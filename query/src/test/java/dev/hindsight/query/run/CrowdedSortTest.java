@@ -20,7 +20,8 @@ class CrowdedSortTest {
 
   @ParameterizedTest
   @ValueSource(ints = {17, 11, 8})
-  void aSortFinishesInTheLittleRoomThatOthersLeave(int room, @TempDir Path folder, @TempDir Path scratch) {
+  void aSortFinishesInTheLittleRoomThatOthersLeave(
+      int room, @TempDir Path folder, @TempDir Path scratch) {
     List<Term> texts =
         IntStream.range(100_000, 160_000).mapToObj(i -> Term.string(i + "x".repeat(400))).toList();
     Term name = Term.iri("urn:x:g0");
