@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.ledger.KeyTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -135,6 +137,31 @@ class BackupKeysTest {
       succeeds("restore", url, "--store=b", folder.resolve("b"));
       assertEquals(first, send(cluster, 2, "b").text());
       assertEquals(1, quads(cluster));
+    }
+  }
+
+  @Test
+  void restoredKeysPushOutNoneOfTheClustersOwn(@TempDir Path folder) throws IOException {
+    try (TestCluster cluster = TestCluster.up("--stores=a,b", "--nodes=1", "--replicas=1")) {
+      write(cluster, 1, "b");
+      Random random = new Random(1);
+      byte[] keys = new byte[16_384 * KeyTable.BARE_KEY_BYTES];
+      for (int part = 0; part < 16; part++) {
+        random.nextBytes(keys);
+        new Endpoint(cluster.gateway())
+            .send("POST", "/keys?store=a", keys, "Content-Type", "application/octet-stream")
+            .succeeded();
+      }
+      write(cluster, 2, "b");
+      write(cluster, 1, "b");
+      assertEquals(2, quads(cluster));
+
+      succeeds("backup", "--url=" + cluster.gateway(), folder.resolve("all"));
+    }
+    try (TestCluster fresh = TestCluster.up("--stores=a,b", "--nodes=1", "--replicas=1")) {
+      succeeds("restore", "--url=" + fresh.gateway(), folder.resolve("all"));
+      write(fresh, 1, "b");
+      assertEquals(2, quads(fresh));
     }
   }
 

@@ -9,6 +9,7 @@ import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.RestoredKeys;
 import dev.hindsight.ledger.SharedKeys;
 import dev.hindsight.wire.Fiber;
 import java.util.BitSet;
@@ -85,7 +86,7 @@ final class KeyRoutes {
     call.exchange().outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
     Outcome outcome =
         Fiber.await(
-            call.backend().ledger().submit(new Command.Remember(KeyTable.ofBare(keys, stores))));
+            call.backend().ledger().submit(new Command.Remember(RestoredKeys.ofBare(keys, stores))));
     if (outcome instanceof Outcome.Unwitnessed unsafe) {
       throw new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN, unsafe.message());
     }

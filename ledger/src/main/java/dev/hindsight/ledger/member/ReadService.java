@@ -173,7 +173,7 @@ final class ReadService {
     return CompletableFuture.supplyAsync(
         () ->
             new Encoder()
-                .bytes(machine.read(state -> state.keysAfter(Mark.NONE)).upTo(version))
+                .bytes(machine.read(state -> state.keysToSave()).upTo(version))
                 .toBytes());
   }
 

@@ -128,6 +128,11 @@ public final class LedgerState {
     return new KeyTable(now, all, books.settled.keysAfter(all ? -1 : had.version()));
   }
 
+  /** The idempotency keys for a backup. */
+  public KeyTable keysToSave() {
+    return new KeyTable(Mark.NONE, true, books.settled.keysToSave());
+  }
+
   public ShardCommits commits(int shard, long afterVersion) {
     if (!books.shards.has(shard)) {
       throw new HindsightException(ErrorCode.NOT_FOUND, "there is no shard " + shard);

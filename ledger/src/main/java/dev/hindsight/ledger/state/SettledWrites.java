@@ -9,6 +9,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.RestoredKeys;
 import dev.hindsight.ledger.SharedKeys;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -16,9 +17,12 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,16 +57,28 @@ final class SettledWrites {
     }
   }
 
-  private record KeyUse(long version, long fingerprint, long stores) {
+  /**
+   * @param marked the version, or its complement for one of the {@link RestoredKeys}
+   */
+  private record KeyUse(long marked, long fingerprint, long stores) {
+    long version() {
+      return Math.max(marked, ~marked);
+    }
+
     KeyUse and(long more) {
-      return new KeyUse(version, fingerprint, stores | more);
+      return new KeyUse(marked, fingerprint, stores | more);
     }
   }
 
   /** Oldest first: the version of a commit, or the complement of the version at an abort. */
   private final SequencedMap<WriteId, Long> ids = new LinkedHashMap<>();
 
-  private final SequencedMap<KeyHash, KeyUse> keys = new LinkedHashMap<>();
+  /** The keys of this cluster's writes, oldest first. */
+  private final SequencedMap<KeyHash, KeyUse> own = new LinkedHashMap<>();
+
+  /** Those from backups. They have a limit of their own, so they push out none of the others. */
+  private final SequencedMap<KeyHash, KeyUse> restored = new LinkedHashMap<>();
+
   private final ArrayDeque<Long> versionsAtTicks = new ArrayDeque<>();
   private long floor;
 
@@ -93,13 +109,13 @@ final class SettledWrites {
   }
 
   private @Nullable Outcome outcomeOfForm(String key) {
-    KeyUse use = key.isEmpty() ? null : keys.get(KeyHash.of(key));
+    KeyUse use = key.isEmpty() ? null : find(KeyHash.of(key));
     if (use == null) {
       return null;
     }
     long fingerprint = fingerprint(key);
     if (use.fingerprint == fingerprint) {
-      return new Outcome.Duplicate(use.version);
+      return new Outcome.Duplicate(use.version());
     }
     int stores = SharedKeys.storesOf(use.fingerprint, fingerprint);
     if (stores == 0) {
@@ -107,7 +123,7 @@ final class SettledWrites {
     }
     // Only the restore of a whole cluster gives a key no stores.
     return use.stores == 0 || Long.bitCount(use.stores) >= stores
-        ? new Outcome.Duplicate(use.version)
+        ? new Outcome.Duplicate(use.version())
         : Outcome.Refused.invalid(
             ("the write with this Idempotency-Key may have changed %d stores, and was restored in only %d;"
                     + " restore the others from a backup that has it, or send their part with a"
@@ -130,24 +146,44 @@ final class SettledWrites {
   void used(String forms, long version, long stores) {
     String key = Command.Commit.formsOf(forms).getFirst();
     KeyHash hash = KeyHash.of(key);
-    KeyUse known = keys.get(hash);
+    KeyUse known = find(hash);
     used(hash, new KeyUse(version, fingerprint(key), stores | (known == null ? 0 : known.stores)));
   }
 
   /** Those that were used after a version, as a {@link KeyTable} has them. */
   byte[] keysAfter(long version) {
+    return table(
+        Stream.of(restored, own)
+            .flatMap(
+                keys ->
+                    keys.reversed().entrySet().stream()
+                        .takeWhile(key -> key.getValue().version() > version)
+                        .toList()
+                        .reversed()
+                        .stream()),
+        KeyUse::marked);
+  }
+
+  /** As many as a restore can keep, with no marks. Restored ones count as the older. */
+  byte[] keysToSave() {
+    int surplus = Math.max(0, restored.size() + own.size() - REMEMBERED_KEYS);
+    return table(all().skip(surplus), KeyUse::version);
+  }
+
+  private Stream<Map.Entry<KeyHash, KeyUse>> all() {
+    return Stream.concat(restored.entrySet().stream(), own.entrySet().stream());
+  }
+
+  private static byte[] table(
+      Stream<Map.Entry<KeyHash, KeyUse>> keys, ToLongFunction<KeyUse> version) {
     Encoder out = new Encoder();
-    keys.reversed().entrySet().stream()
-        .takeWhile(key -> key.getValue().version > version)
-        .toList()
-        .reversed()
-        .forEach(
-            key ->
-                out.fixed(key.getKey().high)
-                    .fixed(key.getKey().low)
-                    .fixed(key.getValue().version)
-                    .fixed(key.getValue().fingerprint)
-                    .fixed(key.getValue().stores));
+    keys.forEach(
+        key ->
+            out.fixed(key.getKey().high)
+                .fixed(key.getKey().low)
+                .fixed(version.applyAsLong(key.getValue()))
+                .fixed(key.getValue().fingerprint)
+                .fixed(key.getValue().stores));
     return out.toBytes();
   }
 
@@ -157,7 +193,7 @@ final class SettledWrites {
     for (int left = table.length / KeyTable.KEY_BYTES; left > 0; left--) {
       KeyHash key = new KeyHash(in.fixed(), in.fixed());
       KeyUse use = new KeyUse(version.applyAsLong(in.fixed()), in.fixed(), in.fixed());
-      KeyUse known = keys.getOrDefault(key, use);
+      KeyUse known = Objects.requireNonNullElse(find(key), use);
       // A backup of one store only supposes that a key with no stores is of that one.
       boolean supposed = known.stores == 0 && known.fingerprint != use.fingerprint;
       used(key, supposed ? known : known.and(use.stores));
@@ -165,10 +201,26 @@ final class SettledWrites {
   }
 
   private void used(KeyHash key, KeyUse use) {
-    keys.put(key, use);
-    if (keys.size() > REMEMBERED_KEYS) {
-      keys.pollFirstEntry();
+    (use.marked < 0 ? own : restored).remove(key);
+    tableOf(use).put(key, use);
+    if (restored.size() > REMEMBERED_KEYS) {
+      restored.pollFirstEntry();
     }
+    if (own.size() > REMEMBERED_KEYS) {
+      long forgotten = own.pollFirstEntry().getValue().version();
+      while (!restored.isEmpty() && restored.firstEntry().getValue().version() < forgotten) {
+        restored.pollFirstEntry();
+      }
+    }
+  }
+
+  private SequencedMap<KeyHash, KeyUse> tableOf(KeyUse use) {
+    return use.marked < 0 ? restored : own;
+  }
+
+  private @Nullable KeyUse find(KeyHash key) {
+    KeyUse use = own.get(key);
+    return use == null ? restored.get(key) : use;
   }
 
   void aborted(WriteId id, long version) {
@@ -198,19 +250,18 @@ final class SettledWrites {
   void encode(Encoder out) {
     out.number(floor).list(versionsAtTicks, Encoder::number).number(ids.size());
     ids.forEach((id, version) -> id.encode(out.signed(version)));
-    out.number(keys.size());
-    keys.forEach(
-        (key, use) ->
-            out.fixed(key.high).fixed(key.low).number(use.version).fixed(use.fingerprint));
+    out.number(restored.size() + own.size());
+    all().forEach(key -> out.fixed(key.getKey().high).fixed(key.getKey().low).number(key.getValue().marked).fixed(key.getValue().fingerprint));
   }
 
   /** Each format adds only to the end of a snapshot. */
   void encodeStores(Encoder out) {
-    keys.values().forEach(use -> out.fixed(use.stores));
+    all().forEach(key -> out.fixed(key.getValue().stores));
   }
 
   void decodeStores(Decoder in) {
-    keys.replaceAll((_, use) -> use.and(in.fixed()));
+    restored.replaceAll((_, use) -> use.and(in.fixed()));
+    own.replaceAll((_, use) -> use.and(in.fixed()));
   }
 
   static SettledWrites decode(Decoder in) {
@@ -222,7 +273,9 @@ final class SettledWrites {
       settled.ids.put(WriteId.decode(in), version);
     }
     for (int left = in.count(); left > 0; left--) {
-      settled.keys.put(new KeyHash(in.fixed(), in.fixed()), new KeyUse(in.number(), in.fixed(), 0));
+      KeyHash key = new KeyHash(in.fixed(), in.fixed());
+      KeyUse use = new KeyUse(in.number(), in.fixed(), 0);
+      settled.tableOf(use).put(key, use);
     }
     return settled;
   }

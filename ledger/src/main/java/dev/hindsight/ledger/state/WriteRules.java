@@ -265,7 +265,8 @@ final class WriteRules {
   Outcome remember(byte[] keys) {
     long version = books.catalog.version() + 1;
     books.catalog = books.catalog.skippedTo(version, Map.of());
-    books.settled.remember(keys, _ -> version);
+    // Earlier releases logged keys without the mark, and those still count as the cluster's own.
+    books.settled.remember(keys, given -> given < 0 ? ~version : version);
     books.facts.keyed(version);
     return new Outcome.Committed(version, List.of());
   }
