@@ -102,9 +102,9 @@ final class LoadIntake {
 
   /** Passes on what the sinks still hold. It blocks. */
   void close() {
-    // However small, a replacement is a bulk write, so that it can be rolled back.
+    // However small, a replacement or a restore is a bulk write, so that it can be rolled back.
     if (bulk != null
-        || mode == UploadedFiles.Mode.REPLACE_GRAPH
+        || rest.stores().bulk() != 0
         || mode == UploadedFiles.Mode.REPLACE_STORE) {
       sinks.forEach(sink -> sink.feed().close());
     }

@@ -1,0 +1,9 @@
+# A small restore of all stores kept no state for a rollback
+
+Status: fixed
+
+- **Found by** a tester of the stores.
+- **How it showed.** After a whole `restore` of a few quads, no replica had a kept state, though the manual calls a restore a bulk write.
+- **Cause.** It is a load that replaces nothing, so only its size counted.
+- **Fix.** A load with `keep-labels` that names no store and deletes nothing is a bulk write in each store that it writes to.
+- **Test.** `SmallRestoreTest`
