@@ -1,5 +1,6 @@
 package dev.hindsight.cli.admin;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
@@ -11,6 +12,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.AccessNews;
 import dev.hindsight.gateway.access.Policy;
+import dev.hindsight.ledger.Waivers;
 import dev.hindsight.node.NodeControl;
 import dev.hindsight.node.NodeReport;
 import dev.hindsight.node.Polling;
@@ -98,7 +100,22 @@ final class Changer implements AutoCloseable {
     return node;
   }
 
+  /** Refuses a change that must wait for a waiver's end, before anything is done towards it. */
+  void requireAllowed(LayoutChange change) {
+    Waivers.requireAllowed(Fiber.await(operator.ledger().snapshot()), change);
+  }
+
+  /** No copy of a waived store would catch up. */
+  private void requireNotWaived(Shard shard) {
+    Catalog catalog = Fiber.await(operator.ledger().snapshot());
+    Store store = catalog.layout().store(shard.store());
+    if ((Waivers.in(catalog) & store.mask()) != 0) {
+      throw new HindsightException(ErrorCode.STORE_UNREACHABLE, Waivers.explain(store));
+    }
+  }
+
   String spawnFor(Shard shard) throws IOException {
+    requireNotWaived(shard);
     Layout layout = operator.layout();
     String store = layout.store(shard.store()).name();
     return spawn(RolePlacement.replicaPrefix(store, numberOf(shard, layout)), Role.REPLICA).name();
@@ -117,6 +134,7 @@ final class Changer implements AutoCloseable {
   /** The node starts to fetch the shard. Many copies can be on their way at once. */
   void beginCopy(Shard shard, String node) throws IOException {
     requireReplicaNode(node);
+    requireNotWaived(shard);
     if (!shard.nodes().contains(node)) {
       place(new LayoutChange.AddFollower(shard.id(), node), List.of(node));
     }

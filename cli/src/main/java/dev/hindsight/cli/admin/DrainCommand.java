@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.node.NodeReport;
 import dev.hindsight.node.config.ClusterConfig;
@@ -82,6 +83,7 @@ final class DrainCommand extends ChangeCommand {
   private void moveAll(Changer changer) throws IOException {
     for (Shard shard : held(changer)) {
       if (shard.voters().contains(name)) {
+        changer.requireAllowed(new LayoutChange.DropNode(shard.id(), name));
         String target = target(changer, shard, shard.voters());
         Usage.require(target != null, "no other node can take a copy; add one");
         changer.beginCopy(current(changer, shard), requireNonNull(target));

@@ -53,7 +53,9 @@ final class StoreCommands {
     void change(Changer changer) throws IOException {
       Topology.of(List.of(name), shards, replicas, 1);
       // A trial on a copy of the layout refuses a bad name before any process starts.
-      changer.operator().layout().with(new LayoutChange.AddStore(name, List.of(List.of("trial"))));
+      LayoutChange trial = new LayoutChange.AddStore(name, List.of(List.of("trial")));
+      changer.operator().layout().with(trial);
+      changer.requireAllowed(trial);
       Usage.require(on.isEmpty() || on.size() >= replicas, "--on needs a node for each replica");
       on.forEach(changer::requireReplicaNode);
       List<List<String>> voters = new ArrayList<>();
