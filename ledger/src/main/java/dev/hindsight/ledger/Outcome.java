@@ -37,7 +37,7 @@ public sealed interface Outcome {
   /** It has this version, but no store could note that, or not the one that it concerns. */
   record Unwitnessed(long version) implements Outcome {
     public String message() {
-      return "it is in force as version %d, but not yet safe without the ledger: no store answers that could note it"
+      return "it is in force as version %d, but not yet safe without the ledger: no store answers that could note it, or not the one that it concerns"
           .formatted(version);
     }
   }

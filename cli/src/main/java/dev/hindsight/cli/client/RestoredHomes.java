@@ -43,14 +43,14 @@ final class RestoredHomes {
     this.client = client;
     this.only = only;
     this.progress = progress;
-    present =
-        Backup.of(
-            0,
-            0,
-            Backup.readable(client.json(client.request("/stores"))),
-            MissingNode.getInstance());
+    present = listHomes(client);
     savedHomes = backup.homes();
     presentHomes = present.homes();
+  }
+
+  private static Backup listHomes(GatewayClient client) throws IOException {
+    return Backup.of(
+        0, 0, Backup.readable(client.json(client.request("/stores"))), MissingNode.getInstance());
   }
 
   /** Whether a graph of the data is restored. It refuses one that would get another home. */
@@ -130,7 +130,7 @@ final class RestoredHomes {
                     .forEach(graph -> want(graph, store)));
     try {
       for (Map.Entry<String, Set<String>> each : toPlace.entrySet()) {
-        place(each.getKey(), each.getValue());
+        placeAll(each.getKey(), each.getValue());
       }
       for (Map.Entry<String, String> claim : claims) {
         client.json(
@@ -152,6 +152,27 @@ final class RestoredHomes {
     requireNotElsewhere(graph, store);
     if (presentHomes.apply(graph) == null) {
       toPlace.computeIfAbsent(store, _ -> new LinkedHashSet<>()).add(graph);
+    }
+  }
+
+  /**
+   * A store that is down cannot confirm its names, though they are in force. That is enough for a
+   * store that is not restored: the one that is notes them with its claim.
+   */
+  private void placeAll(String store, Set<String> graphs) throws IOException {
+    while (!graphs.isEmpty()) {
+      try {
+        place(store, graphs);
+        return;
+      } catch (HindsightException failure) {
+        if (only == null || only.equals(store) || failure.code() != ErrorCode.WRITE_OUTCOME_UNKNOWN) {
+          throw failure;
+        }
+        Function<String, @Nullable String> homes = listHomes(client).homes();
+        if (!graphs.removeIf(graph -> store.equals(homes.apply(graph)))) {
+          throw failure;
+        }
+      }
     }
   }
 
