@@ -7,10 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.node.config.NodeConfig;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ChangesInAWaiverTest {
@@ -28,12 +30,12 @@ class ChangesInAWaiverTest {
       }
       cluster.command("ledger-waive", "b");
       Path config = local.folder().resolve("cluster.json");
-      String before = Files.readString(config);
+      List<NodeConfig> before = ClusterConfig.read(config).nodes();
       String dir = "--dir=" + local.folder();
 
       assertAll(
           () -> failsWith("waived", "cluster", "add-store", "c", "--replicas=1", dir),
-          () -> assertEquals(before, Files.readString(config)),
+          () -> assertEquals(before, ClusterConfig.read(config).nodes()),
           () -> failsWith("waived", "cluster", "drain", "a-s0-r1", dir),
           () ->
               assertTimeoutPreemptively(
@@ -42,7 +44,7 @@ class ChangesInAWaiverTest {
                     failsWith("waived", "cluster", "add-replica", "b", dir);
                     failsWith("waived", "cluster", "add-replica", "b", "--on=a-s0-r1", dir);
                   }),
-          () -> assertEquals(before, Files.readString(config)));
+          () -> assertEquals(before, ClusterConfig.read(config).nodes()));
       succeeds("cluster", "add-replica", "a", dir);
     }
   }

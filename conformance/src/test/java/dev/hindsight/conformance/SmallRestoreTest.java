@@ -12,8 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SmallRestoreTest {
   @Test
-  void aWholeRestoreOfAFewQuadsKeepsAStateForARollback(@TempDir Path folder)
-      throws IOException {
+  void aWholeRestoreOfAFewQuadsKeepsAStateForARollback(@TempDir Path folder) throws IOException {
     try (TestCluster cluster = TestCluster.up("--stores=a,b", "--nodes=1", "--replicas=1")) {
       String url = "--url=" + cluster.gateway();
       succeeds("update", url, "INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:p> 1 } }");
@@ -24,7 +23,9 @@ class SmallRestoreTest {
       try (Stream<Path> files = Files.walk(cluster.local().folder())) {
         assertEquals(
             1,
-            files.filter(file -> Files.isDirectory(file) && file.resolveSibling("").endsWith("kept")).count());
+            files
+                .filter(file -> Files.isDirectory(file) && file.resolveSibling("").endsWith("kept"))
+                .count());
       }
       cluster.command("up");
 

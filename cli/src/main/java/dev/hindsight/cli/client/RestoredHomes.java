@@ -165,7 +165,9 @@ final class RestoredHomes {
         place(store, graphs);
         return;
       } catch (HindsightException failure) {
-        if (only == null || only.equals(store) || failure.code() != ErrorCode.WRITE_OUTCOME_UNKNOWN) {
+        if (only == null
+            || only.equals(store)
+            || failure.code() != ErrorCode.WRITE_OUTCOME_UNKNOWN) {
           throw failure;
         }
         Function<String, @Nullable String> homes = listHomes(client).homes();

@@ -86,7 +86,9 @@ final class KeyRoutes {
     call.exchange().outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
     Outcome outcome =
         Fiber.await(
-            call.backend().ledger().submit(new Command.Remember(RestoredKeys.ofBare(keys, stores))));
+            call.backend()
+                .ledger()
+                .submit(new Command.Remember(RestoredKeys.ofBare(keys, stores))));
     if (outcome instanceof Outcome.Unwitnessed unsafe) {
       throw new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN, unsafe.message());
     }

@@ -103,9 +103,7 @@ final class LoadIntake {
   /** Passes on what the sinks still hold. It blocks. */
   void close() {
     // However small, a replacement or a restore is a bulk write, so that it can be rolled back.
-    if (bulk != null
-        || rest.stores().bulk() != 0
-        || mode == UploadedFiles.Mode.REPLACE_STORE) {
+    if (bulk != null || rest.stores().bulk() != 0 || mode == UploadedFiles.Mode.REPLACE_STORE) {
       sinks.forEach(sink -> sink.feed().close());
     }
   }

@@ -145,7 +145,10 @@ public final class UploadedFiles {
       rest = rest.withHomes(Map.of(graph, commits.store().name()));
     }
     boolean restoresAll =
-        mode == Mode.ADD && !deleting && call.parameters().one("store") == null && keepsLabels(call);
+        mode == Mode.ADD
+            && !deleting
+            && call.parameters().one("store") == null
+            && keepsLabels(call);
     if (mode == Mode.REPLACE_GRAPH || restoresAll) {
       rest = rest.bulkIn(Query.ALL_STORES);
     }

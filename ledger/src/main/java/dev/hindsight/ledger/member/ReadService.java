@@ -9,7 +9,6 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Dossier;
-import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.protocol.Feed;
 import dev.hindsight.ledger.protocol.Introduction;
@@ -172,9 +171,7 @@ final class ReadService {
     }
     return CompletableFuture.supplyAsync(
         () ->
-            new Encoder()
-                .bytes(machine.read(state -> state.keysToSave()).upTo(version))
-                .toBytes());
+            new Encoder().bytes(machine.read(state -> state.keysToSave()).upTo(version)).toBytes());
   }
 
   CompletableFuture<byte[]> layout(Decoder in) {

@@ -251,7 +251,13 @@ final class SettledWrites {
     out.number(floor).list(versionsAtTicks, Encoder::number).number(ids.size());
     ids.forEach((id, version) -> id.encode(out.signed(version)));
     out.number(restored.size() + own.size());
-    all().forEach(key -> out.fixed(key.getKey().high).fixed(key.getKey().low).number(key.getValue().marked).fixed(key.getValue().fingerprint));
+    all()
+        .forEach(
+            key ->
+                out.fixed(key.getKey().high)
+                    .fixed(key.getKey().low)
+                    .number(key.getValue().marked)
+                    .fixed(key.getValue().fingerprint));
   }
 
   /** Each format adds only to the end of a snapshot. */
