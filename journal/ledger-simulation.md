@@ -34,6 +34,23 @@ A gateway's refusal to read a waived store is in `gateway`, which the simulation
 [A write acknowledged by a later commit](bugs/ack-by-a-later-commit.md), [a query that outlived a rebuild](bugs/waiting-query-outlives-rebuild.md), [a waived shard ended at one copy](bugs/rebuild-ends-waived-shard.md),
 [a rebuild from an old layout](bugs/rebuild-from-old-layout-empties-stores.md), three mistakes in [the holds](bugs/waived-store-tears-write.md), and [facts that only a waived store noted](bugs/waived-store-alone-noted-a-claim.md), which is open.
 
+## Further seeds
+
+`RandomFaultsTest` runs seeds 0 to 99. Seeds 1,000 to 4,999 failed 16 times. With the fixes below they fail 5 times, and seeds 5,000 to 6,999 fail 6 times, each of which failed before too.
+A fix shifts a seed's later draws, so a seed that passes proves nothing. `LossScenesTest` and `RestorationTest` play the causes step by step.
+
+| Cause | Of the first 4,000 | Of all 6,000, after the fixes |
+|---|---|---|
+| [A lost commit that replicas had heard of](bugs/replica-applies-a-lost-link.md) | 1 | 0 |
+| [A split's halves miss restored commits](bugs/split-misses-restored-commits.md) | 2 | 0 |
+| [A left-out replica misleads a rebuild](bugs/left-out-replica-misleads-a-rebuild.md) | 5 | 0 |
+| [A key that only a waived store kept](bugs/waived-store-alone-kept-a-key.md) | 1 | 0 |
+| [A version that the roll call did not hear of](bugs/cold-start-gives-an-unheard-version-again.md), open | 4 | 4 |
+| [A write found late follows a later one](bugs/held-write-passes-a-later-one.md), open | 3 | 5 |
+| [A rebuild rests on one replica](bugs/rebuild-rests-on-one-replica.md), open | 0 | 2 |
+
+Under the simulation's earlier draws, seed 172 tore a write by the first cause of the left-out replica, and seed 438 is the write found late. No check was wrong.
+
 ## On real clusters
 
 - 70,000 keyed writes, a lost ledger and a rebuild: of 7,450 repeats each got its first version, and none applied again.

@@ -165,10 +165,15 @@ public final class Layout {
         line.forEach(each -> empty.add(each.id()));
       }
     }
+    return withBirths(empty, 0);
+  }
+
+  /** For a rebuild. These shards inherit from their parents at another version. */
+  public Layout withBirths(Set<Integer> ids, long version) {
     return new Layout(
         epoch,
         stores,
-        shards.stream().map(each -> empty.contains(each.id()) ? each.bornEmpty() : each).toList(),
+        shards.stream().map(each -> ids.contains(each.id()) ? each.bornAt(version) : each).toList(),
         addresses);
   }
 

@@ -49,9 +49,9 @@ public record Shard(
         id, store, fromKey, toKey, List.of(), List.of(), epoch, parent, bornVersion, true);
   }
 
-  /** As if its parent had never been written, so that it has nothing to inherit. */
-  Shard bornEmpty() {
-    return new Shard(id, store, fromKey, toKey, voters, followers, epoch, parent, 0, retired);
+  /** As if this were its parent's last commit. At 0 it has nothing to inherit. */
+  Shard bornAt(long version) {
+    return new Shard(id, store, fromKey, toKey, voters, followers, epoch, parent, version, retired);
   }
 
   /** Whether its store was dropped. That counts as its last commit. */

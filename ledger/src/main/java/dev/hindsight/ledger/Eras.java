@@ -18,6 +18,12 @@ public final class Eras {
   /** An operator's command skips this many versions, past any that were lost unseen. */
   public static final long GAP = 1_000_000_000;
 
+  /**
+   * A write commits within fewer versions of its beginning. A rebuild's new version for it differs
+   * from its first by a multiple of this, so a later rebuild can tell the first.
+   */
+  public static final long STRIDE = 1 << 20;
+
   private static final String KEY = "eras/v1";
   private static final int REMEMBERED = 256;
 

@@ -40,10 +40,10 @@ public record KeyTable(Mark through, boolean all, byte[] keys) {
   }
 
   /**
-   * Its keys, after those of another table whose writes changed no store. Any other key of that
-   * table may be of a write that was dropped.
+   * Its keys, after those of another table whose writes changed no store, or one of the waived
+   * ones. Any other key of that table may be of a write that was dropped.
    */
-  public byte[] withStorelessOf(KeyTable other) {
+  public byte[] withUndroppedOf(KeyTable other, long waived) {
     Set<ByteBuffer> own =
         IntStream.range(0, keys.length / KEY_BYTES)
             .mapToObj(this::name)
@@ -51,7 +51,8 @@ public record KeyTable(Mark through, boolean all, byte[] keys) {
     long[] stores = storesOf(other.keys);
     Encoder out = new Encoder();
     IntStream.range(0, stores.length)
-        .filter(key -> stores[key] == 0 && !own.contains(other.name(key)))
+        .filter(key -> stores[key] == 0 || (stores[key] & waived) != 0)
+        .filter(key -> !own.contains(other.name(key)))
         .forEach(key -> out.raw(other.keys, key * KEY_BYTES, KEY_BYTES));
     out.raw(keys, 0, keys.length);
     return out.toBytes();

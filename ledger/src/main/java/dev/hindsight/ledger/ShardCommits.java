@@ -46,7 +46,16 @@ public record ShardCommits(
   }
 
   /** One commit of a shard, and the one before it. */
-  public record Link(long version, long previous, WriteId id) {}
+  public record Link(long version, long previous, WriteId id) {
+    /** The version that its write had before any rebuild gave it another. */
+    public long firstVersion() {
+      return id.begin() + Math.floorMod(version - id.begin(), Eras.STRIDE);
+    }
+
+    public boolean isRenumbered() {
+      return version > firstVersion();
+    }
+  }
 
   /**
    * Whether a staged batch can never commit after {@code lastCommit}. A replica that has applied

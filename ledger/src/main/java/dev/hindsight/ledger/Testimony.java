@@ -10,7 +10,8 @@ import java.util.Set;
  *
  * @param layoutEpoch of the newest layout that it has ever been given
  * @param mark the furthest that it has noted
- * @param applied by shard, the last commit in each folder that it has opened
+ * @param applied by shard, the last commit in each folder that it has opened, or a later one that
+ *     its replica has been told to apply
  * @param filling the shards whose folders began empty and have not caught up since. They may have
  *     lost commits, so they vouch for nothing
  */

@@ -37,6 +37,7 @@ final class Backlog {
   private long bytes;
   private long applied;
   private long newest;
+  private volatile long lastLinked;
 
   Backlog(ShardDisk disk, Timers timers) {
     this.timers = timers;
@@ -53,6 +54,11 @@ final class Backlog {
   /** Whether a commit is known to exist that has not been applied. */
   boolean isBehind() {
     return newest > applied;
+  }
+
+  /** The last commit whose link has come, or 0. For any thread. */
+  long lastLinked() {
+    return lastLinked;
   }
 
   boolean holdsBatches() {
@@ -92,6 +98,7 @@ final class Backlog {
       return;
     }
     heardOf(link.version());
+    lastLinked = Math.max(link.version(), lastLinked);
     linksByPrevious.put(link.previous(), link);
     if (linksByPrevious.size() > MAX_LINKS) {
       linksByPrevious.pollLastEntry();

@@ -73,7 +73,7 @@ final class HostedShard {
     if (current != null && reborn) {
       current
           .replica()
-          .stop(new HindsightException(ErrorCode.NOT_READY, "a rebuild has started it empty"));
+          .stop(new HindsightException(ErrorCode.NOT_READY, "a rebuild has moved its start"));
     } else if (current != null) {
       current.replica().place(next);
     }
@@ -89,10 +89,10 @@ final class HostedShard {
     return stopped;
   }
 
-  /** The last commit in the folder, or -1 until that has been opened. */
-  long applied() {
+  /** See {@link Replica#furthest}. It is -1 until the folder has been opened. */
+  long furthest() {
     Life current = life;
-    return current == null ? appliedWhenClosed : current.disk().applied();
+    return current == null ? appliedWhenClosed : current.replica().furthest();
   }
 
   /** See {@link DataFolders#isFilling}. */

@@ -219,8 +219,8 @@ final class Hosting implements AutoCloseable {
     Set<Integer> filling = new HashSet<>();
     for (int shard = 0; shard < shards.length; shard++) {
       HostedShard hosted = get(shard);
-      if (hosted != null && hosted.applied() >= 0) {
-        applied.put(shard, hosted.applied());
+      if (hosted != null && hosted.furthest() >= 0) {
+        applied.put(shard, hosted.furthest());
         if (hosted.isFilling()) {
           filling.add(shard);
         }

@@ -93,12 +93,18 @@ record Inventory(
         survey.contents() && survey.keysAfter() - disk.applied() > Eras.GAP / 2
             ? 0
             : survey.keysAfter();
+    long applied = disk.applied();
     disk.readLog(
         entry -> {
           entry.updateStaged(staged);
           if (entry instanceof LogEntry.Applied(Commit commit)) {
             strays.addAll(straysOf(commit, survey.reached()));
-            if (sought.contains(commit.link().id())) {
+            // A rebuild's commits may have been applied only up to this one.
+            boolean endsOnRenumbered =
+                survey.contents()
+                    && commit.link().version() == applied
+                    && commit.link().isRenumbered();
+            if (sought.contains(commit.link().id()) || endsOnRenumbered) {
               recent.add(commit.link());
             }
             if (commit.link().version() > keysAfter && !commit.batch().idempotencyKey().isEmpty()) {
@@ -110,7 +116,6 @@ record Inventory(
             }
           }
         });
-    long applied = disk.applied();
     Inventory inventory =
         new Inventory(
             new ReplicaReport(shard, applied, recent, staged.keySet(), List.copyOf(keys)),

@@ -225,7 +225,8 @@ public final class LedgerRebuild {
                     mark,
                     dossier.drops(),
                     List.copyOf(absent.stores()),
-                    keys.withStorelessOf(requireNonNullElse(ofHomes.keys(), KeyTable.NONE)))),
+                    keys.withUndroppedOf(
+                        requireNonNullElse(ofHomes.keys(), KeyTable.NONE), dossier.waived()))),
         reports);
     return (long) staged.size() - committed.size();
   }

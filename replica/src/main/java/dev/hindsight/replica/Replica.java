@@ -175,6 +175,14 @@ final class Replica {
     }
   }
 
+  /**
+   * The last commit that it has applied, or will apply without asking once it has those before. A
+   * ledger that lacks it must not give that version out again.
+   */
+  long furthest() {
+    return Math.max(disk.applied(), state == State.ENDED ? 0 : backlog.lastLinked());
+  }
+
   /** Whether a query that needs this commit can be answered now. It takes no lock. */
   boolean hasApplied(long commit) {
     return readable >= commit;

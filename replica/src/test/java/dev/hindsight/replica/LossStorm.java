@@ -189,7 +189,7 @@ final class LossStorm {
     }
   }
 
-  private void check() {
+  void check() {
     Catalog catalog = ledger.catalog();
     Map<Shard, List<Commit>> data = new LinkedHashMap<>();
     for (Shard shard : catalog.layout().shards()) {
@@ -329,7 +329,7 @@ final class LossStorm {
     operate();
   }
 
-  private void tidy(String name) {
+  void tidy(String name) {
     SimulatedNode node = nodes.get(name);
     if (node.isUp()) {
       node.evict();

@@ -267,7 +267,7 @@ final class SimulatedNode {
         (shard, folder) -> {
           if (hostedEpoch >= 0 && folder.disk != null) {
             applied.put(
-                shard, folder.host.dead ? reopened(folder).applied() : folder.disk.applied());
+                shard, folder.host.dead ? reopened(folder).applied() : folder.replica.furthest());
           }
           if (folder.filling && !folder.isServing() && storm.keeps(Rule.FILLING)) {
             filling.add(shard);

@@ -40,12 +40,6 @@ public record Restoration(
   private static final int MOST_KEYS = 100_000;
 
   /**
-   * A write commits within fewer versions of its beginning. A new version for it differs from its
-   * first by a multiple of this, so a later rebuild can tell the first.
-   */
-  private static final long STRIDE = 1 << 20;
-
-  /**
    * With every commit that some replica applied.
    *
    * @param contents the graphs and, by {@code load}, the predicates and namespaces that replicas
@@ -86,29 +80,48 @@ public record Restoration(
         copies.stream()
             .flatMap(copy -> copy.staged().stream())
             .collect(Collectors.toCollection(HashSet::new));
-    copies.forEach(copy -> copy.recent().forEach(applied -> open.remove(applied.id())));
     Map<WriteId, Long> heldAfter = new HashMap<>();
     holds.stream()
         .filter(hold -> hold.shard() == shard)
         .forEach(hold -> heldAfter.put(hold.id(), hold.after()));
+    // A held write's first version is in the log of a replica that the shard went on without.
+    copies.stream()
+        .flatMap(copy -> copy.recent().stream())
+        .filter(
+            applied ->
+                applied.version() <= heldAfter.getOrDefault(applied.id(), Long.MAX_VALUE)
+                    || applied.isRenumbered())
+        .forEach(applied -> open.remove(applied.id()));
+    // The shard may have stopped amid an earlier rebuild's commits, whose new versions are lost.
+    long reached =
+        copies.stream()
+            .flatMap(copy -> copy.recent().stream())
+            .filter(applied -> applied.version() == base)
+            .mapToLong(Link::firstVersion)
+            .findAny()
+            .orElse(base);
     TreeMap<Long, WriteId> due = new TreeMap<>();
     long late = unused;
     for (Link commit :
         commits.stream()
-            .sorted(
-                Comparator.comparingLong(Restoration::firstVersion)
-                    .thenComparingLong(Link::version))
+            .sorted(Comparator.comparingLong(Link::firstVersion).thenComparingLong(Link::version))
             .toList()) {
       long version = commit.version();
+      boolean next =
+          commit.firstVersion() > reached
+              && Eras.follows(commit.firstVersion(), reached)
+              && copies.stream()
+                  .anyMatch(copy -> copy.applied() == base && copy.staged().contains(commit.id()));
       // A replica that an earlier rebuild left out may have applied it, and trimmed its log since.
-      if (version > heldAfter.getOrDefault(commit.id(), base)
+      if ((next || version > heldAfter.getOrDefault(commit.id(), base))
           && open.remove(commit.id())
-          && !Eras.follows(base, firstVersion(commit))) {
+          && !Eras.follows(base, commit.firstVersion())) {
         if (late > unused
+            || version <= (due.isEmpty() ? base : due.lastKey())
             || heldAfter.containsKey(commit.id())
             || !allAsked
             || (version <= survived && !Eras.follows(survived, version))) {
-          late += 1 + Math.floorMod(version - late - 1, STRIDE);
+          late += 1 + Math.floorMod(version - late - 1, Eras.STRIDE);
           version = late;
         }
         due.put(version, commit.id());
@@ -119,10 +132,6 @@ public record Restoration(
         (version, id) ->
             links.add(new Link(version, links.isEmpty() ? base : links.getLast().version(), id)));
     return new Command.Tail(shard, base, links);
-  }
-
-  private static long firstVersion(Link commit) {
-    return commit.id().begin() + Math.floorMod(commit.version() - commit.id().begin(), STRIDE);
   }
 
   private List<Command.UsedKey> newestKeys() {

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** How the ledger goes on when commits may have been lost: eras, objections, waivers, rebuilds. */
@@ -209,6 +210,9 @@ final class Recovery {
       history.keepOnly(List.of());
       lastCommits.put(tail.shard(), history.lastCommit());
     }
+    if (restore.renewal() != null) {
+      delayHalves(restore.tails());
+    }
     long highest =
         books.shards.all.stream()
             .map(ShardHistory::lastCommit)
@@ -226,6 +230,33 @@ final class Recovery {
     }
     restore.keys().forEach(used -> books.settled.used(used.key(), used.version(), used.stores()));
     return DONE;
+  }
+
+  /**
+   * A rebuild may give a split shard's last commits new versions. A half that has yet to inherit
+   * must then wait for the last of them.
+   */
+  private void delayHalves(List<Command.Tail> tails) {
+    Map<Integer, Command.Tail> byShard = new HashMap<>();
+    tails.forEach(tail -> byShard.put(tail.shard(), tail));
+    for (Shard half : books.catalog.layout().shards()) {
+      Command.Tail own = byShard.get(half.id());
+      Command.Tail parent = byShard.get(half.parent());
+      boolean unborn =
+          (own == null || own.base() < Math.max(1, half.bornVersion()))
+              && books.shards.get(half.id()).lastCommit() == half.bornVersion();
+      if (parent != null && unborn && !half.retired()) {
+        long last = books.shards.get(half.parent()).lastCommit();
+        boolean reachable = last == parent.base() || !parent.links().isEmpty();
+        long later = last - half.bornVersion();
+        // An earlier rebuild may have renumbered the same write.
+        if (reachable && (later > 0 || (later < 0 && later % Eras.STRIDE == 0))) {
+          books.catalog =
+              books.catalog.relaid(books.catalog.layout().withBirths(Set.of(half.id()), last));
+          books.shards.all.set(half.id(), new ShardHistory(last));
+        }
+      }
+    }
   }
 
   /** Layout epochs skip too, so that no layout of another history passes for a newer one. */

@@ -5,6 +5,7 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Eras;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.ShardCommits.Link;
 import java.util.ArrayDeque;
@@ -215,7 +216,10 @@ public final class ShardHistory {
             .allMatch(commit -> candidates.stream().filter(commit::isHeldBy).count() > minority);
   }
 
-  /** Adds what replicas know beyond this history. */
+  /**
+   * Adds what replicas know beyond this history. That may rest on the word of a replica that was
+   * not asked this time, and so include a write that the others have yet to apply.
+   */
   void extend(Command.Tail tail) {
     if (tail.base() > lastCommit()) {
       commits.clear();
@@ -224,7 +228,15 @@ public final class ShardHistory {
     Set<WriteId> known =
         commits.stream().map(commit -> commit.link.id()).collect(Collectors.toSet());
     for (Link link : tail.links()) {
-      if (link.version() > lastCommit() && !known.contains(link.id())) {
+      boolean included =
+          known.contains(link.id())
+              || (tail.base() < truncatedThrough
+                  && Eras.follows(truncatedThrough, link.firstVersion()));
+      if (link.version() > lastCommit() && !included) {
+        if (link.isRenumbered() && !Eras.follows(link.version(), lastCommit())) {
+          // A replica that was left out may have it under its first version.
+          skipThrough(link.version() - 1);
+        }
         append(link.version(), link.id(), List.of());
       }
     }

@@ -8,14 +8,17 @@ import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Eras;
+import dev.hindsight.ledger.Hold;
 import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.ledger.client.LedgerAdmin.ReplicaReport;
 import dev.hindsight.ledger.state.LedgerState;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -25,6 +28,7 @@ class RestorationTest {
   private static final Link SECOND = new Link(8, 7, new WriteId(6, 1, 2));
 
   private LedgerState state = new LedgerState(LAYOUT);
+  private List<Hold> holds = List.of();
   private long rebuilds;
 
   private static ReplicaReport replica(long applied, WriteId... staged) {
@@ -36,7 +40,7 @@ class RestorationTest {
     Mark mark = new Mark(++rebuilds, rebuilds * 2 * Eras.GAP);
     Command.Restore restore =
         new Restoration(
-                LAYOUT, List.of(replicas), proven, List.of(), state.catalog().version(), allAsked)
+                LAYOUT, List.of(replicas), proven, holds, state.catalog().version(), allAsked)
             .command(
                 CommitRecord.builder(),
                 List.of(),
@@ -73,6 +77,56 @@ class RestorationTest {
     rebuild(false, List.of(SECOND), behind);
     assertEquals(
         List.of(FIRST.id(), SECOND.id()), ids(rebuild(true, List.of(FIRST, SECOND), behind)));
+  }
+
+  @Test
+  void aWriteThatTheSurvivingLogTookOnAnAbsentReplicasWordIsNotAppliedAgain() {
+    ReplicaReport behind = replica(5, FIRST.id());
+    rebuild(true, List.of(FIRST), behind, replica(7));
+    rebuild(false, List.of(FIRST), behind);
+    assertEquals(List.of(), state.commits(0, 7).links());
+  }
+
+  @Test
+  void aHeldWriteIsFinishedThoughAReplicaThatWasLeftOutOnceAppliedIt() {
+    holds = List.of(Hold.of(0, FIRST.id(), 3, List.of()).since(5));
+    long wentOnTo = Eras.GAP;
+    ReplicaReport returned = new ReplicaReport(0, wentOnTo, List.of(FIRST), Set.of(), List.of());
+    assertEquals(
+        List.of(FIRST.id()),
+        ids(rebuild(true, List.of(FIRST), replica(wentOnTo, FIRST.id()), returned)));
+  }
+
+  @Test
+  void aShardThatStoppedAmidTheCommitsOfALostRebuildGetsTheRest() {
+    Link applied =
+        rebuild(false, List.of(FIRST, SECOND), replica(5, FIRST.id(), SECOND.id())).getFirst();
+    state = new LedgerState(LAYOUT);
+    ReplicaReport halfway =
+        new ReplicaReport(0, applied.version(), List.of(applied), Set.of(SECOND.id()), List.of());
+    assertEquals(List.of(SECOND.id()), ids(rebuild(true, List.of(SECOND), halfway)));
+  }
+
+  @Test
+  void noReplicaTakesARenumberedWriteFromAPeerThatHasItUnderItsFirstVersion() {
+    List<Link> links = rebuild(false, List.of(FIRST, SECOND), replica(5, FIRST.id(), SECOND.id()));
+    List<ShardCommits.Gap> gaps = state.commits(0, 5).gaps();
+    assertEquals(
+        List.of(FIRST.version(), SECOND.version()),
+        Stream.concat(
+                Stream.of(5L),
+                Stream.of(List.of(FIRST, SECOND), links).flatMap(List::stream).map(Link::version))
+            .filter(version -> gaps.stream().anyMatch(gap -> gap.holds(version)))
+            .toList());
+  }
+
+  @Test
+  void aWriteThatIsProvenOnlyUnderANewVersionKeepsItsPlace() {
+    ReplicaReport behind = replica(5, FIRST.id(), SECOND.id());
+    Link renumbered = rebuild(false, List.of(FIRST), behind).getFirst();
+    state = new LedgerState(LAYOUT);
+    assertEquals(
+        List.of(FIRST.id(), SECOND.id()), ids(rebuild(true, List.of(renumbered, SECOND), behind)));
   }
 
   @Test
