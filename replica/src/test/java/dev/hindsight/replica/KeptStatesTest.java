@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeptStatesTest {
   private static final long GIB = 1 << 30;
@@ -70,6 +71,22 @@ class KeptStatesTest {
       Files.createFile(nodes.resolve(taker).resolve("applied"));
     }
     assertEquals(left, keptAt(folder, 2));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void soDoTheOldVersionsOfANodeInAnUnrelatedFolder(@TempDir Path disk) throws IOException {
+    Path folder = disk.resolve("here/one/replica/shard-0/kept");
+    segment(folder.resolve("1-1"), "old", 6 * GIB);
+    segment(disk.resolve("there/other/replica/shard-3/data-2/past"), "0", 5 * GIB);
+    AtomicLong nanos = new AtomicLong();
+    KeptStates kept = new KeptStates(folder, nanos::get);
+    kept.maintain(() -> 9 * GIB, 100 * GIB);
+
+    nanos.set(Duration.ofMinutes(4).toNanos());
+    kept.maintain(() -> 4 * GIB, 100 * GIB);
+
+    assertEquals("1", kept.describe());
   }
 
   @Test

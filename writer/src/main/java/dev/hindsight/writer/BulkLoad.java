@@ -63,6 +63,7 @@ public final class BulkLoad {
   private static final class Lane {
     final Shard shard;
     final boolean deleting;
+    long spilledQuads;
     final List<SegmentFile> files = new ArrayList<>();
 
     @Nullable SpilledQuads run;
@@ -192,6 +193,14 @@ public final class BulkLoad {
         .reduce(0, (a, b) -> a | b);
   }
 
+  /** The mask of those for which it has enough quads to be a bulk write. Ask at the same time. */
+  public long largeStores() {
+    Map<Integer, Long> quads = new HashMap<>();
+    lanes.values().forEach(lane -> quads.merge(lane.shard.store(), lane.spilledQuads, Long::sum));
+    quads.values().removeIf(count -> count < Write.LEAST_BULK_QUADS);
+    return quads.keySet().stream().mapToLong(store -> 1L << store).sum();
+  }
+
   /** The graphs that it adds to; of those under a claim, maybe not all. Ask at the same time. */
   public List<Term> filledGraphs() {
     return graphs.filled();
@@ -318,7 +327,9 @@ public final class BulkLoad {
                   Files.createDirectories(folder).resolve("run-" + runs.incrementAndGet()));
           lane.run = run;
         }
+        long before = run.quads();
         run.append(block);
+        lane.spilledQuads += run.quads() - before;
         if (run.quads() >= workshop.builderBytes() / BUILDER_BYTES_PER_QUAD) {
           full = run;
           lane.run = null;

@@ -1,13 +1,23 @@
 package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Folders;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.state.Codec;
+import dev.hindsight.wire.LocalNetworks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -94,6 +104,80 @@ class BulkWritesTest {
     client.send("PUT", "/data?graph=urn:ofB", "text/turtle", OnSmallCluster.numbered(1500)).ok();
 
     assertEquals(1, statesOfB());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DROP SILENT GRAPH <urn:g>, urn:g, 1, 3000, 2",
+    "DROP GRAPH <urn:g>, urn:g, 1, 3000, 2",
+    "DROP SILENT GRAPH <urn:g>, urn:g, 0, 3000, 2",
+    "DROP SILENT GRAPH <urn:g>, urn:g, 1990, 2010, 1",
+    "DROP SILENT GRAPH <urn:g>, urn:g, 1, 10, 0",
+    "DROP SILENT GRAPH <urn:doc:1>, urn:doc:1, 0, 3000, 2",
+    "DROP ALL, urn:doc:1, 1, 3000, 2"
+  })
+  void aClearCountsWhatIsLoadedJustBeforeItsCommit(
+      String clear, String graph, int held, int inTheEnd, int states) throws IOException {
+    client.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
+    client.send("POST", "/load?store=b", QUADS, quads(held, graph)).ok();
+    String more =
+        quads(inTheEnd, graph).lines().skip(held).collect(Collectors.joining("\n", "", "\n"));
+    AtomicBoolean overtaken = new AtomicBoolean();
+    cluster.toLedger =
+        network ->
+            LocalNetworks.filtered(
+                network,
+                (_, _, request) -> {
+                  if (commitsAClear(request) && !overtaken.getAndSet(true)) {
+                    client.send("POST", "/load?store=b", QUADS, more).ok();
+                  }
+                  return true;
+                });
+
+    cluster.gateway().update(clear).ok();
+
+    assertTrue(overtaken.get());
+    assertEquals(List.of(), client.rows("SELECT ?s { ?s ?p ?o }"));
+    assertEquals(states, statesOfB());
+  }
+
+  private static boolean commitsAClear(byte[] request) {
+    Decoder in = new Decoder(request);
+    LedgerRequest kind = LedgerRequest.of(in);
+    while ((kind == LedgerRequest.SUBMIT || kind == LedgerRequest.SUBMIT_PATIENTLY)
+        && in.hasMore()) {
+      if (Codec.command(in) instanceof Command.Commit commit
+          && (commit.record().wholeStores() != 0 || !commit.homeless().isEmpty())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DROP SILENT GRAPH <urn:doc:1>", "DROP ALL"})
+  void smallClearsOfABusyGraphAllCommitAndAreNone(String clear) throws IOException {
+    client.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
+    List<Client> gateways = List.of(client, cluster.gateway());
+    String insert = "INSERT DATA { GRAPH <urn:doc:1> { <urn:s> <urn:p> %d } }";
+
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      IntStream.range(0, 16)
+          .mapToObj(
+              writer ->
+                  CompletableFuture.runAsync(
+                      () -> {
+                        String update = (writer < 8 ? clear + "; " : "") + insert.formatted(writer);
+                        for (int round = 0; round < 20; round++) {
+                          gateways.get(writer % 2).update(update).ok();
+                        }
+                      },
+                      threads))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+
+    assertEquals(0, statesOfB());
   }
 
   @Test

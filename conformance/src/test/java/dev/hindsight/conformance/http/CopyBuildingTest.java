@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What fits a gateway's memory gets a serving copy once queries come. */
 class CopyBuildingTest {
@@ -106,6 +107,36 @@ class CopyBuildingTest {
       assertEquals(List.of("urn:store:b,urn:b"), gateway.rows(ofAll));
       assertTrue(comesFromACopy(gateway, ofGraph, 60));
       assertEquals(List.of("urn:new"), gateway.rows(ofGraph));
+    }
+  }
+
+  @Test
+  void aDeadStoresCopyOutlastsARestartOfItsGateway() throws Exception {
+    assertTrue(servesADeadStoreAfterARestart("/load?store=a"));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void evenJustAfterAStoreWithAPrefixWasReplaced() throws Exception {
+    assertTrue(servesADeadStoreAfterARestart("/load?store=a&replace=true"));
+  }
+
+  private boolean servesADeadStoreAfterARestart(String load) throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client before = cluster.unreadyGateway("only");
+      SmallCluster.await(() -> before.get("/ready").status() == 200);
+      String query = "SELECT ?o { <urn:s> <urn:q> ?o }";
+      before.send("POST", "/load?store=b", TRIPLES, "<urn:s> <urn:q> <urn:o> .").ok();
+      before.send("POST", "/claim?store=a&prefix=http://doc/").ok();
+      SmallCluster.await(() -> comesFromACopy(before, query, 1));
+      cluster.networks.stop("b");
+      before.send("POST", load, TRIPLES, numbered(10)).ok();
+      cluster.stopGateways();
+
+      Client after = cluster.unreadyGateway("only");
+
+      String target = "/sparql?cache=off&query=" + Client.encode(query);
+      return Polling.await(Duration.ofSeconds(30), () -> after.get(target).status() == 200);
     }
   }
 }

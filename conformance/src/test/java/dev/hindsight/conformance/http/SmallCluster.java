@@ -191,6 +191,15 @@ final class SmallCluster implements AutoCloseable {
     }
   }
 
+  void stopGateways() throws Exception {
+    for (AutoCloseable part : List.copyOf(parts)) {
+      if (part instanceof Gateway) {
+        parts.remove(part);
+        part.close();
+      }
+    }
+  }
+
   void stopLedger() {
     parts.remove(member);
     member.close();

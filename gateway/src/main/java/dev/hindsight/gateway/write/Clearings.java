@@ -2,6 +2,7 @@ package dev.hindsight.gateway.write;
 
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
@@ -11,16 +12,26 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /**
  * Counts what a write clears, as far as that decides whether it is a bulk write. The replicas are
- * asked, since the catalog's counts are estimates.
+ * asked, since the catalog's counts are estimates. A count that is too low for that is a read like
+ * any other, so the write runs again if more is added before its commit.
  */
 final class Clearings {
+  private static final ReadSet.Entry ANY_QUAD = ReadSet.Entry.of(null, null, null);
+
+  /** As the stores of a read, it lets deletions pass, which cannot make a count too low. */
+  private static final long NO_DELETIONS = 0;
+
   private Clearings() {}
 
-  static Write counted(Call call, Write write, long patienceMillis) {
+  /**
+   * @param large the mask of the stores in which it is a bulk write whatever it clears
+   */
+  static Write counted(Call call, Write write, Pending pending, long large, long patienceMillis) {
     List<Term> graphs = write.clearedGraphs();
     if (write.stores().bulk() != 0 || (graphs.isEmpty() && write.emptiedStores() == 0)) {
       return write;
@@ -31,11 +42,25 @@ final class Clearings {
             () -> graphs.stream().collect(Collectors.groupingBy(call.catalog()::home)))
         .forEach((store, own) -> cleared.put(store, new Dataset(List.of(), own)));
     cleared.remove(GraphHomes.NONE);
-    BitSet.valueOf(new long[] {write.emptiedStores()}).stream()
-        .forEach(store -> cleared.put(store, Dataset.EVERYTHING));
+    BitSet emptied = BitSet.valueOf(new long[] {write.emptiedStores()});
+    emptied.stream().forEach(store -> cleared.put(store, Dataset.EVERYTHING));
     Map<Integer, Long> quads = new HashMap<>();
     cleared.forEach(
         (store, dataset) -> quads.put(store, count(call, store, dataset, patienceMillis)));
+    IntPredicate mayBecomeBulk =
+        store ->
+            store == GraphHomes.NONE
+                || ((large >>> store & 1) == 0
+                    && quads.getOrDefault(store, 0L) < Write.LEAST_BULK_QUADS);
+    if (emptied.stream().anyMatch(mayBecomeBulk)) {
+      pending.read(ANY_QUAD, NO_DELETIONS);
+    }
+    for (Term graph : graphs) {
+      if (mayBecomeBulk.test(call.catalog().home(graph))) {
+        pending.read(ANY_QUAD, graph, call.catalog(), NO_DELETIONS);
+      }
+      Fiber.breathe();
+    }
     return write.clearing(quads);
   }
 

@@ -323,6 +323,8 @@ public final class Commits {
             Clearings.counted(
                 call,
                 allowed,
+                pending,
+                0,
                 StorePatience.isLoad(call)
                     ? BulkLoad.PATIENCE_MILLIS
                     : Writer.patienceMillis(write)),
@@ -377,7 +379,7 @@ public final class Commits {
     requireWritable(load.stores());
     Write whole =
         conclude(
-            Clearings.counted(call, allowed, BulkLoad.PATIENCE_MILLIS),
+            Clearings.counted(call, allowed, pending, load.largeStores(), BulkLoad.PATIENCE_MILLIS),
             () -> load.filledGraphs().stream(),
             pending);
     rightOfWay.give(load.stores(), whole);
