@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** For a store that is emptied as a whole, the catalog's estimates decided whether the write was bulk. What a write cleared was also never added to what it inserted.
 - **Fix.** `Clearings` counts on the replicas, for graphs and whole stores alike, and the writer adds that to the write's own quads.
 - **Test.** `BulkWritesTest.emptyingAStoreIsOneByWhatItHoldsWhateverItsStatisticsSay` and `whatAWriteClearsAndWhatItAddsCountTogether`
-- **Notes.** The count is of the request's snapshot. A load into the same graph that commits between it and the clear is not counted; that was read, and not run. Making every clear conditional would let a busy graph starve it.
+- **Notes.** A load between the count and the commit was [a further case](load-before-clear-not-counted.md).

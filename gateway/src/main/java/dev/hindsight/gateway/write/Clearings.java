@@ -46,12 +46,13 @@ final class Clearings {
     emptied.stream().forEach(store -> cleared.put(store, Dataset.EVERYTHING));
     Map<Integer, Long> quads = new HashMap<>();
     cleared.forEach(
-        (store, dataset) -> quads.put(store, count(call, store, dataset, patienceMillis)));
-    IntPredicate mayBecomeBulk =
-        store ->
-            store == GraphHomes.NONE
-                || ((large >>> store & 1) == 0
-                    && quads.getOrDefault(store, 0L) < Write.LEAST_BULK_QUADS);
+        (store, dataset) -> 
+            quads.put(
+                store,
+                (large >>> store & 1) != 0
+                    ? Write.LEAST_BULK_QUADS
+                    : count(call, store, dataset, patienceMillis)));
+    IntPredicate mayBecomeBulk = store -> quads.getOrDefault(store, 0L) < Write.LEAST_BULK_QUADS;
     if (emptied.stream().anyMatch(mayBecomeBulk)) {
       pending.read(ANY_QUAD, NO_DELETIONS);
     }
