@@ -29,6 +29,9 @@ public record ReadSet(long version, List<Entry> entries, long stores) {
    */
   public static final Entry GRAPH_NAMES = new Entry(1, 1, 1, ANY);
 
+  /** A read of a subject that no quad has, which only a write that lists no keys changes. */
+  public static final Entry UNLISTED_KEYS = new Entry(ANY, 1, ANY, ANY);
+
   /** No predicate has these hashes. They mark the entries that say something of a store. */
   private static final long HOME = 2;
 

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only what the manual calls a bulk write takes one of a store's five places for a rollback. */
 @Timeout(180)
@@ -57,7 +58,11 @@ class BulkWritesTest {
   }
 
   private static String quads(int count, String graph) {
-    return IntStream.range(0, count)
+    return quads(0, count, graph);
+  }
+
+  private static String quads(int from, int to, String graph) {
+    return IntStream.range(from, to)
         .mapToObj(i -> "<urn:s%d> <urn:p> <urn:o> <%s> .\n".formatted(i, graph))
         .collect(Collectors.joining());
   }
@@ -112,7 +117,9 @@ class BulkWritesTest {
     "DROP GRAPH <urn:g>, urn:g, 1, 3000, 2",
     "DROP SILENT GRAPH <urn:g>, urn:g, 0, 3000, 2",
     "DROP SILENT GRAPH <urn:g>, urn:g, 1990, 2010, 1",
+    "DROP SILENT GRAPH <urn:g>, urn:g, 900, 2100, 1",
     "DROP SILENT GRAPH <urn:g>, urn:g, 1, 10, 0",
+    "DROP SILENT GRAPH <urn:g>, urn:g, 1, 20000, 2",
     "DROP SILENT GRAPH <urn:doc:1>, urn:doc:1, 0, 3000, 2",
     "DROP ALL, urn:doc:1, 1, 3000, 2"
   })
@@ -120,8 +127,25 @@ class BulkWritesTest {
       String clear, String graph, int held, int inTheEnd, int states) throws IOException {
     client.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
     client.send("POST", "/load?store=b", QUADS, quads(held, graph)).ok();
-    String more =
-        quads(inTheEnd, graph).lines().skip(held).collect(Collectors.joining("\n", "", "\n"));
+
+    clearJustAfter(clear, List.of(quads(held, inTheEnd, graph)));
+
+    assertEquals(states, statesOfB());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void evenIfItComesInSeveralSmallLoads() throws IOException {
+    client.send("POST", "/load?store=b", QUADS, quads(1, "urn:g")).ok();
+
+    clearJustAfter(
+        "DROP GRAPH <urn:g>", List.of(quads(1, 1001, "urn:g"), quads(1001, 2001, "urn:g")));
+
+    assertEquals(1, statesOfB());
+  }
+
+  /** The loads commit while the clear is on its way to the ledger. */
+  private void clearJustAfter(String clear, List<String> loads) {
     AtomicBoolean overtaken = new AtomicBoolean();
     cluster.toLedger =
         network ->
@@ -129,7 +153,7 @@ class BulkWritesTest {
                 network,
                 (_, _, request) -> {
                   if (commitsAClear(request) && !overtaken.getAndSet(true)) {
-                    client.send("POST", "/load?store=b", QUADS, more).ok();
+                    loads.forEach(more -> client.send("POST", "/load?store=b", QUADS, more).ok());
                   }
                   return true;
                 });
@@ -138,7 +162,6 @@ class BulkWritesTest {
 
     assertTrue(overtaken.get());
     assertEquals(List.of(), client.rows("SELECT ?s { ?s ?p ?o }"));
-    assertEquals(states, statesOfB());
   }
 
   private static boolean commitsAClear(byte[] request) {

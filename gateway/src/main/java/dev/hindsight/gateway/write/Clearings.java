@@ -1,6 +1,7 @@
 package dev.hindsight.gateway.write;
 
 import dev.hindsight.algebra.Dataset;
+import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.Term;
@@ -12,26 +13,32 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts what a write clears, as far as that decides whether it is a bulk write. The replicas are
- * asked, since the catalog's counts are estimates. A count that is too low for that is a read like
- * any other, so the write runs again if more is added before its commit.
+ * asked, since the catalog's counts are estimates. A count that is too low for that is noted as a
+ * read, so the write runs again if another that could make up the rest commits first.
  */
 final class Clearings {
-  private static final ReadSet.Entry ANY_QUAD = ReadSet.Entry.of(null, null, null);
+  /** Later counts are not checked, since a busy graph would starve its clear. */
+  private static final int CHECKED_COUNTS = 3;
 
   /** As the stores of a read, it lets deletions pass, which cannot make a count too low. */
   private static final long NO_DELETIONS = 0;
 
-  private Clearings() {}
+  private final Call call;
+  private int counts;
+
+  Clearings(Call call) {
+    this.call = call;
+  }
 
   /**
    * @param large the mask of the stores in which it is a bulk write whatever it clears
    */
-  static Write counted(Call call, Write write, Pending pending, long large, long patienceMillis) {
+  Write counted(Write write, Pending pending, long large, long patienceMillis) {
     List<Term> graphs = write.clearedGraphs();
     if (write.stores().bulk() != 0 || (graphs.isEmpty() && write.emptiedStores() == 0)) {
       return write;
@@ -46,30 +53,39 @@ final class Clearings {
     emptied.stream().forEach(store -> cleared.put(store, Dataset.EVERYTHING));
     Map<Integer, Long> quads = new HashMap<>();
     cleared.forEach(
-        (store, dataset) -> 
+        (store, dataset) ->
             quads.put(
                 store,
                 (large >>> store & 1) != 0
                     ? Write.LEAST_BULK_QUADS
-                    : count(call, store, dataset, patienceMillis)));
-    IntPredicate mayBecomeBulk = store -> quads.getOrDefault(store, 0L) < Write.LEAST_BULK_QUADS;
-    if (emptied.stream().anyMatch(mayBecomeBulk)) {
-      pending.read(ANY_QUAD, NO_DELETIONS);
-    }
-    for (Term graph : graphs) {
-      if (mayBecomeBulk.test(call.catalog().home(graph))) {
-        pending.read(ANY_QUAD, graph, call.catalog(), NO_DELETIONS);
+                    : count(store, dataset, patienceMillis)));
+    if (++counts <= CHECKED_COUNTS) {
+      emptied.stream().forEach(store -> watch(pending, null, quads.getOrDefault(store, 0L)));
+      for (Term graph : graphs) {
+        watch(pending, graph, quads.getOrDefault(call.catalog().home(graph), 0L));
+        Fiber.breathe();
       }
-      Fiber.breathe();
     }
     return write.clearing(quads);
+  }
+
+  /** Notes a read of a graph, or of all for null, which each write that may be enough changes. */
+  private void watch(Pending pending, @Nullable Term graph, long counted) {
+    long missing = Write.LEAST_BULK_QUADS - counted;
+    if (missing > 0) {
+      ReadSet.Entry read =
+          missing > CommitRecordBuilder.MAX_KEYS
+              ? ReadSet.UNLISTED_KEYS
+              : ReadSet.Entry.of(null, null, null);
+      pending.read(read, graph, call.catalog(), NO_DELETIONS);
+    }
   }
 
   /**
    * It waits for the store as the commit would. A guess would either lose this write's state for a
    * rollback, or push out that of another.
    */
-  private static long count(Call call, int store, Dataset dataset, long patienceMillis) {
+  private long count(int store, Dataset dataset, long patienceMillis) {
     return StorePatience.insist(
         call,
         patienceMillis,

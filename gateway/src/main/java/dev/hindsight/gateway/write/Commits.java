@@ -58,6 +58,7 @@ public final class Commits {
   private final Store store;
   private final @Nullable String named;
   private final RightOfWay rightOfWay;
+  private final Clearings clearings;
   private String request;
 
   /** Whether the write makes its graph, or null if its answer does not say. */
@@ -71,6 +72,7 @@ public final class Commits {
   public Commits(Call call, Supplier<String> content) {
     this.call = call;
     rightOfWay = new RightOfWay(call);
+    clearings = new Clearings(call);
     call.rights().require(call.rights().write() != 0, "write");
     named = call.parameters().one("store");
     Catalog known = call.backend().ledger().latest();
@@ -320,8 +322,7 @@ public final class Commits {
                         .map(Quad::graph)));
     Write whole =
         conclude(
-            Clearings.counted(
-                call,
+            clearings.counted(
                 allowed,
                 pending,
                 0,
@@ -379,7 +380,7 @@ public final class Commits {
     requireWritable(load.stores());
     Write whole =
         conclude(
-            Clearings.counted(call, allowed, pending, load.largeStores(), BulkLoad.PATIENCE_MILLIS),
+            clearings.counted(allowed, pending, load.largeStores(), BulkLoad.PATIENCE_MILLIS),
             () -> load.filledGraphs().stream(),
             pending);
     rightOfWay.give(load.stores(), whole);
