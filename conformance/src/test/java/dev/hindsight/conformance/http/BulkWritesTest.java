@@ -182,7 +182,7 @@ class BulkWritesTest {
   void smallClearsOfABusyGraphAllCommitAndAreNone(String clear) throws IOException {
     client.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
     List<Client> gateways = List.of(client, cluster.gateway());
-    String insert = "INSERT DATA { GRAPH <urn:doc:1> { <urn:s> <urn:p> %d } }";
+    String insert = "INSERT DATA { GRAPH <urn:doc:1> { <urn:s> <urn:p> ";
 
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       IntStream.range(0, 16)
@@ -190,7 +190,7 @@ class BulkWritesTest {
               writer ->
                   CompletableFuture.runAsync(
                       () -> {
-                        String update = (writer < 8 ? clear + "; " : "") + insert.formatted(writer);
+                        String update = (writer < 8 ? clear + "; " : "") + insert + writer + " } }";
                         for (int round = 0; round < 20; round++) {
                           gateways.get(writer % 2).update(update).ok();
                         }
