@@ -5,7 +5,8 @@ Each [bug's file](bugs/README.md) names what its own fix costs. This entry has t
 ## The main path
 
 Each series is three alternating runs on an otherwise idle virtual machine of 32 cores, whose host had other tenants. [Figures](../docs/figures.md#release-030-against-020) has the commands and the latest series.
-Its median peak is 48% lower than the release's, its CPU time for a query 21% higher, and its writes' p50 45% longer.
+Its median peak is 50% lower than the release's, its CPU time for a query 23% higher, and its writes' p50 47% longer. The release's first run waited for its host's cores.
+The series before it, of 41d627a6, had peaks of 29,900, 28,600 and 30,400 against 57,200, 63,200 and 58,000.
 
 Most of that is the price of [staging writes to several stores](bugs/waived-store-tears-write.md), which the stand-in often makes. This series is ddf449f6 with and without that one rule:
 
@@ -33,7 +34,8 @@ The runs do not tell the other fixes apart. The likely shares are a query's wait
 - Of eight inserts of 12 MB at once on two gateways of 1,200 MB, two got 429. The release took all eight.
 - A client that sent updates and half-closed its socket had 0 of 40 applied, against 40 of 40 before. None was answered, then or now.
 - Old versions took 920 MB on each replica, for an answer that stalled for 85 s under 227 loads and 227 writes of 1 MB.
-- Of two `SERVICE` solutions of 15 MB at once on a gateway of 600 MB, one or both get 429. The release answers both.
+- Large inserts on a gateway of 400 MB finished 64 times, against 116 before long texts took turns.
+- A long answer took 40 s to resume on another replica after 1.2 million rows, against 17 s while its notes were in mapped memory.
 - With eight processes on one core, late 429s fell from 1,110 to 230, but timeouts rose from 220 to 900.
 - In `bench thrash`, queries that do not need the paused store had a p99 of 688 ms during its pauses, against 62 before them. That was not traced.
 
@@ -41,7 +43,11 @@ The runs do not tell the other fixes apart. The likely shares are a query's wait
 
 - Each gateway with traffic times learned plans itself, up to nine of them.
 - One client gets about two thirds as many downloads at once.
-- A small `/load` is always staged, and an idle ledger member syncs a byte each second.
+- A small `/load` or clear is always staged, and a clear may run four times. Each ledger member and replica node syncs a byte each second.
+- During a waiver no shard is split, no store added and no voter dropped, and a waiver more often ends in a rebuild.
+- A gateway with a new root token is ready up to two seconds later, and one that is down delays a rebuild by 30 s.
+- The ledger may hold 250,000 restored keys beside as many of its own.
+- Queries with `SERVICE` are not forwarded.
 - An election of 3.5 to 6 s fails small writes.
 - A `SERVICE` endpoint gets twice the requests, and more for numeric keys.
 - Queries with long constants never run a learned plan, and a subquery that chooses stays in the gateway's memory.

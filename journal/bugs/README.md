@@ -4,13 +4,22 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ## Open
 
+- [A backup of one store that lacks another's names under its prefix must be restored after that one](blind-store-backup-restores-in-one-order.md)
 - [A write that lists no keys drops cached results that it does not touch](cache-dropped-by-writes-without-keys.md)
 - [Conditional updates time out on a cold cluster (J6)](cold-rivals-time-out.md)
+- [An old ledger gives out a version that its roll call did not hear of](cold-start-gives-an-unheard-version-again.md)
 - [Just after a start on a fraction of a core, requests time out (J5)](cold-start-gives-timeouts.md)
 - [A long answer whose client reads none of its others is refused late](download-past-share-refused-late.md)
+- [A store whose drop was lost with the ledger takes writes that a rebuild drops](dropped-store-takes-writes-in-a-waiver.md)
 - [A gateway kept running a plan that suited only another's queries](gateway-keeps-anothers-plan.md)
+- [Two unacknowledged writes may change places in a waiver](held-write-passes-a-later-one.md)
 - [A very large `BIND` behind a join or a subquery breaks the answer off](large-bind-behind-join-breaks-off.md)
+- [A rebuild rests on one replica, which is then lost](rebuild-rests-on-one-replica.md)
+- [A dead store's copy can still be lost when a store with a prefix is replaced](restart-after-replace-drops-dead-stores-copy.md)
+- [A clear keeps no state for what several small writes add just before its commit](small-writes-before-clear-not-counted.md)
+- [Old versions of a node in an unrelated folder can push out kept states](unrelated-folders-push-out-kept-states.md)
 - [An unacknowledged write that only a waived store had proved is dropped, though a query saw it](waived-store-alone-proved-a-write.md)
+- [A gateway that lost its folder shows metrics to its revoked root token while the ledger is down](wiped-gateway-shows-metrics-to-revoked-root.md)
 
 ## Not reproduced
 
@@ -78,8 +87,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`DROP ALL` gave up a dropped store's prefixes](drop-all-frees-dropped-prefix.md)
 - [An acknowledged `DROP GRAPH` dropped nothing](drop-graph-after-store-readded.md)
 - [`drop-replica` deleted the last live copy](drop-replica-deletes-last-live-copy.md)
+- [A store that was dropped and added again in a lost history lost its writes](dropped-and-readded-in-lost-history.md)
 - [A replica left out of a rebuild could return with a dropped commit](dropped-commit-returns-with-replica.md)
 - [Dropping a large graph kept no state](dropped-graph-cannot-be-rolled-back.md)
+- [The node of a waived and dropped store gave a rebuild the lost history's layout](dropped-waived-node-misleads-rebuild.md)
 - [An archive of no bytes emptied a store](empty-archive-replaces-store.md)
 - [A delete of nothing gave the graph's name to the deleter's store](empty-delete-claims-graph-name.md)
 - [A ledger that looked new gave `STORE_UNREACHABLE` and named no store](empty-ledger-names-no-store.md)
@@ -87,6 +98,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A blank password was the root token](empty-root-token-opens-cluster.md)
 - [`using-graph-uri=` with no value let a delete empty every store](empty-using-graph-deletes-everywhere.md)
 - [A waiting ledger told stores' names to anyone](errors-name-hidden-store.md)
+- [A PUT to a path with an escape left the store that its name belongs to](escaped-path-leaves-its-store.md)
 - [An `EXISTS` in the `SELECT` of a grouping was refused for its own variables](exists-beside-grouping-refused.md)
 - [Each failed start of a ledger member leaked 16 MB](failed-ledger-start-leaks.md)
 - [A fifth member mixed its log with one that four had begun without it](fifth-member-mixes-its-log.md)
@@ -110,12 +122,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The heavy lane let in queries that had to time out](heavy-lane-admits-what-must-time-out.md)
 - [The heavy lane let in queries that could only time out](heavy-lane-misjudges-its-wait.md)
 - [Three queries with a popular constant stopped every cheap query of their shape](hub-makes-cheap-lookups-heavy.md)
+- [Queries that waited for a hung SERVICE killed the gateway](hung-service-kills-gateway.md)
 - [A SERVICE endpoint that hung stopped every other client's queries](hung-service-stops-look-ups.md)
 - [About a thousand idle connections exhausted a gateway's heap](idle-connections-exhaust-gateway.md)
 - [An idle gateway followed a withdrawn policy](idle-gateway-keeps-old-policy.md)
 - [IRI() failed for IRIs that the store holds](iri-function-rejects-stored-iris.md)
 - [Some relative ids of JSON-LD did not resolve as in Turtle](jsonld-ids-resolve-otherwise.md)
 - [Numbers in JSON literals changed](jsonld-json-literal-numbers.md)
+- [Two rare, valid JSON-LD contexts were refused](jsonld-masks-refuse-valid-contexts.md)
 - [The JSON-LD number 0.99999999999999999999 became 0](jsonld-numbers-truncated.md)
 - [JSON-LD refused language tags that its own export wrote](jsonld-refuses-old-language-tags.md)
 - [The context of a type leaked from a JSON-LD type map](jsonld-type-map-context-leaks.md)
@@ -135,8 +149,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A change of the layout during a waiver made the next rebuild drop acknowledged writes](layout-change-in-waiver-loses-writes.md)
 - [With no leader a write took six seconds to fail](leaderless-writes-wait.md)
 - [After an election on a full disk, the ledger never had a leader again](ledger-never-elects-after-a-full-disk.md)
+- [A write that only a left-out replica had applied ended up torn, doubled or out of order](left-out-replica-misleads-a-rebuild.md)
 - [A stray that the repair left was in two stores](leftover-stray-answers-differ.md)
 - [A subquery with LIMIT picked other rows for each batch](limit-subquery-run-again.md)
+- [A clear kept no state for what was loaded just before its commit](load-before-clear-not-counted.md)
 - [A compressed `LOAD` without a length that ended between two members looked whole](load-cut-between-members.md)
 - [A running load failed once its shard's nodes had been drained](load-fails-after-drain.md)
 - [A load gave its store ten seconds, not sixty](load-gives-up-early.md)
@@ -180,6 +196,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [UUID() was drawn again for each joined row](one-uuid-drawn-again.md)
 - [A path of no steps inside OPTIONAL lost rows](optional-path-from-absent-term.md)
 - [Staged writes left by a crash blocked a shard's writes](orphans-block-writes.md)
+- [Small clears during an outage ended a store's states for a rollback](outage-ends-rollback-states.md)
 - [A triple that two stores hold counted twice before some BINDs](overlap-counted-twice-before-bind.md)
 - [A long command undid a `cluster set`](overlapping-commands-undo-settings.md)
 - [Overload that was spread over many shapes gave timeouts](overload-over-many-shapes-times-out.md)
@@ -200,6 +217,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An answer in RDF/XML could be ill-formed](rdfxml-answer-ill-formed.md)
 - [RDF/XML lost the attributes after `rdf:type`](rdfxml-attributes-after-type.md)
 - [Valid RDF/XML gave other triples](rdfxml-misread-forms.md)
+- [A rebuild after a waiver dropped a store that had been added under a dropped store's name](readded-store-lost-after-waiver.md)
 - [/ready came and went while the ledger's disks were very slow](ready-flaps-with-slow-ledger-disks.md)
 - [`/ready` stays 200 while all the ledger's disks are frozen](ready-with-frozen-ledger-disks.md)
 - [/ready stayed 200 while a store's disks took no writes](ready-with-frozen-replica-disks.md)
@@ -219,6 +237,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [After a rebuild that left a node out, the next one applied a write twice or in part](rebuilds-in-a-row-misplace-writes.md)
 - [A redirect to `?release=2` fetched another document](redirect-to-a-query-string.md)
 - [On a cold or starved gateway, a 429 took over a second](refusals-take-over-a-second.md)
+- [Changes during a waiver left nodes behind, or waited for hours](refused-change-leaves-nodes.md)
 - [A late copy of a refused commit landed without its batch](refused-commit-lands-late.md)
 - [A few functions differed from XPath](regex-and-number-oddities.md)
 - [`(?x:a)#` began a comment under the flag `x`](regex-comments-outlive-their-group.md)
@@ -237,6 +256,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Replacing a store that has a prefix dropped the copy of another that was down](replace-drops-dead-stores-copy.md)
 - [`replace` forgot the zone and the ports](replace-forgets-zone.md)
 - [Replacing a store left its graphs without a home](replace-loses-graph-homes.md)
+- [A replica applied a lost commit in the place of a new one](replica-applies-a-lost-link.md)
 - [A large `BIND` on a scan filled a replica](replica-keeps-computed-terms.md)
 - [`cluster restart` took a paused node for restarted](restart-runs-ahead-of-a-slow-node.md)
 - [`cluster restart` stopped the last running gateway](restart-stops-the-last-gateway.md)
@@ -276,6 +296,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A SERVICE ran before the pattern that names its endpoint](service-runs-before-its-values.md)
 - [`SERVICE SILENT` gave a half-joined answer](service-silent-half-joined.md)
 - [Long SERVICE solutions at once ended a gateway](service-solutions-exhaust-gateway.md)
+- [Rival updates with a SERVICE no longer took turns](service-updates-lose-their-turn.md)
 - [A `SERVICE` body with `?hindsight_key` lost rows](service-variable-collides.md)
 - [`cluster set --no-copy` took a misspelt store](set-accepts-misspelt-no-copy.md)
 - [A repeated `cluster set` succeeded though no store had noted it](set-again-not-witnessed.md)
@@ -288,6 +309,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Six slow downloads made others' large queries time out](slow-readers-starve-large-queries.md)
 - [45 slow downloads of a 15 MB SELECT killed the gateway](slow-select-readers-kill-gateway.md)
 - [Two slowly sent updates got others' long answers refused](slow-uploads-refuse-long-answers.md)
+- [A small restore of all stores kept no state for a rollback](small-restore-keeps-no-state.md)
 - [A small load gives its store seconds, not a load's minute](small-upload-gives-up-early.md)
 - [Five writes of one triple each ended a store's state for a rollback](small-writes-end-rollback-state.md)
 - [A sort took the heavy lane's refusal for a lack of memory, and ran on in no lane](sort-swallows-heavy-refusal.md)
@@ -296,6 +318,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A split cuts a running answer a minute later](split-cuts-running-answer.md)
 - [`split` ended every rollback state](split-ends-rollback-states.md)
 - [`split` failed after it had split](split-fails-after-splitting.md)
+- [The halves of a split missed commits that a rebuild finished](split-misses-restored-commits.md)
 - [`split` reported success with every replica dead](split-of-a-dead-store-succeeds.md)
 - [A split deleted the only proof of a commit](split-then-rebuild-tears-write.md)
 - [The cache served a deleted value after a change of replica](stale-cache-after-failover.md)
@@ -304,7 +327,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A backup or restore of one store left out the keys from before an upgrade](store-backup-omits-old-keys.md)
 - [Backups of single stores did not restore in any order](store-backups-restore-in-one-order.md)
 - [Data sent with `store=secret` went to a dropped graph's former store](store-parameter-ignored-for-dropped-graph.md)
+- [A restore pushed out the newest idempotency keys](store-restore-evicts-newest-keys.md)
 - [`restore --store` restored no idempotency keys](store-restore-forgets-keys.md)
+- [The restore of one store failed while another was down](store-restore-needs-other-store.md)
 - [After `restore --store`, a repeat was acknowledged though another store lacked the write](store-restore-swallows-shared-write.md)
 - [A store that gave a stray back could not be rolled back to before that](stray-repair-ends-rollback.md)
 - [The repair of stray graphs took the home of healthy ones](stray-repair-unlists-other-graphs.md)
@@ -323,9 +348,12 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An update with no length got a version, and did nothing](update-without-length-acknowledged.md)
 - [An upgrade replayed refused commands under new rules](upgrade-replays-refused-commands.md)
 - [An upload ignored `Content-Encoding` and `charset`](upload-ignores-its-headers.md)
+- [On full cores, a waiter's 429 took over a second](waiters-refused-late-on-full-cores.md)
 - [A waiting ledger gave STORE_UNREACHABLE with no store's name](waiting-ledger-blames-unnamed-store.md)
 - [A waiting query could see a write that a rebuild had dropped](waiting-query-outlives-rebuild.md)
+- [Long texts that waited for a store stopped everyone's long texts](waiting-texts-stop-other-texts.md)
 - [A waived store was skipped on an old proof](waive-answers-stale.md)
+- [A key that only a waived store's dossiers had was forgotten](waived-store-alone-kept-a-key.md)
 - [What only a waived store had noted was lost in a rebuild](waived-store-alone-noted-a-claim.md)
 - [One write made a returning waived store unreadable](waived-store-returns.md)
 - [A write that only a waived store had applied stayed there alone](waived-store-tears-write.md)

@@ -33,12 +33,10 @@ public final class PartedLayouts {
       }
     }
     for (Shard shard : other.shards()) {
-      // A store that is added again gets its old id.
+      // A store that is added again gets its old id, though the present may not know of its drop.
       if (shard.id() >= present.shards().size()
           && shard.parent() == Shard.NO_PARENT
-          && !shard.isDropped()
-          && shard.store() < present.stores().size()
-          && present.shardsOf(shard.store()).isEmpty()) {
+          && !shard.isDropped()) {
         taken |= 1L << shard.store();
       }
     }

@@ -195,6 +195,52 @@ class LoneWitnessTest {
   }
 
   @Test
+  void aStoreThatWasDroppedAndAddedAgainKeepsItsWrites() throws Exception {
+    assertEquals(List.of("1"), rowsOfAStoreAddedAgainBeforeAWaiver(false));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void andThoseThatTheDroppedOneTookInTheWaiver() throws Exception {
+    assertEquals(List.of("1", "2"), rowsOfAStoreAddedAgainBeforeAWaiver(true));
+  }
+
+  private List<String> rowsOfAStoreAddedAgainBeforeAWaiver(boolean writesInIt) throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      LostHistoryTest.amend(cluster.ledger(), addingC("a"));
+      insertIntoC(client, 0);
+      cluster.networks.isolate("a");
+      haveNoted(cluster);
+      TestFolders.copy(folder.resolve("ledger"), folder.resolve("old"));
+      LostHistoryTest.amend(cluster.ledger(), new LayoutChange.DropStore("c"));
+      LostHistoryTest.amend(cluster.ledger(), addingC("b"));
+      insertIntoC(client, 1);
+    }
+    putLedgerBack();
+    try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
+      admin(cluster).override(Set.of("b"));
+      haveNoted(cluster);
+      if (writesInIt) {
+        insertIntoC(cluster.unreadyGateway(null, List.of(), List.of()), 2);
+      }
+    }
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      endWaiver(cluster);
+      return cluster.gateway().rows("SELECT ?o { ?s <urn:p> ?o } ORDER BY ?o");
+    }
+  }
+
+  private static LayoutChange addingC(String node) {
+    return new LayoutChange.AddStore("c", List.of(List.of(node)));
+  }
+
+  private static void insertIntoC(Client client, int number) {
+    String text = "INSERT DATA { <urn:s> <urn:p> " + number + " }";
+    SmallCluster.await(() -> client.send("POST", "/update?store=c", UPDATE, text).status() == 200);
+  }
+
+  @Test
   void theLayoutOfAStoreThatWasWaivedAndDroppedMisleadsNoRebuild() throws Exception {
     Layout lost;
     try (SmallCluster cluster = new SmallCluster(folder)) {
