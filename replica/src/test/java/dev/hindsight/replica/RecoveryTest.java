@@ -189,7 +189,8 @@ class RecoveryTest {
     await(
         () ->
             Stream.of(cluster.folderOf("a").toFile().list())
-                .allMatch(List.of("layout", "dossier", "homes", "proofs", "keys")::contains));
+                .allMatch(
+                    List.of("layout", "dossier", "homes", "proofs", "keys", "pulse")::contains));
   }
 
   @Test
