@@ -14,6 +14,7 @@ import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.plan.Work;
+import dev.hindsight.query.run.Budget;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;
 import java.util.Comparator;
@@ -123,7 +124,7 @@ final class Execution {
   private RunStats attempt(ResultSink sink) {
     try {
       sink.plan(query.shown(plan.id()), source);
-      return engine.run(query, plan, budget, this::overrun, sink);
+      return engine.run(query, plan, new Budget(budget, this::overrun), sink);
     } catch (HindsightException failure) {
       boolean gaveUp =
           failure.code() == ErrorCode.CANCELLED || failure.code() == ErrorCode.DEADLINE;

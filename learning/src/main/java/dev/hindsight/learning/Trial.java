@@ -12,6 +12,7 @@ import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.RunStats;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.plan.ShapeClass;
+import dev.hindsight.query.run.Budget;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;
 import java.util.ArrayList;
@@ -147,11 +148,13 @@ final class Trial {
         engine.run(
             query,
             plan,
-            Math.min(cutOffMicros, leftMicros),
-            soFar ->
-                System.nanoTime() - start < leastNanos && soFar.work().micros() < leftMicros
-                    ? soFar.work().micros() + LEAST_CUT_OFF_MICROS
-                    : 0,
+            new Budget(
+                Math.min(cutOffMicros, leftMicros),
+                leftMicros,
+                soFar ->
+                    System.nanoTime() - start < leastNanos && soFar.work().micros() < leftMicros
+                        ? soFar.work().micros() + LEAST_CUT_OFF_MICROS
+                        : 0),
             ResultSink.DISCARD);
     Run run = new Run(stats, System.nanoTime() - start);
     spentMicros += run.micros();

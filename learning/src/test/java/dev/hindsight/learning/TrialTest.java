@@ -30,8 +30,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The query is a cross join of a thousand million rows, which no trial may run to its end. */
 @Timeout(60)
@@ -60,11 +58,7 @@ class TrialTest {
     query =
         stores.query(
             Queries.parse("SELECT * { ?a <urn:p> ?b . ?c <urn:p> ?d . ?e <urn:p> ?f }", null));
-    selectBaselineOf(new KnownShape(query.shape(), KnownShape.Arrival.NEW));
-  }
-
-  private void selectBaselineOf(KnownShape shape) {
-    cell = shape.cellOf(query);
+    cell = new KnownShape(query.shape(), KnownShape.Arrival.NEW).cellOf(query);
     selection =
         Selection.ofBaseline(
             stores.catalog(),
@@ -78,19 +72,8 @@ class TrialTest {
     stores.close();
   }
 
-  /** Gives the most work that a trial may do there. A store that stalls doubles a run's limit. */
-  private double runOn(boolean copy) {
-    if (copy) {
-      query = query.on(stores.copy(Coverage.ALL));
-      selectBaselineOf(cell.shape);
-    }
-    return (copy ? 2 : 3) * BUDGET_MICROS;
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aSearchOnHeavyQueriesStopsAtItsBudgetWithNoVerdict(boolean onCopy) {
-    double mostMicros = runOn(onCopy);
+  @Test
+  void aSearchOnHeavyQueriesStopsAtItsBudgetWithNoVerdict() {
     Trial trial = trial(BUDGET_MICROS);
     List<QuerySample.Recent> panel = Collections.nCopies(QuerySample.SIZE, recent(1e9));
 
@@ -98,13 +81,11 @@ class TrialTest {
 
     assertEquals(0, contest.pairs());
     assertFalse(contest.isWon());
-    assertTrue(trial.spentMicros() < mostMicros);
+    assertTrue(trial.spentMicros() < 2 * BUDGET_MICROS);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aDuelStopsAtItsBudgetToo(boolean onCopy) {
-    double mostMicros = runOn(onCopy);
+  @Test
+  void aDuelStopsAtItsBudgetToo() {
     Trial trial = trial(BUDGET_MICROS);
     List<Trial.Bout> bouts =
         Trial.Bout.all(cell, selection, selection.plan(), List.of(recent(BUDGET_MICROS / 2)));
@@ -112,7 +93,7 @@ class TrialTest {
     PlanComparison duel = inFiber(() -> trial.duel(PlanComparison.forRevocation(), bouts)).join();
 
     assertEquals(PlanComparison.Verdict.UNDECIDED, duel.verdict());
-    assertTrue(trial.spentMicros() < mostMicros);
+    assertTrue(trial.spentMicros() < 2 * BUDGET_MICROS);
   }
 
   @Test

@@ -53,7 +53,7 @@ final class Difference {
     Fiber.becomeLong();
     RemoteOperator scan = remote(pair.repeating(), NOTHING, BOTH);
     RemoteOperator check = remote(pair.covering(), BOTH, NOTHING);
-    var unlimited = new QueryRun.Budget(Double.POSITIVE_INFINITY, _ -> 0);
+    var unlimited = new Budget(Double.POSITIVE_INFINITY, _ -> 0);
     try (QueryRun run =
         new QueryRun(
             federation, query, ShardView.empty(), 0, unlimited, ResultSink.DISCARD, false)) {

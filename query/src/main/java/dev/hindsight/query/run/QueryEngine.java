@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Runs plans. One engine serves all threads of a gateway. */
@@ -98,35 +97,18 @@ public final class QueryEngine {
 
   /** Runs a plan, and gives up once it has done {@code budgetMicros} of {@link Work}. */
   public RunStats run(Query query, PreparedPlan plan, double budgetMicros, ResultSink sink) {
-    return run(query, plan, budgetMicros, _ -> 0, sink);
+    return run(query, plan, new Budget(budgetMicros, _ -> 0), sink);
   }
 
-  /**
-   * Runs a plan. Failures are thrown as {@link HindsightException}s.
-   *
-   * @param overrun asked when the work passes the budget. It returns a higher budget, or 0 to give
-   *     up. A run whose rows have begun to leave cannot give up, and goes on to its end.
-   */
-  public RunStats run(
-      Query query,
-      PreparedPlan plan,
-      double budgetMicros,
-      ToDoubleFunction<RunStats> overrun,
-      ResultSink sink) {
-    RunStats stats =
-        run(
-            query,
-            plan,
-            new QueryRun.Budget(budgetMicros, overrun),
-            sink,
-            new Race(this, query, plan, sink));
+  /** Runs a plan. Failures are thrown as {@link HindsightException}s. */
+  public RunStats run(Query query, PreparedPlan plan, Budget budget, ResultSink sink) {
+    RunStats stats = run(query, plan, budget, sink, new Race(this, query, plan, sink));
     totals.add(stats);
     return stats;
   }
 
   /** The same for any run of a race. */
-  RunStats run(
-      Query query, PreparedPlan plan, QueryRun.Budget budget, ResultSink sink, ListWatch watch) {
+  RunStats run(Query query, PreparedPlan plan, Budget budget, ResultSink sink, ListWatch watch) {
     Transaction transaction = query.transaction();
     PlanBuilder.Mode mode =
         transaction == null

@@ -20,7 +20,6 @@ import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +47,6 @@ final class QueryRun extends ShardRun implements AutoCloseable {
 
   /** Work that a stall made it do twice is not the plan's fault, and must not blow its budget. */
   private static final double DETOUR_ALLOWANCE = 2;
-
-  record Budget(double micros, ToDoubleFunction<RunStats> overrun) {}
 
   /** Ends a run early. */
   private static final class Left extends RuntimeException {
@@ -112,7 +109,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     this.budget = budget;
     this.sink = sink;
     this.disturbed = disturbed;
-    limitMicros = budget.micros;
+    limitMicros = budget.micros();
     timeStepsOn(sink.clock());
   }
 
@@ -340,8 +337,9 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   void checkLimits() {
     query.deadline().check();
     if (limitMicros < Double.POSITIVE_INFINITY
-        && work().micros() > limitMicros * (detoured ? DETOUR_ALLOWANCE : 1)) {
-      limitMicros = budget.overrun.applyAsDouble(stats(false));
+        && work().micros()
+            > Math.min(budget.mostMicros(), limitMicros * (detoured ? DETOUR_ALLOWANCE : 1))) {
+      limitMicros = budget.overrun().applyAsDouble(stats(false));
       if (limitMicros <= work().micros()) {
         if (sink.reset()) {
           throw new Left(false);

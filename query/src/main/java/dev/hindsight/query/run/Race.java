@@ -204,7 +204,7 @@ final class Race implements ListWatch {
         Math.min(
             MOST_MICROS - first.work().micros(),
             PLAIN_MICROS + STEPS * ENTRY_MICROS * allowance.longest);
-    RunStats stats = engine.run(query, other, new QueryRun.Budget(micros, _ -> 0), sink, allowance);
+    RunStats stats = engine.run(query, other, new Budget(micros, _ -> 0), sink, allowance);
     first.absorb(stats);
     return stats;
   }
