@@ -51,6 +51,17 @@ A fix shifts a seed's later draws, so a seed that passes proves nothing. `LossSc
 
 Under the simulation's earlier draws, seed 172 tore a write by the first cause of the left-out replica, and seed 438 is the write found late. No check was wrong.
 
+With the whole of [the attempt at the rebuild that rests on one replica](bugs/rebuild-rests-on-one-replica.md), half of which was withdrawn, seeds 0 to 2,999 fail 7 times. Three failed before (438, 1589, 2595). The draws of the other four have shifted, and each also fails if the attempt is turned off from the write in question on:
+
+| Seed | What breaks | Cause |
+|---|---|---|
+| 1868 | The voters of a shard differ | A cold start gives a version again |
+| 1880 | A write follows a later one | Not traced; it looks like the write found late |
+| 1400 | An unacknowledged write to two stores ends in one | Open, with no test. A rebuild with a waiver renumbers a shard's later commits and holds the write. The next hears a replica that has them all under their first versions, and restores the write only in the other store |
+| 2870 | A repeat is acknowledged, and its write is in no store | Open, with no test. A rebuild drops the unacknowledged write, and after the next its key is known. Where the key comes from was not traced |
+
+With only the half that was kept, seeds 0 to 599 fail once, at 438. Seed 1868 fails too; 1400, 1880 and 2870 pass, which shows only that their draws differ.
+
 ## On real clusters
 
 - 70,000 keyed writes, a lost ledger and a rebuild: of 7,450 repeats each got its first version, and none applied again.

@@ -117,9 +117,20 @@ class LossScenesTest {
   }
 
   /** A rebuild takes a commit on the word of c0, from which the others cannot fetch it. */
-  private void rebuildOnOneReplicasWord() {
-    storm.deafen(List.of("c1", "c2")::contains);
+  private void rebuildOnOneReplicasWord(boolean staged) {
+    if (staged) {
+      storm.deafen(List.of("c1", "c2")::contains);
+    } else {
+      // A gateway whose writes overlap skips the staging.
+      for (int left = 10; left > 0; left--) {
+        storm.record.write(simulator.random, IntStream.of(2), storm.gateways[0].committer());
+        write(2);
+      }
+      simulator.lose = message -> List.of("c1", "c2").contains(message.to());
+    }
+    long before = storm.ledger.catalog().version();
     write(2);
+    assertEquals(before + 1, storm.ledger.catalog().version());
     putBack(null);
     simulator.lose = message -> message.to().equals("c0") && LAST_STORE.contains(message.from());
     storm.rebuild(Absent.NONE, storm.firstLayout);
@@ -127,21 +138,42 @@ class LossScenesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aKeyIsDroppedWithAWriteThatOnlyALeftOutReplicaHad() {
-    rebuildOnOneReplicasWord();
-    storm.nodes.get("c0").kill();
-    putBack(null);
-    storm.rebuild(new Absent(Set.of("c0"), Set.of()), storm.firstLayout);
-    simulator.run(2_000);
-    storm.record.repeat(simulator.random, storm.gateways[0].committer());
-    assertPromisesHold();
+    loseThatReplicaAndTheLedger(true);
   }
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  void aKeyIsDroppedWithSuchAWriteThatWasNotStaged() {
+    loseThatReplicaAndTheLedger(false);
+  }
+
+  private void loseThatReplicaAndTheLedger(boolean staged) {
+    rebuildOnOneReplicasWord(staged);
+    storm.nodes.get("c0").kill();
+    putBack(null);
+    storm.rebuild(new Absent(Set.of("c0"), Set.of()), storm.firstLayout);
+    simulator.run(2_000);
+    // Each repeats one of the last twenty writes.
+    for (int left = staged ? 1 : 100; left > 0; left--) {
+      storm.record.repeat(simulator.random, storm.gateways[0].committer());
+    }
+    assertPromisesHold();
+  }
+
+  @Test
   void aShardOutlivesTheOnlyReplicaThatShowedARebuildItsLastCommit() {
-    rebuildOnOneReplicasWord();
+    loseThatReplica(true);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aShardOutlivesItIfThatWriteWasNotStaged() {
+    loseThatReplica(false);
+  }
+
+  private void loseThatReplica(boolean staged) {
+    rebuildOnOneReplicasWord(staged);
     storm.startEmpty("c0");
     assertPromisesHold();
   }

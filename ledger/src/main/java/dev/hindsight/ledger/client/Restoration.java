@@ -131,7 +131,30 @@ public record Restoration(
     due.forEach(
         (version, id) ->
             links.add(new Link(version, links.isEmpty() ? base : links.getLast().version(), id)));
-    return new Command.Tail(shard, base, links);
+    links.addAll(0, heldAfter.isEmpty() ? leadingTo(base, shard, copies) : List.of());
+    return new Command.Tail(shard, links.isEmpty() ? base : links.getFirst().previous(), links);
+  }
+
+  /**
+   * The last commits of the furthest replica, as far as others have only staged them. With their
+   * links those can apply them, and the dossiers prove them, should it be lost.
+   */
+  private List<Link> leadingTo(long furthest, int shard, List<ReplicaReport> copies) {
+    if (shard >= layout.shards().size() || layout.shard(shard).retired()) {
+      return List.of();
+    }
+    Map<Long, Link> byVersion = new HashMap<>();
+    copies.stream()
+        .filter(copy -> copy.applied() == furthest)
+        .flatMap(copy -> copy.recent().stream())
+        .forEach(link -> byVersion.put(link.version(), link));
+    List<Link> newestFirst = new ArrayList<>();
+    for (Link link = byVersion.get(furthest);
+        link != null && !link.isRenumbered();
+        link = byVersion.get(link.previous())) {
+      newestFirst.add(link);
+    }
+    return newestFirst.reversed();
   }
 
   private List<Command.UsedKey> newestKeys() {
