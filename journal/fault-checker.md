@@ -581,7 +581,17 @@ Each ran once on 5093ba66, with its checker and the options above, alone on four
 | 6004 | 4 | 128,199 | 0 of 37,094 | Passed |
 
 The slow 429s of 9403 and 9603 look like the tail of a peak at 0.6 s, where a lane refuses its waiters. On full cores the way there and back then took up to 0.7 s.
-The timeouts are [those of a cold start](bugs/cold-start-gives-timeouts.md). The copies were [a group that outgrew them](bugs/group-outgrows-copy-without-planners.md). None of the four was repeated here after a fix.
+The timeouts are [those of a cold start](bugs/cold-start-gives-timeouts.md). The copies were [a group that outgrew them](bugs/group-outgrows-copy-without-planners.md).
+
+After [lanes came to refuse their waiters sooner](bugs/waiters-refused-late-on-full-cores.md), three of them ran once more, unchanged, on 0e392c68. 9603 had also passed once just after that fix.
+
+| Seed | Load average | 429s after over 1 s | Result |
+|---|---|---|---|
+| 9403 | about 30 | 0 of 5,140 | Passed |
+| 9603 | about 30 | 0 of 4,483 | Passed |
+| 9902 | 30 to 97 | 0 of 22,590 | Passed |
+
+The machine was less busy at their starts than before, so this says little about cold starts.
 
 ## The rules that it had missed
 

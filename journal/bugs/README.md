@@ -15,6 +15,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Two unacknowledged writes may change places in a waiver](held-write-passes-a-later-one.md)
 - [A very large `BIND` behind a join or a subquery breaks the answer off](large-bind-behind-join-breaks-off.md)
 - [A rebuild rests on one replica, which is then lost](rebuild-rests-on-one-replica.md)
+- [Several rebuilds with waivers may tear, double or lose an unacknowledged write](rebuilds-with-waivers-spoil-unacknowledged-writes.md)
 - [A dead store's copy can still be lost when a store with a prefix is replaced](restart-after-replace-drops-dead-stores-copy.md)
 - [A clear keeps no state for what several small writes add just before its commit](small-writes-before-clear-not-counted.md)
 - [Old versions of a node in an unrelated folder can push out kept states](unrelated-folders-push-out-kept-states.md)
@@ -338,6 +339,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`drain` said "holds nothing" of a node that held shards](two-drains-fill-each-other.md)
 - [Two rebuilds at once could both fail, or print a token that did not work](two-rebuilds-at-once.md)
 - [Of two long SERVICE solutions at once, one was refused](two-service-solutions-refused.md)
+- [Two tests failed on a busy machine](two-tests-failed-on-a-busy-machine.md)
 - [A type map's context still reached inner nodes in two forms](type-map-context-still-leaks.md)
 - [A load that outgrows its gateway's disk can fail when its shard is drained](unkept-load-files-lost-in-drains.md)
 - [Quads for a dead store hold up other uploads that name no store](unnamed-uploads-share-one-lane.md)
