@@ -181,7 +181,10 @@ public abstract class Run implements Scope {
 
   final ExternalSort externalSort() {
     return new ExternalSort(
-        scratch(), Math.min(MAX_CHUNK_BYTES, spillBytes() / CHUNKS_PER_SPILL), memory.account());
+        scratch(),
+        Math.min(MAX_CHUNK_BYTES, spillBytes() / CHUNKS_PER_SPILL),
+        memory.account(),
+        this::breathe);
   }
 
   @Override

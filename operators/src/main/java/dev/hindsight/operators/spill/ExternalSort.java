@@ -7,11 +7,9 @@ import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -30,31 +28,16 @@ public final class ExternalSort implements AutoCloseable {
   /** Of the records that the merge hands over at a time. */
   private static final int PIECE_BYTES = 1 << 20;
 
+  /** However little room there is, the merge asks for enough to read several lists at once. */
+  private static final int LEAST_READER_BYTES = 512 << 10;
+
   private interface Task {
     List<byte[][]> run() throws IOException;
   }
 
-  /** A sorted list in the merge, and its next record. */
-  private static final class Head implements Comparable<Head> {
-    final int number;
-    final SpillFile.Reader reader;
-    byte[][] record;
-
-    Head(int number, SpillFile.Reader reader, byte[][] record) {
-      this.number = number;
-      this.reader = reader;
-      this.record = record;
-    }
-
-    @Override
-    public int compareTo(Head other) {
-      int order = Arrays.compareUnsigned(record[0], other.record[0]);
-      return order != 0 ? order : Integer.compare(number, other.number);
-    }
-  }
-
   private final Path folder;
   private final long chunkBytes;
+  private final Runnable pause;
   private final MemoryAccount.Holding memory;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("spill").factory());
@@ -66,17 +49,19 @@ public final class ExternalSort implements AutoCloseable {
   /** Of the chunk that is filling. */
   private long longestRecord;
 
-  /** What the merge will hold for the chunks that were written. */
-  private long mergeBytes;
+  /** What reading each written list will hold. */
+  private final List<Long> readerBytes = new ArrayList<>();
 
   private long passingBytes;
 
   // Only the sort's thread touches these.
   private final List<SpillFile.Reader> written = new ArrayList<>();
-  private final PriorityQueue<Head> heads = new PriorityQueue<>();
+  private SpillFile.Reader merge = () -> null;
   private @Nullable SpillFile file;
 
-  public ExternalSort(Path folder, long chunkBytes, MemoryAccount account) {
+  /** A sort that calls {@code pause} between the steps of long work, which may throw to end it. */
+  public ExternalSort(Path folder, long chunkBytes, MemoryAccount account, Runnable pause) {
+    this.pause = pause;
     memory = account.open();
     this.folder = folder;
     this.chunkBytes = chunkBytes;
@@ -89,13 +74,12 @@ public final class ExternalSort implements AutoCloseable {
     memory.resize(filling.bytesHeld() + writing.bytesHeld() + passingBytes);
     filling.add(record);
     if (filling.isFull(chunkBytes)) {
-      mergeBytes += SpillFile.bytesToRead(longestRecord);
+      readerBytes.add(SpillFile.bytesToRead(longestRecord));
       longestRecord = 0;
       Chunk full = filling;
       start(
           () -> {
-            file = file == null ? new SpillFile(folder) : file;
-            written.add(file.write(full.sorted()));
+            written.add(write(full.sorted()));
             full.clear();
             return List.of();
           });
@@ -108,15 +92,56 @@ public final class ExternalSort implements AutoCloseable {
   public byte @Nullable [][] next() {
     if (piece == null) {
       Chunk last = filling;
-      memory.resize(last.bytesHeld() + mergeBytes + passingBytes / 2);
-      start(() -> beginMerge(last));
+      long besideReaders = last.bytesHeld() + passingBytes / 2;
       writing = new Chunk();
+      long room = memory.account().roomBytes() + memory.bytes() - besideReaders;
+      combineLists(Math.max(LEAST_READER_BYTES, room / 2), besideReaders);
+      memory.resize(besideReaders + sum(readerBytes));
+      start(() -> beginMerge(last));
       piece = Collections.emptyIterator();
     }
     if (!piece.hasNext()) {
-      piece = start(this::merge).iterator();
+      piece = start(this::nextPiece).iterator();
     }
     return piece.hasNext() ? piece.next() : null;
+  }
+
+  /**
+   * Merges neighbouring lists on disk, until all can be read at once in so much. A sort that had
+   * little room has written many, and its caller needs room too.
+   */
+  private void combineLists(long mostBytes, long besideReaders) {
+    for (int from = 0; readerBytes.size() > 2 && sum(readerBytes) > mostBytes; from++) {
+      from = from < readerBytes.size() - 1 ? from : 0;
+      int to = from + 2;
+      long bytes = sum(readerBytes.subList(from, to));
+      while (to < readerBytes.size() && bytes + readerBytes.get(to) <= mostBytes) {
+        bytes += readerBytes.get(to++);
+      }
+      memory.resize(besideReaders + bytes);
+      combine(from, to);
+      pause.run();
+    }
+  }
+
+  private void combine(int from, int to) {
+    List<Long> sizes = readerBytes.subList(from, to);
+    long largest = Collections.max(sizes);
+    sizes.clear();
+    sizes.add(largest);
+    start(
+        () -> {
+          List<SpillFile.Reader> lists = written.subList(from, to);
+          SpillFile.Reader combined = write(new Merge(lists));
+          lists.clear();
+          lists.add(combined);
+          return List.of();
+        });
+    Fiber.await(pending);
+  }
+
+  private static long sum(List<Long> bytes) {
+    return bytes.stream().mapToLong(Long::longValue).sum();
   }
 
   /** Waits for the task before, starts this one, and returns what that one gave. */
@@ -139,30 +164,25 @@ public final class ExternalSort implements AutoCloseable {
     return before;
   }
 
-  private List<byte[][]> beginMerge(Chunk last) throws IOException {
-    written.add(last.sorted());
-    for (SpillFile.Reader reader : written) {
-      byte[][] first = reader.next();
-      if (first != null) {
-        heads.add(new Head(heads.size(), reader, first));
-      }
-    }
-    return merge();
+  private SpillFile.Reader write(SpillFile.Reader records) throws IOException {
+    file = file == null ? new SpillFile(folder) : file;
+    return file.write(records);
   }
 
-  private List<byte[][]> merge() throws IOException {
-    List<byte[][]> merged = new ArrayList<>();
-    for (long bytes = 0; bytes < PIECE_BYTES && !heads.isEmpty(); ) {
-      Head least = heads.remove();
-      merged.add(least.record);
-      bytes += bytes(least.record);
-      byte[][] next = least.reader.next();
-      if (next != null) {
-        least.record = next;
-        heads.add(least);
-      }
+  private List<byte[][]> beginMerge(Chunk last) throws IOException {
+    written.add(last.sorted());
+    merge = new Merge(written);
+    return nextPiece();
+  }
+
+  private List<byte[][]> nextPiece() throws IOException {
+    List<byte[][]> records = new ArrayList<>();
+    long bytes = 0;
+    for (byte[][] record; bytes < PIECE_BYTES && (record = merge.next()) != null; ) {
+      records.add(record);
+      bytes += bytes(record);
     }
-    return merged;
+    return records;
   }
 
   private static long bytes(byte[][] record) {

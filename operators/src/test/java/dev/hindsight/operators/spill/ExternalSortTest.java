@@ -1,6 +1,7 @@
 package dev.hindsight.operators.spill;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.hindsight.core.MemoryAccount;
@@ -33,7 +34,8 @@ class ExternalSortTest {
       records.add(record);
     }
 
-    try (ExternalSort sort = new ExternalSort(folder, chunkBytes, MemoryAccount.PROCESS)) {
+    try (ExternalSort sort =
+        new ExternalSort(folder, chunkBytes, MemoryAccount.PROCESS, () -> {})) {
       records.forEach(sort::add);
       records.sort((left, right) -> Arrays.compareUnsigned(left[0], right[0]));
       for (byte[][] expected : records) {
@@ -41,5 +43,22 @@ class ExternalSortTest {
       }
       assertNull(sort.next());
     }
+  }
+
+  /** Reading its 1,000 chunks side by side would take 64 MB. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 16})
+  void mergesMoreChunksThanItHasRoomToReadAtOnce(int mebibytes, @TempDir Path folder) {
+    MemoryAccount account = new MemoryAccount(mebibytes << 20);
+    try (ExternalSort sort = new ExternalSort(folder, 250, account, () -> {})) {
+      for (int i = 0; i < 10_000; i++) {
+        sort.add(new byte[] {(byte) (i % 100)}, new byte[] {(byte) (i / 100)});
+      }
+      for (int i = 0; i < 10_000; i++) {
+        assertArrayEquals(new byte[][] {{(byte) (i / 100)}, {(byte) (i % 100)}}, sort.next());
+      }
+      assertNull(sort.next());
+    }
+    assertEquals(0, account.heldBytes());
   }
 }
