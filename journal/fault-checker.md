@@ -592,6 +592,7 @@ After [lanes came to refuse their waiters sooner](bugs/waiters-refused-late-on-f
 | 9902 | 30 to 97 | 0 of 22,590 | Passed |
 
 The machine was less busy at their starts than before, so this says little about cold starts.
+**9705 failed again** on 879f5aea, on four cores of a busy machine: 352 of 123,027 429s were late, and 94 queries and 11 writes timed out on the cold cluster.
 
 ## The rules that it had missed
 

@@ -30,7 +30,7 @@ public final class Deadline {
   }
 
   /** Whether it was cancelled, before or after its time was up. */
-  public boolean isCutShort() {
+  public boolean isCancelled() {
     return cancelled;
   }
 

@@ -33,11 +33,14 @@ final class DistinctTriples implements AutoCloseable {
   private static final byte[] PASSED = {};
 
   private final Path scratch;
+  private final Runnable check;
   private final MemoryAccount.Holding memory;
   private TermTable latest = new TermTable();
   private @Nullable Spilled spilled;
 
-  DistinctTriples(Path scratch, MemoryAccount account) {
+  /** The check may throw to stop {@link #finish}. */
+  DistinctTriples(Path scratch, MemoryAccount account, Runnable check) {
+    this.check = check;
     this.scratch = scratch;
     memory = account.open();
   }
@@ -76,8 +79,8 @@ final class DistinctTriples implements AutoCloseable {
     return spilled == null ? 0 : (long) Long.BYTES * spilled.filter.length;
   }
 
-  /** Gives the triples that had to wait and are no repeats. The check may throw to stop it. */
-  void finish(Consumer<byte[]> writer, Runnable check) {
+  /** Gives the triples that had to wait and are no repeats. */
+  void finish(Consumer<byte[]> writer) {
     Spilled all = spilled;
     if (all == null || !all.hasWaiting) {
       return;
@@ -125,7 +128,7 @@ final class DistinctTriples implements AutoCloseable {
         throw new IllegalStateException(impossible);
       }
       filter = new long[FILTER_WORDS / factor];
-      sort = new ExternalSort(scratch, CHUNK_BYTES / factor, memory.account());
+      sort = new ExternalSort(scratch, CHUNK_BYTES / factor, memory.account(), check);
     }
 
     void pass(Slice triple) {

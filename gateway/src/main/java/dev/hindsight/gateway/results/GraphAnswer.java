@@ -44,7 +44,8 @@ public final class GraphAnswer extends Answer {
   public GraphAnswer(
       Exchange exchange, Format format, List<TemplateTriple> template, @Nullable Path scratch) {
     super(exchange, format);
-    distinct = scratch == null ? null : new DistinctTriples(scratch, exchange.memory());
+    distinct =
+        scratch == null ? null : new DistinctTriples(scratch, exchange.memory(), this::check);
     this.template = template;
     writer = format.triples();
   }
@@ -164,7 +165,7 @@ public final class GraphAnswer extends Answer {
   @Override
   void end(Output out) {
     if (distinct != null) {
-      distinct.finish(this::writeJoined, this::check);
+      distinct.finish(this::writeJoined);
     }
     writer.end(out);
   }

@@ -298,7 +298,7 @@ public final class Commits {
     }
     pending.endWork();
     return write
-        .unless(call.deadline()::isCutShort)
+        .unless(call.deadline()::isCancelled)
         .withHomes(homes)
         .withReads(pending.hasRead() ? pending.readSet(call.catalog().version()) : null);
   }

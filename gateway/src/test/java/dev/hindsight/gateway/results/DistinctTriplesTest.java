@@ -21,7 +21,7 @@ class DistinctTriplesTest {
     Random random = new Random(1);
     Set<String> given = new HashSet<>();
     Set<String> written = new HashSet<>();
-    try (DistinctTriples distinct = new DistinctTriples(scratch, account)) {
+    try (DistinctTriples distinct = new DistinctTriples(scratch, account, () -> {})) {
       for (int i = 0; i < 800_000; i++) {
         String triple = "triple " + random.nextInt(600_000);
         given.add(triple);
@@ -32,7 +32,7 @@ class DistinctTriplesTest {
       }
       assertTrue(written.size() > 0.9 * given.size(), "most do not wait for the end");
       assertTrue(written.size() < given.size(), "some do");
-      distinct.finish(bytes -> assertTrue(written.add(new String(bytes, UTF_8))), () -> {});
+      distinct.finish(bytes -> assertTrue(written.add(new String(bytes, UTF_8))));
     }
     assertEquals(given.size(), written.size());
     assertTrue(given.containsAll(written));
