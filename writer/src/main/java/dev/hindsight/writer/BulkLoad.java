@@ -13,7 +13,6 @@ import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.storage.LoadStatistics;
 import dev.hindsight.storage.SegmentBuilder;
-import dev.hindsight.storage.SegmentCensus;
 import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
@@ -127,11 +126,7 @@ public final class BulkLoad {
     return new Feed(false);
   }
 
-  /**
-   * Inserts all that a shard held at a kept version. A graph whose name the repair of {@link
-   * Strays} has since left with another store gets a new one. It blocks, and stops if the check
-   * throws.
-   */
+  /** Inserts all that a shard held at a kept version. It blocks, and stops if the check throws. */
   public void insertKept(Shard shard, long version, Catalog now, Runnable check) {
     try {
       Path file = Files.createDirectories(folder).resolve("kept-" + shard.id());
@@ -141,44 +136,18 @@ public final class BulkLoad {
         return;
       }
       Predicate<Term> taken = Strays.takenSince(now, shard.store(), version);
-      Map<Term, Term> renamed = new HashMap<>();
-      LoadStatistics held =
-          SegmentCensus.of(
-              file,
-              LoadContents.DETAILED_PREDICATES,
-              graph -> {
-                if (taken.test(graph)) {
-                  renamed.put(graph, Strays.recovered(layout.store(shard.store()), graph));
-                }
-                enterKept(renamed.getOrDefault(graph, graph), shard.store());
-              });
-      if (!renamed.isEmpty()) {
-        insertRenamed(file, renamed, check);
+      KeptRows rows = KeptRows.survey(file, layout.store(shard.store()), taken, graphs);
+      if (!rows.newNames().isEmpty()) {
+        try (Feed feed = inserter()) {
+          rows.readRenamed(feed::add, check);
+        }
         return;
       }
+      LoadStatistics held = rows.statistics();
       held.predicates().keySet().forEach(name -> limits.predicate(shard.store(), name, false));
       ship(laneOf(shard, false), new SegmentBuilder.Built(List.of(file), held));
     } catch (IOException | UncheckedIOException cause) {
       throw Committer.notApplied(cause);
-    }
-  }
-
-  private void insertRenamed(Path file, Map<Term, Term> names, Runnable check) throws IOException {
-    try (Feed feed = inserter()) {
-      SegmentQuads.read(
-          file,
-          quad -> {
-            check.run();
-            Term graph = names.getOrDefault(quad.graph(), quad.graph());
-            feed.add(new Quad(quad.subject(), quad.predicate(), quad.object(), graph));
-          });
-    }
-  }
-
-  private void enterKept(Term graph, int store) {
-    if (graphs.enter(graph, false) != store) {
-      throw new HindsightException(
-          ErrorCode.CONFLICT, "the kept graph " + graph + " now lives in another store");
     }
   }
 
