@@ -45,6 +45,11 @@ final class ClientConnection extends ChannelDuplexHandler {
   /** Closing an idle connection loses a request that is on its way, so a busy client goes first. */
   private static final int LAST_CALL_MILLIS = 1000;
 
+  /** How long bytes that were sent just after a head may take, and how long a whole line. */
+  private static final long STRAGGLER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private static final long LINE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   final Channel channel;
   long refusedNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
 
@@ -231,6 +236,17 @@ final class ClientConnection extends ChannelDuplexHandler {
       quietMinutes = 0;
       channel.config().setAutoRead(wanted);
     }
+  }
+
+  /** Waits to see whether the current request is followed by something that is no request. */
+  boolean isFollowedByStrayBytes() {
+    long start = System.nanoTime();
+    do {
+      Fiber.sleepNanos(STRAGGLER_NANOS);
+    } while (pipelined.isEmpty() && memory.isMidLine() && System.nanoTime() - start < LINE_NANOS);
+    return pipelined.peek() instanceof HttpRequest next
+        ? next.decoderResult().isFailure()
+        : memory.isMidLine();
   }
 
   /** Whether this response is the last. Requests after it are dropped. */

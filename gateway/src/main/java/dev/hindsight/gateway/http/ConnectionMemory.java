@@ -31,6 +31,7 @@ final class ConnectionMemory extends ChannelInboundHandlerAdapter {
 
   private final MemoryAccount.Holding buffered = MemoryAccount.PROCESS.open();
   private long undecodedBytes;
+  private boolean midLine;
 
   ConnectionMemory(Channel channel, boolean secure) {
     own.insist(secure ? TLS_BYTES : PLAIN_BYTES);
@@ -56,11 +57,17 @@ final class ConnectionMemory extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (message instanceof ByteBuf bytes) {
+    if (message instanceof ByteBuf bytes && bytes.isReadable()) {
+      midLine = bytes.getByte(bytes.writerIndex() - 1) != '\n';
       // The decoder drops whatever follows a line that is too long.
       undecodedBytes = Math.min(HttpServer.MAX_LINE_BYTES, undecodedBytes + bytes.readableBytes());
     }
     context.fireChannelRead(message);
+  }
+
+  /** Whether the input so far stops short of a line's end. */
+  boolean isMidLine() {
+    return midLine;
   }
 
   /** Hears of a decoded message, and says whether the connection may stay open after it. */

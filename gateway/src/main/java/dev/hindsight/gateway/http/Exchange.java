@@ -287,15 +287,29 @@ public final class Exchange {
 
   /** Netty would take the body to be empty: a PUT would empty its graph, an update do nothing. */
   private void requireLength() {
-    if (!HttpUtil.isContentLengthSet(request) && !HttpUtil.isTransferEncodingChunked(request)) {
+    if (!hasLength()) {
       throw new HindsightException(ErrorCode.BAD_REQUEST, "a body needs Content-Length or chunks");
     }
+  }
+
+  private boolean hasLength() {
+    return HttpUtil.isContentLengthSet(request) || HttpUtil.isTransferEncodingChunked(request);
+  }
+
+  /** Most DELETEs have neither a length nor a body, but Node.js sends a body with no length. */
+  private boolean isDeleteWithHiddenBody() {
+    return method().equals("DELETE")
+        && !hasLength()
+        && (HttpUtil.is100ContinueExpected(request) || connection.isFollowedByStrayBytes());
   }
 
   /** Waits for the whole body, which must be within the limit of a query's or update's text. */
   public byte[] bytes() {
     // A form's fields may all be in the URL.
     if (method().equals("POST") && !mediaType().equals(FORM)) {
+      requireLength();
+    } else if (isDeleteWithHiddenBody()) {
+      connection.closeAfterResponse();
       requireLength();
     }
     return text.read(HttpUtil.getContentLength(request, 0L), scratch);

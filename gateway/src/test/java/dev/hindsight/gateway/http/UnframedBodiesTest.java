@@ -1,0 +1,45 @@
+package dev.hindsight.gateway.http;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.hindsight.gateway.TestServer;
+import java.io.IOException;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A DELETE whose body passed for empty would drop a whole graph. */
+class UnframedBodiesTest {
+  private static final String HEAD = "DELETE / HTTP/1.1\r\nContent-Type: text/turtle\r\n";
+  private static final String LAST = HEAD + "Connection: close\r\n\r\n";
+
+  private static List<String> statuses(String sent) throws IOException {
+    try (TestServer server =
+        new TestServer(exchange -> exchange.response().json(200, exchange.bytes().length))) {
+      return Pattern.compile("HTTP/1.1 (\\d+)")
+          .matcher(server.talk(sent))
+          .results()
+          .map(line -> line.group(1))
+          .toList();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"<urn:a> <urn:p> 1 .", "<urn:a> <urn:p> 1 .\n", "\n{\n}\n\n"})
+  void aBodyWithNoLengthIsRefused(String body) throws IOException {
+    assertEquals(List.of("400"), statuses(LAST + body));
+  }
+
+  @Test
+  void soIsOneThatWaitsToBeInvited() throws IOException {
+    assertEquals(
+        List.of("400"), statuses(HEAD + "Expect: 100-continue\r\nConnection: close\r\n\r\n"));
+  }
+
+  @Test
+  void theNextRequestIsNoBody() throws IOException {
+    assertEquals(List.of("200", "200", "200"), statuses(HEAD + "\r\n" + HEAD + "\r\n\r\n" + LAST));
+  }
+}
