@@ -4,9 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.wire.Fiber;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
@@ -17,7 +23,32 @@ import org.jspecify.annotations.Nullable;
  * UTF-8, which would otherwise be stored or matched as some other text.
  */
 public final class Parameters {
+  private static final int SHORT_FIELD_BYTES = 128;
+
   private final List<String> namesAndValues = new ArrayList<>(6);
+
+  /** Finds the first short field of a name, in a form that there may be no room to hold. */
+  static Parameters skim(InputStream form, String name) throws IOException {
+    byte[] piece = new byte[Spool.PIECE_BYTES];
+    byte[] field = new byte[SHORT_FIELD_BYTES];
+    int length = 0;
+    InputStream ended = new SequenceInputStream(form, new ByteArrayInputStream(new byte[] {'&'}));
+    for (int count; (count = ended.read(piece)) >= 0; Fiber.breathe()) {
+      for (int at = 0; at < count; at++) {
+        if (piece[at] == '&') {
+          Parameters found = new Parameters();
+          found.add(Arrays.copyOf(field, length <= field.length ? length : 0), 0);
+          if (found.one(name) != null) {
+            return found;
+          }
+          length = 0;
+        } else if (length++ < field.length) {
+          field[length - 1] = piece[at];
+        }
+      }
+    }
+    return new Parameters();
+  }
 
   /** Adds URL-encoded pairs, decoding them in place. */
   void add(byte[] encoded, int start) {

@@ -7,6 +7,7 @@ import dev.hindsight.gateway.admission.MemoryTurn;
 import dev.hindsight.rdf.Compression;
 import dev.hindsight.wire.Fiber;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.util.Locale;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,10 @@ final class RequestText {
   private final MemoryAccount.Holding held;
   private TextQueue.@Nullable Place place;
   private @Nullable Future<?> watch;
+
+  /** The text while it is whole and waits for room, since a form may hold its own timeout. */
+  private IOSupplier<InputStream> waiting = InputStream::nullInputStream;
+
   private long likelyBytes;
   private long readBytes;
   private long readBefore;
@@ -66,6 +72,7 @@ final class RequestText {
     }
     byte[] whole = exchange.body().whole();
     if (whole != null && whole.length <= SHORT_BYTES && !packed) {
+      waiting = () -> new ByteArrayInputStream(whole);
       hold(whole.length);
       return whole;
     }
@@ -131,6 +138,7 @@ final class RequestText {
   }
 
   private byte[] take(Spool text) {
+    waiting = text::open;
     TextQueue.Place own = place;
     if (own == null) {
       hold(text.size());
@@ -158,7 +166,15 @@ final class RequestText {
   }
 
   private long timeoutMillis() {
-    return exchange.parameters().millis("timeout", Exchange.USUAL_TIMEOUT_MILLIS);
+    long usual = exchange.parameters().millis("timeout", Exchange.USUAL_TIMEOUT_MILLIS);
+    if (!exchange.mediaType().equals(Exchange.FORM)) {
+      return usual;
+    }
+    try (InputStream form = waiting.get()) {
+      return Parameters.skim(form, "timeout").millis("timeout", usual);
+    } catch (IOException failure) {
+      throw Spool.noRoom(failure);
+    }
   }
 
   private void await(BooleanSupplier room) {

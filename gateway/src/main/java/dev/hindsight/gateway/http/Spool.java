@@ -69,7 +69,7 @@ final class Spool implements AutoCloseable {
     }
   }
 
-  private static HindsightException noRoom(IOException failure) {
+  static HindsightException noRoom(IOException failure) {
     return new HindsightException(
         ErrorCode.OVERLOADED,
         "other requests hold this node's memory, and its disk failed this one",

@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A long text is refused before it is sent, or not at all. */
 class TextMemoryTest {
@@ -71,6 +73,21 @@ class TextMemoryTest {
       socket.getOutputStream().write(new byte[BYTES - 20_000]);
 
       assertEquals("200", status(socket));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"timeout=1&query=%s", "query=%s&%%74imeout=1"})
+  void aFormWaitsForNoLongerThanItsOwnTimeout(String fields) throws Exception {
+    delayNanos = 2 * Lane.MOST_WAIT_NANOS;
+    String form = fields.formatted("x".repeat(BYTES));
+    String head = "POST / HTTP/1.1\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n".formatted(Exchange.FORM, form.length());
+    try (Socket socket = server.open(head)) {
+      begun.join();
+      others.insist(2 * MemoryAccount.PROCESS.limitBytes());
+      socket.getOutputStream().write(form.getBytes(US_ASCII));
+
+      assertEquals("504", status(socket));
     }
   }
 
