@@ -26,11 +26,16 @@ final class IriMasks {
 
   private static final Pattern WITHOUT_PATH = Pattern.compile("^([^:/?#]++:)?//[^/?#]++(?!/)");
 
-  /** The marks of {@link #maskBase}. */
-  private static final Pattern BASE_MARKS = Pattern.compile("/~-|~[()]");
+  private static final Pattern OPAQUE_QUERY = Pattern.compile("^([^:/?#]++:(?!/)[^?#]*+)(\\?[^#]*+)");
 
-  /** The same with the fragment between them, which no reference inherits. */
-  private static final Pattern NOT_INHERITED = Pattern.compile("/~-|#~\\(.*?~\\)");
+  /** Titanium would take an empty authority for none, so it gets a stand-in. */
+  private static final Pattern EMPTY_AUTHORITY = Pattern.compile("^//(?![^/?#])");
+
+  /** The marks of {@link #maskBase}. */
+  private static final Pattern BASE_MARKS = Pattern.compile("/~-|~[()!*]");
+
+  /** The same with the fragment, which no reference inherits, and a query that has been replaced. */
+  private static final Pattern NOT_INHERITED = Pattern.compile("/~-|#~\\(.*?~\\)|~!.*?~\\*(?=\\?)|~[!*_]");
 
   private static final String ALWAYS_MASKED = MASK + "%<>\"{}|^`\\";
   private static final JsonProvider JSON = JsonProvider.provider();
@@ -75,10 +80,18 @@ final class IriMasks {
 
   /**
    * Titanium resolves wrongly against an empty path, so that gets a stand-in. It also passes a
-   * base's fragment on to an empty reference, so that is marked.
+   * base's fragment on to an empty reference, so that is marked. So is the query of a base such
+   * as a URN, which it takes for a part of the path.
    */
   static String maskBase(String base) {
-    return WITHOUT_PATH.matcher(mask(base)).replaceFirst("$0/~-").replaceFirst("#(.*)", "#~($1~)");
+    String marked =
+        OPAQUE_QUERY
+            .matcher(mask(base))
+            .replaceFirst(
+                parts ->
+                    Matcher.quoteReplacement(
+                        parts.group(1) + "~!" + parts.group(2).replace("/", maskOf('/')) + "~*"));
+    return WITHOUT_PATH.matcher(marked).replaceFirst("$0/~-").replaceFirst("#(.*)", "#~($1~)");
   }
 
   private static String mask(String text) {
@@ -101,6 +114,9 @@ final class IriMasks {
       } else {
         masked.append(unit);
       }
+    }
+    if (text.startsWith("//")) {
+      return EMPTY_AUTHORITY.matcher(masked).replaceFirst("//~_");
     }
     return masked.length() == text.length() ? text : masked.toString();
   }

@@ -23,16 +23,51 @@ public final class References {
    */
   public static String resolve(String base, String reference) {
     try {
-      return RFC3986.create(base).resolve(RFC3986.create(reference)).str();
+      return resolve(RFC3986.create(base), RFC3986.create(reference));
     } catch (IRIParseException malformed) {
       return resolveLoosely(base, reference);
     }
   }
 
+  private static String resolve(IRI3986 base, IRI3986 reference) {
+    String iri = base.resolve(reference).str();
+    return keepsSlash(base, reference) ? iri.replaceFirst(":", ":/") : iri;
+  }
+
+  /**
+   * Whether ".." removes the first segment of a path with no root, such as a URN's. The RFC keeps
+   * the slash behind that segment, and the library drops it.
+   */
+  private static boolean keepsSlash(IRI3986 base, IRI3986 reference) {
+    if (!base.hasScheme()
+        || base.hasAuthority()
+        || reference.hasScheme()
+        || reference.hasAuthority()
+        || reference.path().isEmpty()
+        || reference.path().startsWith("/")) {
+      return false;
+    }
+    String folder = base.path().substring(0, base.path().lastIndexOf('/') + 1);
+    int depth = 0;
+    for (String segment : (folder + reference.path()).split("/", -1)) {
+      if (segment.isEmpty() && depth == 0) {
+        return false;
+      } else if (segment.equals("..")) {
+        if (depth == 1) {
+          return true;
+        }
+        depth = Math.max(0, depth - 1);
+      } else if (!segment.equals(".")) {
+        depth++;
+      }
+    }
+    return false;
+  }
+
   /** Terms may hold what RFC 3986 forbids, such as a lone %, so the resolver sees that escaped. */
   private static String resolveLoosely(String base, String reference) {
     try {
-      return URLDecoder.decode(escaped(base).resolve(escaped(reference)).str(), UTF_8);
+      return URLDecoder.decode(resolve(escaped(base), escaped(reference)), UTF_8);
     } catch (IRIParseException malformed) {
       throw new IllegalArgumentException(malformed.getMessage(), malformed);
     }
