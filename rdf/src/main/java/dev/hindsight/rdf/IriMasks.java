@@ -26,7 +26,8 @@ final class IriMasks {
 
   private static final Pattern WITHOUT_PATH = Pattern.compile("^([^:/?#]++:)?//[^/?#]++(?!/)");
 
-  private static final Pattern OPAQUE_QUERY = Pattern.compile("^([^:/?#]++:(?!/)[^?#]*+)(\\?[^#]*+)");
+  private static final Pattern OPAQUE_QUERY =
+      Pattern.compile("^([^:/?#]++:(?!/)[^?#]*+)(\\?[^#]*+)");
 
   /** Titanium would take an empty authority for none, so it gets a stand-in. */
   private static final Pattern EMPTY_AUTHORITY = Pattern.compile("^//(?![^/?#])");
@@ -34,8 +35,11 @@ final class IriMasks {
   /** The marks of {@link #maskBase}. */
   private static final Pattern BASE_MARKS = Pattern.compile("/~-|~[()!*]");
 
-  /** The same with the fragment, which no reference inherits, and a query that has been replaced. */
-  private static final Pattern NOT_INHERITED = Pattern.compile("/~-|#~\\(.*?~\\)|~!.*?~\\*(?=\\?)|~[!*_]");
+  /**
+   * The same with the fragment, which no reference inherits, and a query that has been replaced.
+   */
+  private static final Pattern NOT_INHERITED =
+      Pattern.compile("/~-|#~\\(.*?~\\)|~!.*?~\\*(?=\\?)|~[!*_]");
 
   private static final String ALWAYS_MASKED = MASK + "%<>\"{}|^`\\";
   private static final JsonProvider JSON = JsonProvider.provider();
@@ -80,8 +84,8 @@ final class IriMasks {
 
   /**
    * Titanium resolves wrongly against an empty path, so that gets a stand-in. It also passes a
-   * base's fragment on to an empty reference, so that is marked. So is the query of a base such
-   * as a URN, which it takes for a part of the path.
+   * base's fragment on to an empty reference, so that is marked. So is the query of a base such as
+   * a URN, which it takes for a part of the path.
    */
   static String maskBase(String base) {
     String marked =

@@ -101,7 +101,7 @@ public final class GatewayClient implements AutoCloseable {
     }
     if (response.statusCode() / 100 != 2) {
       try (InputStream body = response.body()) {
-        throw problem(response.statusCode(), body.readNBytes(MAX_PROBLEM_BYTES));
+        throw problem(response, body.readNBytes(MAX_PROBLEM_BYTES));
       }
     }
     if (Stream.of("Content-Length", "Transfer-Encoding")
@@ -121,15 +121,28 @@ public final class GatewayClient implements AutoCloseable {
     }
   }
 
-  private HindsightException problem(int status, byte[] body) throws IOException {
+  private HindsightException problem(HttpResponse<?> response, byte[] body) throws IOException {
     try {
       JsonNode problem = ConfigJson.MAPPER.readTree(body);
       ErrorCode code = ErrorCode.valueOf(problem.path("code").asText());
       return new HindsightException(code, problem.path("detail").asText() + " [" + code + "]");
     } catch (JsonProcessingException | IllegalArgumentException notOurs) {
-      return new HindsightException(
-          ErrorCode.SERVICE_FAILED, base + " answered with HTTP status " + status, notOurs);
+      return new HindsightException(ErrorCode.SERVICE_FAILED, explainForeign(response), notOurs);
     }
+  }
+
+  /** Explains a failure that no gateway has worded. */
+  private String explainForeign(HttpResponse<?> response) {
+    int status = response.statusCode();
+    String said = base + " answered with HTTP status " + status;
+    if (status < 502 || status > 504) {
+      return said + ", which is not a gateway's answer; check the address, and any proxy there";
+    }
+    return said
+        + ": the proxy there got no answer from a gateway, which may be down or restarting"
+        + (response.request().method().equals("GET")
+            ? ""
+            : ". If this was a write, it may or may not have been applied");
   }
 
   @Override

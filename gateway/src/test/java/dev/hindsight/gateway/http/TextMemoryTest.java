@@ -81,7 +81,9 @@ class TextMemoryTest {
   void aFormWaitsForNoLongerThanItsOwnTimeout(String fields) throws Exception {
     delayNanos = 2 * Lane.MOST_WAIT_NANOS;
     String form = fields.formatted("x".repeat(BYTES));
-    String head = "POST / HTTP/1.1\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n".formatted(Exchange.FORM, form.length());
+    String head =
+        "POST / HTTP/1.1\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n"
+            .formatted(Exchange.FORM, form.length());
     try (Socket socket = server.open(head)) {
       begun.join();
       others.insist(2 * MemoryAccount.PROCESS.limitBytes());
