@@ -8,4 +8,4 @@ Status: fixed
 - **Fix.** `GraphPaths` finds a graph under the request's own spelling, the normal form of RFC 3986, and those of curl, of unescaped bytes and of `%7E`.
 - **Test.** `GraphStoreTest.everySpellingOfAPathNamesOneGraph` and `aGraphThatWasStoredUnderAnotherSpellingIsStillFound`
 - **Failed attempt.** Giving every new graph the normal form [took it out of its store](escaped-path-leaves-its-store.md).
-- **Notes.** Two clients that make a graph at the same moment, in two spellings, still make two.
+- **Notes.** Two clients that made a graph at the same moment, in two spellings, [made two](path-spellings-race.md).

@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.gateway.http.Exchange;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.URI;
 import java.util.List;
@@ -65,6 +67,31 @@ class GraphStoreTest extends OnSmallCluster {
         List.of(data + "%c3%a9t%c3%a9", data + "sant%c3%a9/1", data + "sant%c3%a9/2"),
         client.rows("SELECT DISTINCT ?g { GRAPH ?g { ?s ?p ?o } } ORDER BY ?g"));
     assertHolds("/data/%C3%A9t%C3%A9", FIRST);
+  }
+
+  @Test
+  void firstWritesThatOverlapInTwoSpellingsMakeOneGraph() throws IOException {
+    String late = "<urn:s> <urn:p> <urn:late> .";
+    try (Socket socket = new Socket("127.0.0.1", URI.create(client.url()).getPort())) {
+      String head =
+          "POST /data/caf%c3%a9 HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/turtle\r\n"
+              + "Expect: 100-continue\r\nContent-Length: "
+              + late.length();
+      socket.getOutputStream().write((head + "\r\n\r\n").getBytes(UTF_8));
+      BufferedReader replies =
+          new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      assertEquals("HTTP/1.1 100 Continue", replies.readLine());
+      assertEquals("", replies.readLine());
+
+      client.send("POST", "/data/caf%C3%A9", TURTLE, "<urn:s> <urn:p> <urn:early> .").ok();
+      socket.getOutputStream().write(late.getBytes(UTF_8));
+
+      if (replies.readLine().startsWith("HTTP/1.1 503")) {
+        client.send("POST", "/data/caf%c3%a9", TURTLE, late).ok();
+      }
+    }
+    assertHolds("/data/caf%c3%a9", "<urn:s> <urn:p> <urn:early>, <urn:late> .");
+    assertEquals(1, client.rows("SELECT DISTINCT ?g { GRAPH ?g { ?s ?p ?o } }").size());
   }
 
   @Test

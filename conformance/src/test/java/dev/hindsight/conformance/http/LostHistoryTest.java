@@ -50,6 +50,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What was acknowledged outlives the ledger's folder, even if no shard's data shows it. */
 @Timeout(240)
@@ -293,6 +294,43 @@ class LostHistoryTest {
   }
 
   @Test
+  void aKeyThatAnEarlierReleaseRecordedStillBindsItsToken() throws Exception {
+    assertEquals(400, statusOfReusingAnOldKey(false));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void andTheNextTokenOfItsName() throws Exception {
+    assertEquals(400, statusOfReusingAnOldKey(true));
+  }
+
+  private int statusOfReusingAnOldKey(boolean withNewToken) throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      Client ann = oldHolder(cluster, client, "ann");
+      Catalog catalog = cluster.ledger().snapshot().join();
+      CommitRecord record = CommitRecord.builder().build(new WriteId(catalog.version(), 1, 0));
+      String key = oldKeyOfAnn("another request");
+      cluster
+          .ledger()
+          .submit(new Command.Commit(record, catalog.layout().epoch(), List.of(), null, key))
+          .join();
+      if (withNewToken) {
+        client.send("DELETE", "/tokens/ann").ok();
+        ann = holderOf(client, "ann");
+      }
+      return ann.with("Idempotency-Key", "once").update("INSERT DATA { [] <urn:p> 1 }").status();
+    }
+  }
+
+  /** As releases before 0.3.0 made it: from the token's secret, and not from its name. */
+  private static String oldKeyOfAnn(String content) {
+    return GatewaySettings.hashToken(GatewaySettings.hashToken("ann") + " once").substring(0, 32)
+        + " "
+        + GatewaySettings.hashToken(content).substring(0, 16);
+  }
+
+  @Test
   void aRepeatNamesTheGraphThatAnEarlierReleaseMade() throws Exception {
     repeatAPostOfAnEarlierRelease(false);
   }
@@ -311,11 +349,7 @@ class LostHistoryTest {
       if (claimed) {
         client.send("POST", "/claim?store=a&prefix=" + prefix).ok();
       }
-      String oldKey =
-          GatewaySettings.hashToken(GatewaySettings.hashToken("ann") + " once").substring(0, 32)
-              + " "
-              + GatewaySettings.hashToken("POST /data[[], [], [], [], [], [], []]")
-                  .substring(0, 16);
+      String oldKey = oldKeyOfAnn("POST /data[[], [], [], [], [], [], []]");
       String made = prefix + UUID.nameUUIDFromBytes(oldKey.getBytes(UTF_8));
       client.send("PUT", "/data?graph=" + made, "text/turtle", triple).ok();
       assertEquals(

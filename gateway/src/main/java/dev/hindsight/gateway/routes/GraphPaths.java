@@ -28,13 +28,8 @@ final class GraphPaths {
    */
   static Term graph(
       String base, String origin, String path, Predicate<Term> exists, Predicate<Term> hasHome) {
-    String normal = respell(path, GraphPaths::escaped);
-    List<String> usual =
-        List.of(
-            normal,
-            respell(path, unit -> escaped(unit).toLowerCase(Locale.ROOT)),
-            normal.replace("~", "%7E"));
-    Term fresh = TermRules.iri(base + (usual.contains(path) ? path : normal));
+    List<String> usual = usualSpellings(path);
+    Term fresh = TermRules.iri(base + (usual.contains(path) ? path : usual.getFirst()));
     List<String> spellings = new ArrayList<>(List.of(path));
     spellings.addAll(usual);
     spellings.add(respell(path, unit -> unit < 0x80 ? escaped(unit) : Character.toString(unit)));
@@ -55,6 +50,20 @@ final class GraphPaths {
                     .filter(hasHome)
                     .findFirst())
         .orElse(fresh);
+  }
+
+  /** The names that another client's request for this path may give a new graph. */
+  static List<Term> newNames(String base, String path) {
+    return usualSpellings(path).stream().distinct().map(it -> Term.iri(base + it)).toList();
+  }
+
+  /** The normal form comes first. */
+  private static List<String> usualSpellings(String path) {
+    String normal = respell(path, GraphPaths::escaped);
+    return List.of(
+        normal,
+        respell(path, unit -> escaped(unit).toLowerCase(Locale.ROOT)),
+        normal.replace("~", "%7E"));
   }
 
   private static String escaped(int unit) {

@@ -29,6 +29,7 @@ import dev.hindsight.rdf.Syntax;
 import dev.hindsight.rdf.TermRules;
 import dev.hindsight.sparql.ParsedQuery;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -74,7 +75,7 @@ final class GraphRoutes {
             : oneGraph ? UploadedFiles.Mode.REPLACE_GRAPH : UploadedFiles.Mode.REPLACE_STORE;
     exchange
         .response()
-        .json(200, UploadedFiles.run(call, commits, graph, mode, null, false).report());
+        .json(200, UploadedFiles.run(call, commits, graph, mode, null, List.of()).report());
   }
 
   private static Term blank(String written) {
@@ -164,7 +165,7 @@ final class GraphRoutes {
   private @Nullable Term graphOf(Call call) {
     Exchange exchange = call.exchange();
     String named = call.parameters().one("graph");
-    boolean direct = !Route.segments(exchange, Integer.MAX_VALUE).isEmpty();
+    boolean direct = isDirect(exchange);
     String usualValue = call.parameters().one("default");
     boolean usual = usualValue != null;
     if (usualValue != null && !usualValue.isEmpty() && !usualValue.equalsIgnoreCase("true")) {
@@ -181,6 +182,10 @@ final class GraphRoutes {
       return TermRules.iri(Store.GRAPH_PREFIX + store);
     }
     return usual ? call.catalog().layout().store(0).graph() : null;
+  }
+
+  private static boolean isDirect(Exchange exchange) {
+    return !Route.segments(exchange, Integer.MAX_VALUE).isEmpty();
   }
 
   private Term graphAtPath(Call call) {
@@ -284,7 +289,10 @@ final class GraphRoutes {
       }
     }
     String base = graph.text().startsWith("http") ? graph.text() : null;
-    UploadedFiles.Result result = UploadedFiles.run(call, commits, graph, mode, base, !deleting);
+    List<Term> names =
+        isDirect(exchange) ? GraphPaths.newNames(graphBase, exchange.path()) : List.of(graph);
+    UploadedFiles.Result result =
+        UploadedFiles.run(call, commits, graph, mode, base, deleting ? List.of() : names);
     if (mode == UploadedFiles.Mode.ADD_FORM && result.meantForGraph()) {
       exchange.response().header(HttpHeaderNames.LOCATION, graph.text());
     }

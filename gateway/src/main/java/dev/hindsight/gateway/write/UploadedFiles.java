@@ -133,10 +133,15 @@ public final class UploadedFiles {
    *
    * @param graph takes the statements that name no graph
    * @param mode what is cleared first
-   * @param mayCreate whether to find out if the graph is new
+   * @param newNames those that the graph may get if it is new; none if that need not be found out
    */
   public static Result run(
-      Call call, Commits commits, Term graph, Mode mode, @Nullable String base, boolean mayCreate) {
+      Call call,
+      Commits commits,
+      Term graph,
+      Mode mode,
+      @Nullable String base,
+      List<Term> newNames) {
     Exchange exchange = call.exchange();
     boolean deleting = call.parameters().flag("delete");
     boolean adding = mode == Mode.ADD || mode == Mode.ADD_FORM;
@@ -188,8 +193,8 @@ public final class UploadedFiles {
                       call,
                       commits,
                       pending -> {
-                        if (mayCreate && upload.meantForGraph) {
-                          commits.creates(!new Reads(call, pending).existed(graph));
+                        if (!newNames.isEmpty() && upload.meantForGraph) {
+                          noteIfNew(graph, newNames, new Reads(call, pending), commits);
                         }
                         return intake.commit(pending);
                       }));
@@ -208,6 +213,18 @@ public final class UploadedFiles {
           commits.creates());
     } finally {
       intake.abort();
+    }
+  }
+
+  /** The statements were read under one name, so they cannot follow a rival that took another. */
+  private static void noteIfNew(Term graph, List<Term> names, Reads reads, Commits commits) {
+    commits.creates(!reads.existed(graph));
+    for (Term name : commits.creates() ? names : List.<Term>of()) {
+      if (!name.equals(graph) && reads.existed(name)) {
+        throw new HindsightException(
+            ErrorCode.WRITE_NOT_APPLIED,
+            "another request has made this graph meanwhile, as " + name + "; send this one again");
+      }
     }
   }
 
