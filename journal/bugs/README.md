@@ -14,6 +14,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A gateway kept running a plan that suited only another's queries](gateway-keeps-anothers-plan.md)
 - [Two unacknowledged writes may change places in a waiver](held-write-passes-a-later-one.md)
 - [A very large `BIND` behind a join or a subquery breaks the answer off](large-bind-behind-join-breaks-off.md)
+- [An idempotency key from before 0.3.0 ends with its token](old-keys-end-with-their-token.md)
 - [A rebuild rests on one replica, which is then lost](rebuild-rests-on-one-replica.md)
 - [Several rebuilds with waivers may tear, double or lose an unacknowledged write](rebuilds-with-waivers-spoil-unacknowledged-writes.md)
 - [A dead store's copy can still be lost when a store with a prefix is replaced](restart-after-replace-drops-dead-stores-copy.md)
@@ -68,6 +69,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A copy refused a sort that the stores answer](copy-refuses-sort-that-stores-answer.md)
 - [`CREATE GRAPH` ignored `store=` for a name used before](create-graph-ignores-store.md)
 - [Two `CREATE GRAPH`s of one name both succeeded](create-graph-race.md)
+- [A sort that had little room could not merge what it had written](crowded-sort-cannot-merge.md)
 - [A handshake that was cut was blamed on `--authority`](cut-handshake-blames-authority.md)
 - [A revocation that was cut off before its key was recorded applied again](cut-off-revocation-applies-twice.md)
 - [One damaged byte in the leader's log kept a follower out](damaged-leader-log-blocks-a-follower.md)
@@ -77,6 +79,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Uploads to a silent store hold up those to healthy stores](dead-store-blocks-loads.md)
 - [A delete from one named graph emptied the cluster](delete-from-jena-default-graph-empties-all.md)
 - [A delete was refused because of a predicate in the data](delete-refused-by-stored-predicate.md)
+- [A DELETE whose body had no length dropped the whole graph](delete-with-unframed-body-drops-graph.md)
 - [`DESCRIBE` on a store that may not be copied reported `cache`](describe-reports-cache.md)
 - [A drain whose target had died could not go on with another](drain-again-ignores-on.md)
 - [A drain that was run again left two voters](drain-again-leaves-two-voters.md)
@@ -105,6 +108,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A fifth member mixed its log with one that four had begun without it](fifth-member-mixes-its-log.md)
 - [A folder's load gave one cause for all failed stores](folder-load-hides-unknown-outcome.md)
 - [A multipart `POST /data` of quads invented a graph](form-of-quads-invents-graph.md)
+- [A form's `timeout` was ignored while its text waited for memory](form-timeout-ignored-while-waiting.md)
 - [Many sorts on a forwarding gateway ended it](forwarded-sorts-exhaust-gateway.md)
 - [One client's fourth sorted download hung, and its first three were cut off](fourth-sorted-download-hangs.md)
 - [A full disk emptied `raft-meta`, and intact ledgers were set aside](full-disk-empties-the-ledgers-vote-file.md)
@@ -178,8 +182,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A mirror had no copy once another left its node](mirror-lost-when-its-store-moves.md)
 - [A form with no file emptied a graph or a store](multipart-without-file-empties-graph.md)
 - [A new gateway took a root token that had been replaced](new-gateway-takes-replaced-root-token.md)
-- [A provider's new key was refused unless it had a new name](new-sign-on-key-refused.md)
 - [A gateway preferred its own older keys to the ledger's](new-sign-on-key-refused-in-outage.md)
+- [A provider's new key was refused unless it had a new name](new-sign-on-key-refused.md)
 - [Behind nginx an applied DELETE was answered as not applied](nginx-repeat-says-not-applied.md)
 - [Behind nginx a DELETE or a PUT applied twice](nginx-resends-delete-and-put.md)
 - [No copy was built while no planner had run](no-copies-without-planners.md)
@@ -205,9 +209,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`ledger-override` failed though the members had resumed](override-fails-though-it-worked.md)
 - [An override, then a rebuild, kept half of a transfer](override-then-rebuild-tears-write.md)
 - [A few xz or zstd files at once exhausted a gateway's memory](packed-files-exhaust-gateway.md)
+- [Overlapping first writes to one path, in two spellings, made two graphs](path-spellings-race.md)
 - [A paused voter delayed every later load by two seconds](paused-voter-delays-loads.md)
 - [A repeated pin or claim applied twice](pins-and-claims-ignore-key.md)
 - [`POST /data?format=nq` invented a graph](post-of-quads-invents-graph.md)
+- [The command line did not say that a write behind a proxy was in doubt](proxy-failure-not-explained.md)
 - [Loads of quads for a silent store hold up uploads to the first store](quad-loads-wait-in-first-stores-lane.md)
 - [A quiet gateway refused one of two quick updates](quiet-gateway-refuses-second-update.md)
 - [A filter with RAND() ran after the join around its group](random-filter-after-the-join.md)
@@ -237,6 +243,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A rebuild undid an acknowledged update](rebuild-undoes-acknowledged-update.md)
 - [After a rebuild that left a node out, the next one applied a write twice or in part](rebuilds-in-a-row-misplace-writes.md)
 - [A redirect to `?release=2` fetched another document](redirect-to-a-query-string.md)
+- [Relative IRIs under a `urn:` or `tag:` base differed by syntax](references-under-urn-resolved-wrongly.md)
 - [On a cold or starved gateway, a 429 took over a second](refusals-take-over-a-second.md)
 - [Changes during a waiver left nodes behind, or waited for hours](refused-change-leaves-nodes.md)
 - [A late copy of a refused commit landed without its batch](refused-commit-lands-late.md)
