@@ -9,11 +9,19 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import java.util.List;
 import org.apache.jena.datatypes.TypeMapper;
+import org.apache.jena.sys.JenaSystem;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class ExactTermsTest {
+  /** Jena has no table of datatypes until then, and some syntaxes are read without it. */
+  @BeforeAll
+  static void startJena() {
+    JenaSystem.init();
+  }
+
   private static Reading withDatatype(String datatype, Syntax syntax) {
     String form =
         switch (syntax) {
