@@ -13,10 +13,15 @@ import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Loops;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -51,6 +56,25 @@ class OverloadedStoreTest {
 
   private final TestFederation federation;
 
+  /** On the replica's loop they would hear of a refusal only after all the work that caused it. */
+  private final EventLoopGroup gateways = Loops.create("gateways", 1);
+
+  private final Network toReplica =
+      new Network() {
+        @Override
+        public String self() {
+          return federation.self();
+        }
+
+        @Override
+        public CompletableFuture<byte[]> call(
+            String node, Service service, byte[] request, long timeoutMillis) {
+          return federation
+              .call(node, service, request, timeoutMillis)
+              .whenCompleteAsync((_, _) -> {}, gateways);
+        }
+      };
+
   OverloadedStoreTest(@TempDir Path folder) {
     federation = new TestFederation(folder, 1);
     federation.insert(
@@ -61,6 +85,7 @@ class OverloadedStoreTest {
   @AfterEach
   void stop() {
     federation.close();
+    gateways.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
   private CompletableFuture<Optional<ErrorCode>> failureOf(
@@ -84,9 +109,9 @@ class OverloadedStoreTest {
             null,
             ServingCopy.NONE,
             YOUNG);
-    QueryEngine gateway = new QueryEngine(federation, Endpoints.NONE);
+    QueryEngine gateway = new QueryEngine(toReplica, Endpoints.NONE);
     return Fiber.start(
-        federation.loops().next(),
+        gateways.next(),
         () -> {
           try {
             gateway.run(query, plan, Double.POSITIVE_INFINITY, new TestFederation.Rows());
