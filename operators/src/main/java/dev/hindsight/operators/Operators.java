@@ -110,6 +110,15 @@ public final class Operators {
     };
   }
 
+  /**
+   * Lets the run forget the terms that are computed from a plan's rows, whatever ids the plan
+   * holds. It must be given the one empty row, and its reader is bound as that of {@link
+   * #spilling}.
+   */
+  public static Operator spooling(Plan plan) {
+    return new SpoolOperator(compile(plan));
+  }
+
   private static Operator gathering(Plan plan, boolean spills) {
     return switch (plan) {
       case Plan.Group group -> new GroupOperator(group, spills);

@@ -109,14 +109,21 @@ public final class PlanBuilder {
         block, choices.blocks().get(block.id()), entry, sources, shipped == null ? mode : null);
   }
 
-  private Plan stages(Block block, List<Part> cut, RowDemand demand) {
-    boolean forgetsOnCopy =
-        demand.forgets() && shipped == null && sources.isAllLocal() && !cut.isEmpty();
+  private Plan stages(Block block, List<Part> given, RowDemand demand) {
+    boolean forgets =
+        demand.forgets() && shipped == null && !given.isEmpty() && given.getFirst().before().unit();
+    boolean forgetsOnCopy = forgets && sources.isAllLocal();
+    List<Part> cut = forgets ? ComputedTerms.keptHere(block, given, demand.live()) : given;
     int apart =
         forgetsOnCopy && ComputedTerms.needsPlace(cut) ? ComputedTerms.placeIn(block, cut) : 0;
+    // A replica needs no spool, but only that the join ends there.
+    int computing =
+        Math.max(apart, forgets || shipped != null ? ComputedTerms.lastPlaceIn(block, cut) : 0);
     List<Part> parts =
         new ArrayList<>(Conjunctions.gather(block, cut.subList(0, apart), this::isLocal));
-    parts.addAll(Conjunctions.gather(block, cut.subList(apart, cut.size()), this::isLocal));
+    parts.addAll(Conjunctions.gather(block, cut.subList(apart, computing), this::isLocal));
+    int spool = forgets && computing > apart ? parts.size() : 0;
+    parts.addAll(Conjunctions.gather(block, cut.subList(computing, cut.size()), this::isLocal));
     int forgetting = forgetsOnCopy ? ComputedTerms.placeIn(block, parts) : 0;
 
     Plan.Stage[] stages = new Plan.Stage[parts.size()];
@@ -146,7 +153,20 @@ public final class PlanBuilder {
                   : at);
       live = live.plus(mentioned);
     }
-    return new Plan.Sequence(List.of(stages));
+    return spool == 0 ? new Plan.Sequence(List.of(stages)) : spooling(List.of(stages), spool);
+  }
+
+  /** Makes one stage of the first few, whose rows may wait on disk. */
+  private static Plan spooling(List<Plan.Stage> stages, int count) {
+    List<Plan.Stage> outer = new ArrayList<>();
+    outer.add(
+        uncounted(
+            new Plan.External(Operators.spooling(new Plan.Sequence(stages.subList(0, count))))));
+    for (Plan.Stage stage : stages.subList(count, stages.size())) {
+      int anchor = Math.max(stage.anchor(), count) - count + 1;
+      outer.add(new Plan.Stage(stage.plan(), stage.item(), stage.dead(), anchor));
+    }
+    return new Plan.Sequence(outer);
   }
 
   /** Whether the item's data is where the plan that is being built will run. */

@@ -69,17 +69,43 @@ class LargeBindsTest {
     assertGivesEveryNumber(query(pattern));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{ SELECT ?k { :s1 :k ?k } LIMIT 1 } ?s :p ?o %s",
+        "{ SELECT DISTINCT ?k { ?x :k ?k } } ?s :k ?k ; :p ?o %s",
+        "?x :p ?k FILTER(?k < 10) ?s :k ?k ; :p ?o %s"
+      })
+  void behindASubqueryOrAJoin(String pattern) {
+    assertGivesEveryNumber(query(pattern).on(federation.copy(Coverage.ALL)));
+    assertGivesEveryNumber(query(pattern));
+    assertGivesEveryNumber(query("?u", pattern));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ORDER BY DESC(?u)"})
+  void andBeforeASortOrADistinct(String order) {
+    String pattern =
+        "{ SELECT DISTINCT ?u { { SELECT ?k { :s1 :k ?k } LIMIT 1 } ?s :p ?o %s } " + order + " }";
+    assertGivesEveryNumber(query("?u", pattern).on(federation.copy(Coverage.ALL)));
+    assertGivesEveryNumber(query("?u", pattern));
+  }
+
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void onACopyBehindASubquery() {
+  void insideAnOptionalThatMultipliesOneRow() {
     assertGivesEveryNumber(
-        query("{ SELECT ?k { :s1 :k ?k } LIMIT 1 } ?s :p ?o %s").on(federation.copy(Coverage.ALL)));
+        query("?u", ":s1 :k ?k OPTIONAL { ?s :p ?o %s }").on(federation.copy(Coverage.ALL)));
   }
 
   private static Query query(String pattern) {
+    return query(NUMBER, pattern);
+  }
+
+  private static Query query(String column, String pattern) {
     return federation.query(
         Queries.parse(
-            "PREFIX : <urn:x:> SELECT %s { %s }".formatted(NUMBER, pattern.formatted(BIND)), null));
+            "PREFIX : <urn:x:> SELECT %s { %s }".formatted(column, pattern.formatted(BIND)), null));
   }
 
   private static void assertGivesEveryNumber(Query query) {
@@ -89,7 +115,8 @@ class LargeBindsTest {
           @Override
           public void rows(int[][] columns, int count, Terms terms) {
             for (int row = 0; row < count; row++) {
-              numbers.add(Integer.valueOf(terms.term(columns[0][row]).text()));
+              String text = terms.term(columns[0][row]).text();
+              numbers.add(Integer.valueOf(text.substring(text.lastIndexOf('x') + 1)));
             }
           }
 

@@ -1,0 +1,69 @@
+package dev.hindsight.operators;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes rows on until the terms computed from them take too much memory. Its source holds ids, so
+ * those terms cannot be forgotten while that runs: the remaining rows wait on disk until it ends.
+ */
+record SpoolOperator(Operator source) implements Operator {
+  @Override
+  public boolean run(Run run, Batch input, Sink sink) {
+    try (Spool spool = new Spool(run, sink)) {
+      return source.run(run, input, spool) && spool.drain(input.columns().length);
+    }
+  }
+
+  @Override
+  public void prefetch(Run run, Batch input) {
+    source.prefetch(run, input);
+  }
+
+  private static final class Spool implements Sink, AutoCloseable {
+    private final Run run;
+    private final Sink sink;
+    private @Nullable SpilledRows waiting;
+
+    /** Of the terms that the sink has added since the run last forgot its terms. */
+    private long computedBytes;
+
+    private long lastTermBytes;
+
+    Spool(Run run, Sink sink) {
+      this.run = run;
+      this.sink = sink;
+    }
+
+    @Override
+    public boolean accept(Batch batch) {
+      long before = run.termBytes();
+      if (before < lastTermBytes) {
+        computedBytes = 0;
+      }
+      if (waiting == null && run.shouldSpill(computedBytes)) {
+        // With no keys, the rows keep their order.
+        waiting = new SpilledRows(run, List.of(), List.of());
+      }
+      if (waiting != null) {
+        waiting.add(batch);
+        return true;
+      }
+      boolean wanted = sink.accept(batch);
+      lastTermBytes = run.termBytes();
+      computedBytes += lastTermBytes - before;
+      return wanted;
+    }
+
+    boolean drain(int width) {
+      return waiting == null || waiting.pushTo(new TermRows(run, width, sink), Long.MAX_VALUE);
+    }
+
+    @Override
+    public void close() {
+      if (waiting != null) {
+        waiting.close();
+      }
+    }
+  }
+}
