@@ -176,7 +176,7 @@ class BalancersTest {
             "%s: %s rounds; the kill failed %s".formatted(group.name, group.rounds, group.failures);
         System.out.println(outcome);
         assertTrue(group.failures.size() <= CLIENTS, outcome);
-        assertTrue(group.failures.stream().allMatch(each -> each.endsWith("status 502")), outcome);
+        assertTrue(group.failures.stream().allMatch(each -> each.contains("status 502:")), outcome);
       }
     }
   }
