@@ -45,7 +45,7 @@ A fix shifts a seed's later draws, so a seed that passes proves nothing. `LossSc
 | [A split's halves miss restored commits](bugs/split-misses-restored-commits.md) | 2 | 0 |
 | [A left-out replica misleads a rebuild](bugs/left-out-replica-misleads-a-rebuild.md) | 5 | 0 |
 | [A key that only a waived store kept](bugs/waived-store-alone-kept-a-key.md) | 1 | 0 |
-| [A version that the roll call did not hear of](bugs/cold-start-gives-an-unheard-version-again.md), open | 4 | 4 |
+| [A version that the roll call did not hear of](bugs/cold-start-gives-an-unheard-version-again.md), fixed since | 4 | 4 |
 | [A write found late follows a later one](bugs/held-write-passes-a-later-one.md), open | 3 | 5 |
 | [A rebuild rests on one replica](bugs/rebuild-rests-on-one-replica.md), open | 0 | 2 |
 

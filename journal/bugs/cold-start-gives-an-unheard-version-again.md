@@ -1,20 +1,20 @@
 # An old ledger gives out a version that its roll call did not hear of
 
-Status: open
+Status: fixed
 
-- **Found by** the seeded simulation of lost ledgers. Not shown on a real cluster.
-- **How it shows.** The ledger is put back to a copy that lacks only unacknowledged commits. One replica alone has applied them, and misses the roll call. The ledger gives their versions to new writes. The replica returns, looks up to date, and has the lost commits in the place of acknowledged ones. Its peers may copy from it.
-  A commit that is still on its way during the roll call does similar harm: its version is acknowledged twice, or a query sees a write that is then dropped.
-- **Cause.** A cold start skips no versions, and replicas compare only versions.
-- **Tried.** Replicas now testify to [commits that they have only heard of](replica-applies-a-lost-link.md), which closes one way.
-- **A second attempt, built and withdrawn.** After a passed roll call, a member waited 5 s for every replica, and if one stayed silent it submitted a `Resume`. It did so only while the era had given out no version, and never after an operator's command. The new era's name was derived from the last, so that several members skip once.
-  The test passed. Of 1,500 seeds one failed, with the symptom of [a write found late](held-write-passes-a-later-one.md). The members' part was not run against an absent replica.
-  But it broke a promise. `Introduction.agreesWith` takes any skip of half a billion for an operator's, so a gateway that knew more than the old ledger followed it, where today it stops the ledger. The simulation's checks do not notice that; a scene played by hand did.
-  Also, every cold start with a replica down would skip a billion versions, and end the writes in flight as `WRITE_OUTCOME_UNKNOWN`.
-- **What to build.** That attempt, with a new command in the place of `Resume`, so that old logs replay as before:
-  1. It marks its era as not an operator's, and `agreesWith` lets only an operator's era excuse a reader that knows more. Write that scene first.
-  2. It notes each shard's gap, as `Resume` does, and keeps the settled ids, so that a write in flight still learns its outcome.
-  3. It skips a random amount more, for the same copy put back twice. The leader's command carries the amount.
-  4. The roll call fences the replicas that it hears, as a rebuild's survey does, for the commit on its way.
-- **To avoid it.** After putting back the disks of a majority of members, start every replica node before the members.
-- **Test.** `LossScenesTest.aReplicaThatMissedTheRollCallKeepsNoCommitWhoseVersionIsGivenAgain`, expected to fail. The commit on its way has no test of its own.
+- **Found by** the seeded simulation of lost ledgers.
+- **How it showed.** The ledger is put back to a copy that lacks only unacknowledged commits. One replica alone has applied them, and misses the roll call. The ledger gives their versions to new writes. The replica returns, looks up to date, and has the lost commits in the place of acknowledged ones. Its peers may copy from it.
+  A commit that was still on its way during the roll call did similar harm: replicas applied it, so its version was acknowledged twice, or a query saw a write that was then dropped.
+- **Cause.** A cold start skipped no versions, and replicas compared only versions.
+- **Fix.**
+  1. After a passed roll call a member waits 5 s for every voter and follower. If one stays silent it submits `Skip`, a new command (ledger format 6), which skips a billion versions and notes each shard's gap. It acts only while the era has given out no version, so several members skip once. The settled ids stay for about 70 s, so a write that had committed still learns that.
+  2. The skip lists its era a second time, and `Introduction.agreesWith` leaves such skips out of its count. So a gateway that knows more still stops the ledger.
+  3. The nodes that answered note the skip before the ledger serves, so the same copy put back again asks for a rebuild. An override had that hole too, and now does the same.
+  4. A notice names the era in which its write began, and a replica believes only those of the era that the ledger last named to it. Any other makes it ask the ledger. The roll call has a replica disregard the answers that are on their way, and its peers until the ledger has answered.
+  5. A replica takes from a peer no commit between its shard's last one and the ledger's floor.
+- **Attempts.** Replicas first came to testify to [commits that they have only heard of](replica-applies-a-lost-link.md), which closed one way. A second attempt submitted a `Resume`, and was withdrawn: a gateway that knew more took that for an operator's skip, and followed it.
+  Two parts of the design that came of it were dropped on paper. A random amount more does not do for a copy put back twice, since the first skip may be the longer, and a rebuild then takes the lone replica's word. Ending the replicas' incarnations does not stop a notice that comes after they have joined again.
+- **Cost.** A cold start with a replica down takes 5 s more, and skips a billion versions. Writes that had not committed by then may end as `WRITE_OUTCOME_UNKNOWN`. A notice is 8 bytes longer. After a roll call a replica applies nothing new until it has reached the ledger once.
+- **Not covered,** from reading the code. A relay that has followed the lost commit can hand it to a replica in the moment before it stops the ledger itself. The replicas of a waived store are not waited for, and cause no skip.
+- **Test.** In `LossScenesTest`, each seen to fail without its part: `aReplicaThatMissedTheRollCallKeepsNoCommitWhoseVersionIsGivenAgain`, `aGatewayThatKnowsMoreStopsALedgerThatHasSkipped`, `theSameCopyPutBackTwiceDoesNotSkipToTheSameVersions`, `aCommitThatAPausedGatewayAnnouncesAfterTheRollCallIsNotApplied` and `aCommitInAnAnswerOfTheOldLedgerIsNotAppliedAfterTheRollCall`. Part 5 has no test of its own.
+  `LedgerFaultsTest.membersThatMissAReplicaAtAColdStartSkipOnceAndKeepTheirOutcomes` runs real members.

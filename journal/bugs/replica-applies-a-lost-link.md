@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** The roll call asked only what a replica had applied.
 - **Fix.** A replica also testifies to the last commit that it has been told to apply, so the ledger asks for a rebuild.
 - **Test.** `LossScenesTest.aCommitThatReplicasHaveOnlyHeardOfStopsAnOldLedger`, which failed without the fix.
-- **Notes.** Not shown on a real cluster. [What the roll call cannot hear](cold-start-gives-an-unheard-version-again.md) is open.
+- **Notes.** Not shown on a real cluster. [What the roll call cannot hear](cold-start-gives-an-unheard-version-again.md) was fixed later.

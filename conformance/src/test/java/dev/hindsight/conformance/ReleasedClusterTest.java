@@ -58,7 +58,7 @@ class ReleasedClusterTest {
 
       // The first release refuses a ledger under any other name than its own.
       Path ledger = cluster.local().folder().resolve("nodes/node-2/ledger");
-      assertTrue(Files.exists(ledger.resolve("raft-5")));
+      assertTrue(Files.exists(ledger.resolve("raft-6")));
       assertTrue(Files.notExists(ledger.resolve("raft-1")));
     }
   }

@@ -121,6 +121,12 @@ public sealed interface Command {
    */
   record Begin(long era) implements Command {}
 
+  /**
+   * Skips the versions that a replica which missed the roll call may have, unless the era is over
+   * or has given one out. Members send it.
+   */
+  record Skip(long era) implements Command {}
+
   /** If the node knows more than the ledger does, the ledger stops until it is rebuilt. */
   record Objection(String node, Testimony testimony) implements Command {}
 

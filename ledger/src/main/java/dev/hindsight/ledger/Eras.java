@@ -7,6 +7,7 @@ import dev.hindsight.core.Encoder;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -15,7 +16,10 @@ import java.util.stream.Stream;
  * point where they part. It is a setting of the catalog. Immutable.
  */
 public final class Eras {
-  /** An operator's command skips this many versions, past any that were lost unseen. */
+  /**
+   * An operator's command, or a cold start that misses a replica, skips this many versions, past
+   * any that were lost unseen.
+   */
   public static final long GAP = 1_000_000_000;
 
   /**
@@ -27,7 +31,10 @@ public final class Eras {
   private static final String KEY = "eras/v1";
   private static final int REMEMBERED = 256;
 
-  /** {@code after} is the last version of the era before. */
+  /**
+   * {@code after} is the last version of the era before. A cold start that skips lists its era
+   * again, after the versions that it skipped.
+   */
   private record Era(long name, long after) {}
 
   private static volatile Eras lastParsed = new Eras("");
@@ -42,7 +49,7 @@ public final class Eras {
     }
   }
 
-  /** Whether a version is at or after another, with no operator's command between them. */
+  /** Whether a version is at or after another, with no skip between them. */
   public static boolean follows(long version, long earlier) {
     return version >= earlier && version - earlier < GAP / 4;
   }
@@ -75,6 +82,30 @@ public final class Eras {
             Stream.of(new Era(name, after)))
         .forEach(era -> out.fixed(era.name).number(era.after));
     return new Eras(Base64.getEncoder().encodeToString(out.toBytes()));
+  }
+
+  /** Whether a ledger at this version has given out none since its era began, and skipped none. */
+  public boolean hasJustBegun(long version) {
+    return !eras.isEmpty()
+        && !isSkip(eras.size() - 1)
+        && version == eras.getLast().after + (eras.size() == 1 ? 0 : 1);
+  }
+
+  /** Whether it has given out none since a cold start or an override skipped. */
+  public boolean hasJustSkipped(long version) {
+    return !eras.isEmpty() && version == eras.getLast().after + (isSkip(eras.size() - 1) ? 1 : GAP);
+  }
+
+  /** How many of the versions after this one were skipped by cold starts, with no operator. */
+  public long skippedAfter(long version) {
+    return IntStream.range(0, eras.size())
+        .filter(this::isSkip)
+        .mapToLong(i -> Math.max(0, eras.get(i).after - Math.max(version, eras.get(i - 1).after)))
+        .sum();
+  }
+
+  private boolean isSkip(int index) {
+    return index > 0 && eras.get(index).name == eras.get(index - 1).name;
   }
 
   public Change.Setting asSetting() {

@@ -15,6 +15,7 @@ import java.util.Map;
  * @param lastCommit the shard's newest commit; the links stop short of it if there are many
  * @param floor see {@link #isOrphan}
  * @param confirmed a commit that a majority of the shard is known to have synced, or 0
+ * @param era the name of the {@linkplain Eras era} that the ledger is in
  * @param gaps the last few, or none from a relay
  * @param carried what the records carry of the first of these commits that no replica may hold
  */
@@ -25,11 +26,12 @@ public record ShardCommits(
     long layoutEpoch,
     long floor,
     long confirmed,
+    long era,
     List<Gap> gaps,
     Map<WriteId, byte[]> carried) {
   /**
-   * Versions that an operator's command skipped. A commit among them was dropped, though a replica
-   * that was absent may have applied it.
+   * Versions that the ledger skipped. A commit among them was dropped, though a replica that was
+   * absent may have applied it.
    */
   public record Gap(long after, long through) {
     public boolean holds(long version) {

@@ -43,6 +43,16 @@ public final class Writes {
       }
 
       @Override
+      public CompletableFuture<Testimony> call(String node) {
+        return testimony.apply(node);
+      }
+
+      @Override
+      public CompletableFuture<?> note(String node, Mark mark) {
+        return testimony.apply(node);
+      }
+
+      @Override
       public CompletableFuture<Logs> search(String node, List<WriteId> writes) {
         return CompletableFuture.completedFuture(new Logs(Set.of(0, 1), List.of(), List.of()));
       }

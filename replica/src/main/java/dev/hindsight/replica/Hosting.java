@@ -233,6 +233,16 @@ final class Hosting implements AutoCloseable {
     return keeper.reach(leastFact).thenApply(_ -> testimony());
   }
 
+  /** See {@link Replica#doubt}. */
+  CompletableFuture<Testimony> answerRoll() {
+    return CompletableFuture.allOf(
+            all()
+                .flatMap(hosted -> Stream.ofNullable(hosted.life()))
+                .map(life -> life.replica().doubt())
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> testimony());
+  }
+
   DossierFiles dossier() {
     return dossier;
   }

@@ -129,8 +129,9 @@ final class Replica {
       servesFrom = lastCommit;
       floor = lowest;
       state = State.CATCHING_UP;
-      backlog.heardOf(lastCommit);
+      catchUp.endsAt(lastCommit, lowest);
       publish();
+      catchUp.poll();
       catchUp.advance(true);
     }
   }
@@ -181,6 +182,14 @@ final class Replica {
    */
   long furthest() {
     return Math.max(disk.applied(), state == State.ENDED ? 0 : backlog.lastLinked());
+  }
+
+  /**
+   * For a roll call: from its completion on, {@link #furthest} grows only by commits of the ledger
+   * as it is now.
+   */
+  CompletableFuture<Void> doubt() {
+    return CompletableFuture.runAsync(catchUp::doubt, serial);
   }
 
   /** Whether a query that needs this commit can be answered now. It takes no lock. */
@@ -275,8 +284,7 @@ final class Replica {
     whileAlive(
         () -> {
           if (notice.link().version() >= floor) {
-            backlog.learn(notice.link(), backlog.isFull() ? null : notice.batch());
-            catchUp.advance(false);
+            catchUp.hear(notice);
           }
         });
   }
@@ -336,7 +344,7 @@ final class Replica {
             boolean stalled = appliedAtTick == backlog.applied() && backlog.holdsBatches();
             appliedAtTick = backlog.applied();
             report();
-            if (stalled || ticks++ % TICKS_PER_POLL == 0) {
+            if (stalled || catchUp.isDoubting() || ticks++ % TICKS_PER_POLL == 0) {
               catchUp.poll();
             }
           }

@@ -63,12 +63,26 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
     return new Witnesses() {
       @Override
       public CompletableFuture<Testimony> ask(String node, long leastFact) {
+        return hear(
+            node,
+            new ReplicaRequest.Testify(leastFact),
+            leastFact == 0 ? TESTIMONY_MILLIS : NOTING_MILLIS);
+      }
+
+      @Override
+      public CompletableFuture<Testimony> call(String node) {
+        return hear(node, new ReplicaRequest.AnswerRoll(), TESTIMONY_MILLIS);
+      }
+
+      @Override
+      public CompletableFuture<?> note(String node, Mark mark) {
+        return network.call(
+            node, Service.REPLICA, new ReplicaRequest.Note(mark).encode(0), NOTING_MILLIS);
+      }
+
+      private CompletableFuture<Testimony> hear(String node, ReplicaRequest request, long millis) {
         return network
-            .call(
-                node,
-                Service.REPLICA,
-                new ReplicaRequest.Testify(leastFact).encode(0),
-                leastFact == 0 ? TESTIMONY_MILLIS : NOTING_MILLIS)
+            .call(node, Service.REPLICA, request.encode(0), millis)
             .thenApply(reply -> Testimony.decode(new Decoder(reply)));
       }
 
@@ -161,6 +175,8 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
           Blocking.call(aside, () -> hosting.survey(survey).encode());
       case ReplicaRequest.Testify(long leastFact) ->
           hosting.testify(leastFact).thenApply(said -> said.encode(new Encoder()).toBytes());
+      case ReplicaRequest.AnswerRoll _ ->
+          hosting.answerRoll().thenApply(said -> said.encode(new Encoder()).toBytes());
       case ReplicaRequest.Note(Mark mark) ->
           Blocking.run(aside, () -> hosting.dossier().note(mark)).thenApply(_ -> NOTHING);
       case ReplicaRequest.ReadDossier _ ->

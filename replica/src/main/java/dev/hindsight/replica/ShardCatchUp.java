@@ -48,6 +48,19 @@ final class ShardCatchUp {
   private final int shardId;
   private final Set<String> pulling = new HashSet<>();
   private final Set<ShardCommits.Gap> gaps = new HashSet<>();
+
+  /** The versions that the ledger is known to have passed since the shard's last commit. */
+  private ShardCommits.Gap passed = new ShardCommits.Gap(0, 0);
+
+  /** That of the ledger's last answer. Only notices of this era are believed. */
+  private long era;
+
+  /** An answer to a question from before the last roll call may be of a lost history. */
+  private int rollCalls;
+
+  /** From a roll call until the ledger has answered, nobody else is believed. */
+  private boolean doubting;
+
   private Layout layout;
   private List<String> peers = List.of();
   private int peerTurn;
@@ -103,6 +116,32 @@ final class ShardCatchUp {
 
   void stop() {
     stopped = true;
+  }
+
+  void doubt() {
+    rollCalls++;
+    doubting = true;
+  }
+
+  boolean isDoubting() {
+    return doubting;
+  }
+
+  /** Takes the ledger's word on the shard's last commit, and on a version that it has reached. */
+  void endsAt(long lastCommit, long reached) {
+    backlog.heardOf(lastCommit);
+    if (reached > passed.through()) {
+      passed = new ShardCommits.Gap(lastCommit, reached - 1);
+    }
+  }
+
+  void hear(ReplicaRequest.Notice notice) {
+    if (doubting || notice.era() != era) {
+      askLedger(LEDGER_WAIT_MILLIS, true);
+    } else {
+      backlog.learn(notice.link(), backlog.isFull() ? null : notice.batch());
+      advance(false);
+    }
   }
 
   /** Applies all that can be applied, and sees to it that the rest is fetched. */
@@ -195,7 +234,9 @@ final class ShardCatchUp {
 
   private void fetch() {
     Shard shard = layout.shard(shardId);
-    if (backlog.applied() < shard.bornVersion() && shard.parent() != Shard.NO_PARENT) {
+    if (doubting) {
+      askLedger(0, true);
+    } else if (backlog.applied() < shard.bornVersion() && shard.parent() != Shard.NO_PARENT) {
       inherit(shard);
     } else if (backlog.knowsNextLink() || backlog.applied() < truncatedThrough) {
       askPeer();
@@ -234,7 +275,7 @@ final class ShardCatchUp {
     }
   }
 
-  /** Finds commits whose hints were lost, and batches that can never commit. */
+  /** Finds the era, commits whose hints were lost, and batches that can never commit. */
   void poll() {
     askLedger(0, false);
   }
@@ -245,15 +286,21 @@ final class ShardCatchUp {
     }
     askingLedger |= urgent;
     long after = backlog.applied();
+    int rollCallsBefore = rollCalls;
     serial.when(
         world.ledger().commits(shardId, after, Long.MAX_VALUE, waitMillis),
         state -> {
           askingLedger &= !urgent;
+          if (rollCalls != rollCallsBefore) {
+            return;
+          }
+          doubting = false;
+          era = state.era();
           gaps.addAll(state.gaps());
           ledgerSeemsBehind = state.lastCommit() < after;
           boolean news = !state.links().isEmpty() || state.truncatedThrough() > truncatedThrough;
           truncatedThrough = Math.max(truncatedThrough, state.truncatedThrough());
-          backlog.heardOf(state.lastCommit());
+          endsAt(state.lastCommit(), state.floor());
           state.links().forEach(link -> backlog.learn(link, carriedBatch(state, link)));
           advance(urgent && news);
           if (!stopped) {
@@ -273,17 +320,23 @@ final class ShardCatchUp {
   }
 
   private void askPeer() {
-    for (int tried = 0; tried < peers.size(); tried++) {
+    for (int tried = 0; !doubting && tried < peers.size(); tried++) {
       String peer = nextPeer();
       if (pulling.add(peer)) {
         long after = backlog.applied();
+        int rollCallsBefore = rollCalls;
         byte[] request = new ReplicaRequest.Pull(after, backlog.wanted()).encode(shardId);
         serial.when(
             world
                 .network()
                 .call(peer, Service.REPLICA, request, PULL_MILLIS)
                 .thenApply(Pulled::decode),
-            answer -> pulled(peer, after, answer),
+            answer -> {
+              pulling.remove(peer);
+              if (rollCalls == rollCallsBefore) {
+                pulled(peer, after, answer);
+              }
+            },
             _ -> pulling.remove(peer));
         return;
       }
@@ -291,7 +344,6 @@ final class ShardCatchUp {
   }
 
   private void pulled(String peer, long after, Pulled answer) {
-    pulling.remove(peer);
     if (isDropped(answer.applied())) {
       return;
     }
@@ -315,9 +367,9 @@ final class ShardCatchUp {
     advance(helped);
   }
 
-  /** Whether only a peer that missed a rebuild has such a commit. */
+  /** Whether only a peer that missed a skip has such a commit. */
   private boolean isDropped(long commit) {
-    return gaps.stream().anyMatch(gap -> gap.holds(commit));
+    return passed.holds(commit) || gaps.stream().anyMatch(gap -> gap.holds(commit));
   }
 
   /** Starts a shard that was split off: from its parent, here if possible, or from a peer. */

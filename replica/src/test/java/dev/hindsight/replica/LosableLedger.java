@@ -235,6 +235,7 @@ final class LosableLedger implements StoppedLedger {
           all.layoutEpoch(),
           all.floor(),
           all.confirmed(),
+          all.era(),
           List.of(),
           all.carried());
     }

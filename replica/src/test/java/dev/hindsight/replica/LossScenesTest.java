@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.ledger.Eras;
 import dev.hindsight.replica.AimedLosses.Aim;
 import dev.hindsight.replica.LedgerRebuild.Absent;
 import dev.hindsight.writer.protocol.ReplicaRequest;
@@ -39,6 +40,13 @@ class LossScenesTest {
     simulator.lose = _ -> false;
   }
 
+  private void putBack(LosableLedger.Disks disks, boolean overridden) {
+    putBack(disks);
+    if (overridden) {
+      storm.ledger.override(List.of());
+    }
+  }
+
   private void assertPromisesHold() {
     storm.heal();
     storm.check();
@@ -66,7 +74,6 @@ class LossScenesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aReplicaThatMissedTheRollCallKeepsNoCommitWhoseVersionIsGivenAgain() {
     LosableLedger.Disks old = storm.ledger.copy();
     storm.deafen(List.of("c1", "c2")::contains);
@@ -77,6 +84,105 @@ class LossScenesTest {
     simulator.run(1_000);
     write(2);
     assertPromisesHold();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theSameCopyPutBackTwiceDoesNotSkipToTheSameVersions(boolean overridden) {
+    LosableLedger.Disks old = storm.ledger.copy();
+    storm.nodes.get("a0").kill();
+    putBack(old, overridden);
+    // No dossier learns of the new era.
+    simulator.lose =
+        message ->
+            (message.body() instanceof ReplicaRequest.Testify)
+                || (List.of("c1", "c2").contains(message.to()) && isOfACommit(message));
+    simulator.run(1_000);
+    write(2);
+    assertTrue(storm.lender("c0", 2).applied() > Eras.GAP);
+    storm.nodes.get("c0").kill();
+    putBack(old, overridden);
+    simulator.run(1_000);
+    write(2);
+    assertPromisesHold();
+  }
+
+  private static boolean isOfACommit(Simulator.Message message) {
+    return message.body() instanceof ReplicaRequest.Notice
+        || message.body() instanceof ReplicaRequest.Confirm
+        || message.body().equals(Simulator.REPLY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aColdStartSkipsVersionsOnlyIfAReplicaIsAbsent(boolean absent) {
+    write(2);
+    if (absent) {
+      storm.nodes.get("c0").kill();
+    }
+    storm.ledger.putBack(storm.ledger.copy());
+    simulator.run(1_000);
+    assertEquals(absent ? Eras.GAP + 2 : 2, storm.ledger.catalog().version());
+    write(2);
+    assertEquals(2, storm.record.acknowledged());
+    assertPromisesHold();
+    assertFalse(storm.counts.containsKey("rebuilds"));
+  }
+
+  @Test
+  void aGatewayThatKnowsMoreStopsALedgerThatHasSkipped() {
+    LosableLedger.Disks old = storm.ledger.copy();
+    storm.deafen(LAST_STORE::contains);
+    write(2);
+    storm.gateways[1].ledger().snapshot();
+    simulator.run(100);
+    simulator.host("g0").dead = true;
+    storm.nodes.get("c0").kill();
+    storm.ledger.putBack(old);
+    simulator.lose = _ -> false;
+    simulator.run(1_000);
+    assertTrue(storm.ledger.isReady() && storm.ledger.catalog().version() > Eras.GAP);
+    storm.gateways[1].ledger().snapshot();
+    simulator.run(100);
+    assertFalse(storm.ledger.isReady());
+  }
+
+  @Test
+  void aCommitThatAPausedGatewayAnnouncesAfterTheRollCallIsNotApplied() {
+    LosableLedger.Disks old = storm.ledger.copy();
+    storm.record.write(simulator.random, IntStream.of(2), storm.gateways[0].committer());
+    while (storm.ledger.catalog().version() == 0) {
+      simulator.run(1);
+    }
+    pause(simulator.host("g0"), 1_000);
+    storm.ledger.putBack(old);
+    simulator.run(1_100);
+    assertTrue(storm.ledger.isReady());
+    LAST_STORE.forEach(name -> assertEquals(0, storm.lender(name, 2).applied()));
+    assertEquals(0, storm.record.acknowledged());
+    assertPromisesHold();
+  }
+
+  @Test
+  void aCommitInAnAnswerOfTheOldLedgerIsNotAppliedAfterTheRollCall() {
+    LosableLedger.Disks old = storm.ledger.copy();
+    storm.deafen(LAST_STORE::contains);
+    write(2);
+    storm.startGateways();
+    simulator.lose = _ -> false;
+    // A reader makes the replica ask the ledger, whose answer then waits a second for its turn.
+    SimulatedNode.Folder slow = storm.nodes.get("c0").folders.get(2);
+    slow.replica.awaitApplied(1);
+    pause(slow.host, 1_000);
+    simulator.run(10);
+    putBack(old);
+    simulator.run(1_100);
+    assertEquals(0, storm.lender("c0", 2).applied());
+    assertPromisesHold();
+  }
+
+  private static void pause(Simulator.Host host, long millis) {
+    host.pausedUntil = host.nowMillis() + millis;
   }
 
   @ParameterizedTest

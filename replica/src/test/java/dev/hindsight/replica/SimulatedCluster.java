@@ -327,9 +327,9 @@ final class SimulatedCluster {
       return CompletableFuture.failedFuture(new HindsightException(ErrorCode.NOT_READY, "busy"));
     }
     if (without == Rule.LINKS_BETWEEN_COMMITS
-        && request instanceof ReplicaRequest.Notice(Link link, WritePart batch)) {
+        && request instanceof ReplicaRequest.Notice(Link link, WritePart batch, long era)) {
       Link unlinked = new Link(link.version(), node.disk.applied(), link.id());
-      return ReplicaServer.handle(node.replica, new ReplicaRequest.Notice(unlinked, batch));
+      return ReplicaServer.handle(node.replica, new ReplicaRequest.Notice(unlinked, batch, era));
     }
     return ReplicaServer.handle(node.replica, request);
   }
@@ -356,7 +356,8 @@ final class SimulatedCluster {
       unstagedCommits++;
       if (route == Route.FROM_LEADER) {
         return courier
-            .deliver(ledger.latest().layout(), List.of(new Courier.Parcel(commit.record(), done)))
+            .deliver(
+                ledger.latest().layout(), List.of(new Courier.Parcel(commit.record(), done, 0)))
             .getFirst()
             .whenComplete((answer, _) -> deliveries += answer instanceof Outcome.Delivered ? 1 : 0);
       }

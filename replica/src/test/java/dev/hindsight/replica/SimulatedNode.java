@@ -328,6 +328,12 @@ final class SimulatedNode {
                   ? CompletableFuture.completedFuture(null)
                   : note(fact, false))
               .thenApply(_ -> testimony().encode(new Encoder()).toBytes());
+      case ReplicaRequest.AnswerRoll _ -> {
+        folders.values().stream()
+            .filter(open -> open.replica != null)
+            .forEach(open -> open.replica.doubt());
+        yield handle(shard, new ReplicaRequest.Testify(0));
+      }
       case ReplicaRequest.Note(Mark mark) -> {
         reach(mark);
         yield CompletableFuture.completedFuture(new byte[0]);

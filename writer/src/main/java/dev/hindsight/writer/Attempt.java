@@ -10,6 +10,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Command.Holder;
+import dev.hindsight.ledger.Eras;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.NoMajority;
 import dev.hindsight.ledger.Outcome;
@@ -42,13 +43,17 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
   private static final long LAST_BACK_OFF_MILLIS = 200;
 
-  /** One id of a write, once it is ready to commit. An unstaged write has no staging. */
-  private record Round(@Nullable Staging staging, Layout layout, Command.Commit command) {
+  /**
+   * One id of a write, once it is ready to commit. An unstaged write has no staging.
+   *
+   * @param era that of the catalog which it began with
+   */
+  private record Round(@Nullable Staging staging, Layout layout, long era, Command.Commit command) {
     void announce(Network network, Outcome.Committed commit) {
       if (staging == null) {
-        LeaderCourier.announce(network, layout, new Courier.Parcel(command.record(), commit));
+        LeaderCourier.announce(network, layout, new Courier.Parcel(command.record(), commit, era));
       } else {
-        staging.announce(commit);
+        staging.announce(commit, era);
       }
     }
 
@@ -176,17 +181,18 @@ final class Attempt {
     }
 
     List<ShardBatch> carried = split.carried(shared.copies);
+    long era = Eras.of(catalog).current();
     if (maySkipStaging
         && rounds == 0
         && split.fitsInRecord(carried)
         && shared.answering.relyOn(split.shards(), timers.nowMillis())) {
-      submit(new Round(null, split.layout(), command(split, id, carried, List.of())));
+      submit(new Round(null, split.layout(), era, command(split, id, carried, List.of())));
     } else {
-      stage(split, id, carried);
+      stage(split, id, era, carried);
     }
   }
 
-  private void stage(SplitWrite split, WriteId id, List<ShardBatch> carried) {
+  private void stage(SplitWrite split, WriteId id, long era, List<ShardBatch> carried) {
     Staging staging =
         new Staging(
             shared.network,
@@ -208,7 +214,7 @@ final class Attempt {
                 staging.discard();
                 endCancelled();
               } else if (failure == null) {
-                submit(new Round(staging, split.layout(), command));
+                submit(new Round(staging, split.layout(), era, command));
               } else {
                 staging.discard();
                 retry(HindsightException.of(failure));

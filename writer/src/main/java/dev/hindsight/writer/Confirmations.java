@@ -44,7 +44,7 @@ public final class Confirmations implements CommitListener {
   private static final long ANSWER_MILLIS = 500;
   private static final long RETRY_MILLIS = 100;
 
-  /** Versions this far apart have an operator's command between them. */
+  /** Versions this far apart have a skip between them. */
   private static final long SKIP = Eras.GAP / 4;
 
   private static final long PROVE_AGAIN_MILLIS = 1_000;
@@ -68,8 +68,8 @@ public final class Confirmations implements CommitListener {
   private volatile long heardVersion;
 
   /**
-   * Where an operator's command last resumed the ledger. It may have dropped commits of earlier
-   * snapshots, so no later commit confirms those.
+   * Where the ledger last skipped to. It may have dropped commits of earlier snapshots, so no later
+   * commit confirms those.
    */
   private volatile long skippedTo;
 
@@ -155,7 +155,8 @@ public final class Confirmations implements CommitListener {
   public long unconfirmed(Catalog catalog, int shard, @Nullable Term predicate) {
     if (catalog.version() < skippedTo) {
       throw new HindsightException(
-          ErrorCode.LEDGER_UNREACHABLE, "the ledger was resumed by an operator during the request");
+          ErrorCode.LEDGER_UNREACHABLE,
+          "the ledger started again and skipped versions during the request");
     }
     OfShard known = shards[shard];
     long commit = catalog.lastCommit(shard);

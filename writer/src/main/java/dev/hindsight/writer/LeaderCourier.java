@@ -98,7 +98,8 @@ public final class LeaderCourier implements Courier {
       int shard = record.shards()[i];
       Link link = new Link(parcel.commit().version(), previous.get(i), record.id());
       byte[] notice =
-          new ReplicaRequest.Notice(link, ShardBatch.partOf(shard, batches)).encode(shard);
+          new ReplicaRequest.Notice(link, ShardBatch.partOf(shard, batches), parcel.era())
+              .encode(shard);
       layout.shard(shard).nodes().forEach(node -> network.tell(node, Service.REPLICA, notice));
     }
   }

@@ -70,14 +70,14 @@ final class Staging {
   }
 
   /** Tells every replica of the commit, with the batch for those that may lack it. */
-  void announce(Outcome.Committed commit) {
+  void announce(Outcome.Committed commit, long era) {
     // With no links to pass on, replicas hear of the commit from the ledger.
     for (int i = 0; i < commit.previous().size(); i++) {
       Vote vote = votes.get(i);
       Shard shard = vote.shard;
       Link link = new Link(commit.version(), commit.previous().get(i), id);
-      byte[] bare = new ReplicaRequest.Notice(link, null).encode(shard.id());
-      byte[] whole = new ReplicaRequest.Notice(link, parts.get(i).batch()).encode(shard.id());
+      byte[] bare = new ReplicaRequest.Notice(link, null, era).encode(shard.id());
+      byte[] whole = new ReplicaRequest.Notice(link, parts.get(i).batch(), era).encode(shard.id());
       for (int voter = 0; voter < vote.voters.size(); voter++) {
         Answer answer = majorities.answer(vote, voter);
         boolean mayLack = answer == Answer.FAILED || answer == Answer.SPARE;

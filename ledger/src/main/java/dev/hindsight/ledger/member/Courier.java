@@ -14,8 +14,12 @@ public interface Courier {
   /** Leaves every write to its gateway. */
   Courier NONE = (_, parcels) -> parcels.stream().map(Parcel::undelivered).toList();
 
-  /** An unstaged write that has just committed. */
-  record Parcel(CommitRecord record, Outcome.Committed commit) {
+  /**
+   * An unstaged write that has just committed.
+   *
+   * @param era one that the ledger had reached by then
+   */
+  record Parcel(CommitRecord record, Outcome.Committed commit, long era) {
     public CompletableFuture<Outcome> undelivered() {
       return CompletableFuture.completedFuture(commit);
     }

@@ -105,6 +105,7 @@ final class Member implements AutoCloseable {
   private final DiskPulse pulse;
   private final LeaseExpiry lease = new LeaseExpiry();
   private final RollCall rollCall;
+  private final Absentees absentees;
   private final long eraAtStart;
   private volatile boolean damaged;
   private volatile boolean trusted;
@@ -143,6 +144,7 @@ final class Member implements AutoCloseable {
     if (waiver != null && waiver.command instanceof Command.Restore) {
       rollCall.followRebuild();
     }
+    absentees = new Absentees(rollCall, this::deliver, Absentees.PATIENCE_MILLIS);
     machine = new RaftMachine(folder, gate::logName, gate::fail);
     reads = new ReadService(machine);
     notary = new Notary(witnesses, machine);
@@ -271,6 +273,7 @@ final class Member implements AutoCloseable {
           case Command.Open _,
               Command.RestorePart _,
               Command.Resume _,
+              Command.Skip _,
               Command.Proceed _,
               Command.Objection _ ->
               true;
@@ -465,6 +468,11 @@ final class Member implements AutoCloseable {
   private @Nullable HindsightException objection() {
     Standing standing = machine.read(LedgerState::standing);
     HindsightException objection = rollCall.objection(standing, ~standing.waived());
+    if (objection == null
+        && !absentees.areAllowedFor(standing, TimeUnit.NANOSECONDS.toMillis(System.nanoTime()))) {
+      objection =
+          new HindsightException(ErrorCode.NOT_READY, "the last replicas, for a few seconds");
+    }
     if (objection == null && !doubts.mayProceed(standing)) {
       objection =
           new HindsightException(

@@ -28,7 +28,7 @@ import org.apache.ratis.util.FileUtils;
  * What a member keeps on disk.
  *
  * <pre>
- * raft-5/    Ratis' log and snapshots. The number is the format of the commands in the log
+ * raft-6/    Ratis' log and snapshots. The number is the format of the commands in the log
  * damaged/   a folder that would not open, kept until the member has caught up without it
  * log-name   see {@link LogName}
  * lock       held while a process uses the folder

@@ -6,6 +6,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.UsualTime;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Eras;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Limits;
@@ -233,7 +234,8 @@ final class Proposer implements AutoCloseable {
           && write.isUnstaged()
           && outcomes.get(i) instanceof Outcome.Committed commit
           && !commit.previous().isEmpty()) {
-        parcels.add(new Courier.Parcel(write.record(), commit));
+        parcels.add(
+            new Courier.Parcel(write.record(), commit, Eras.of(machine.catalog()).current()));
         places.add(i);
       }
     }

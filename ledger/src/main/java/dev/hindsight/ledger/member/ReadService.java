@@ -146,6 +146,7 @@ final class ReadService {
               applied.layoutEpoch(),
               applied.floor(),
               applied.confirmed(),
+              applied.era(),
               applied.gaps(),
               carried);
         });

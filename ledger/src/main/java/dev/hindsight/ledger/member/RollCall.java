@@ -5,6 +5,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.Testimony;
 import dev.hindsight.ledger.state.Standing;
 import java.util.HashMap;
@@ -60,9 +61,43 @@ final class RollCall {
       objection = weigh(ledger, stores, wanted);
     }
     if (objection != null) {
-      wanted.forEach(node -> asked.computeIfAbsent(node, _ -> witnesses.ask(node, 0)));
+      wanted.forEach(this::ask);
     }
     return objection;
+  }
+
+  /**
+   * Whether {@link #objection} has weighed the word of every copy, followers too, of the shards
+   * that take writes. The others are asked again.
+   */
+  boolean hasHeardAll(Standing ledger) {
+    List<String> absent =
+        ledger.catalog().layout().shards().stream()
+            .filter(shard -> !shard.retired() && !ledger.isWaived(shard))
+            .flatMap(shard -> shard.nodes().stream().filter(node -> wordOn(shard, node) == null))
+            .toList();
+    if (!absent.isEmpty()) {
+      collect();
+      absent.forEach(this::ask);
+    }
+    return absent.isEmpty();
+  }
+
+  /** Completes once each node that has answered has noted a mark, or failed to. */
+  CompletableFuture<?> spread(Mark mark) {
+    return CompletableFuture.allOf(
+        heard.keySet().stream()
+            .map(node -> witnesses.note(node, mark))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void ask(String node) {
+    asked.computeIfAbsent(node, witnesses::call);
+  }
+
+  private @Nullable Testimony wordOn(Shard shard, String node) {
+    Testimony testimony = heard.get(node);
+    return testimony != null && testimony.applied().containsKey(shard.id()) ? testimony : null;
   }
 
   /**
@@ -144,8 +179,8 @@ final class RollCall {
     int answered = 0;
     int vouching = 0;
     for (String voter : shard.voters()) {
-      Testimony testimony = heard.get(voter);
-      if (testimony == null || !testimony.applied().containsKey(shard.id())) {
+      Testimony testimony = wordOn(shard, voter);
+      if (testimony == null) {
         wanted.add(voter);
       } else {
         answered++;

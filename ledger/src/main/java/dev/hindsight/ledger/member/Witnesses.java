@@ -2,6 +2,7 @@ package dev.hindsight.ledger.member;
 
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.ledger.Hold;
+import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.Testimony;
 import java.util.List;
@@ -16,6 +17,15 @@ public interface Witnesses {
    * @param leastFact the node first makes sure that its {@link Dossier} reaches this version
    */
   CompletableFuture<Testimony> ask(String node, long leastFact);
+
+  /**
+   * The same for a roll call. The node's replicas first stop believing what is on its way to them,
+   * which may be of a lost history.
+   */
+  CompletableFuture<Testimony> call(String node);
+
+  /** Has a node sync a mark, which it testifies to from then on. It fails as {@link #ask} does. */
+  CompletableFuture<?> note(String node, Mark mark);
 
   /**
    * What the logs of a node's shards hold.

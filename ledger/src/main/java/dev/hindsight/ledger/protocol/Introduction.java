@@ -28,7 +28,8 @@ public record Introduction(@Nullable Eras eras, long version) {
 
   /**
    * Whether one of the two histories leads to the other. After an operator's skip, no version of
-   * the reader's means anything else, and all who listen to it start over.
+   * the reader's means anything else, and all who listen to it start over. A cold start's skip
+   * excuses nothing, since nobody has decided to give up what the reader knows.
    */
   public boolean agreesWith(Catalog reader) {
     if (eras == null) {
@@ -37,6 +38,6 @@ public record Introduction(@Nullable Eras eras, long version) {
     Eras own = Eras.of(reader);
     return eras.includes(new Mark(own.current(), reader.version()), Long.MAX_VALUE)
         || own.includes(new Mark(eras.current(), version), reader.version())
-        || version - reader.version() > Eras.GAP / 2;
+        || version - reader.version() - eras.skippedAfter(reader.version()) > Eras.GAP / 2;
   }
 }

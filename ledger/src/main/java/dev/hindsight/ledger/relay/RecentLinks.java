@@ -5,6 +5,7 @@ import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.ledger.CommitListener;
+import dev.hindsight.ledger.Eras;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.ShardCommits.Link;
 import java.util.ArrayDeque;
@@ -70,6 +71,7 @@ final class RecentLinks implements CommitListener {
                 catalog.layout().epoch(),
                 0,
                 0,
+                Eras.of(catalog).current(),
                 List.of(),
                 Map.of()));
   }

@@ -73,6 +73,7 @@ public final class Codec {
           out.number(13).number(shard).number(from).number(through);
       case Command.Recall(String key) -> out.number(8).string(key);
       case Command.Begin(long era) -> out.number(41).fixed(era);
+      case Command.Skip(long era) -> out.number(50).fixed(era);
       case Command.Objection(String node, Testimony testimony) ->
           testimony.encode(out.number(42).string(node));
       case Command.Resume(long era, List<String> waived) ->
@@ -113,6 +114,7 @@ public final class Codec {
       case 47 ->
           restore(renewal(in, keys -> keys), in.list(Command.UsedKey::decode), settings(in), in);
       case 41 -> new Command.Begin(in.fixed());
+      case 50 -> new Command.Skip(in.fixed());
       case 42 -> new Command.Objection(in.string(), Testimony.decode(in));
       case 43 -> new Command.Resume(in.fixed(), in.list(Decoder::string));
       case 44 -> new Command.Readmit(in.natural());
@@ -219,6 +221,7 @@ public final class Codec {
         .number(commits.layoutEpoch())
         .number(commits.floor())
         .number(commits.confirmed())
+        .fixed(commits.era())
         .list(commits.gaps(), (_, gap) -> gap.encode(out));
   }
 
@@ -235,6 +238,7 @@ public final class Codec {
         in.number(),
         in.number(),
         in.number(),
+        in.fixed(),
         in.list(ShardCommits.Gap::decode),
         carried);
   }

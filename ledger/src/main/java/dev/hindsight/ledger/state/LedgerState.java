@@ -34,7 +34,7 @@ import java.util.function.Supplier;
 public final class LedgerState {
 
   /** Of the log and the snapshots. It rises with any change to what a command does. */
-  public static final int FORMAT = 5;
+  public static final int FORMAT = 6;
 
   /** The whole catalog must fit in one message to a starting gateway. */
   public static final long MAX_CONTENT_BYTES = 40 << 20;
@@ -145,6 +145,7 @@ public final class LedgerState {
         books.catalog.layout().epoch(),
         floorOf(shard),
         history.confirmed(),
+        Eras.of(books.catalog).current(),
         history.gaps().stream().filter(gap -> isFinal(gap, history)).toList(),
         books.shards.unstaged.after(shard, afterVersion));
   }
@@ -205,6 +206,7 @@ public final class LedgerState {
       case Command.Restore restore -> recovery.restore(restore);
       case Command.RestorePart part -> recovery.restore(part);
       case Command.Begin(long era) -> recovery.begin(era);
+      case Command.Skip(long era) -> recovery.skip(era);
       case Command.Objection(String node, Testimony testimony) -> recovery.object(node, testimony);
       case Command.Resume resume -> recovery.resume(resume);
       case Command.Proceed proceed -> recovery.proceed(proceed);

@@ -59,6 +59,18 @@ final class Recovery {
     return DONE;
   }
 
+  /** A write that began before it can no longer commit, but still learns whether it has. */
+  Outcome skip(long era) {
+    Eras eras = Eras.of(books.catalog);
+    if (eras.current() == era && eras.hasJustBegun(books.catalog.version())) {
+      long version = books.catalog.version() + Eras.GAP;
+      books.catalog = books.catalog.apply(eras.then(era, version - 1).asSetting());
+      books.settled.closeBelow(version);
+      leaveGaps(version, Map.of());
+    }
+    return DONE;
+  }
+
   Outcome object(String node, Testimony testimony) {
     if (books.standing().lacks(node, testimony)) {
       objector = objector.isEmpty() ? node : objector;
@@ -95,11 +107,16 @@ final class Recovery {
       if (books.isWaived(shard)) {
         books.shards.get(shard.id()).keepOnly(List.of());
         unknown.put(shard.id(), version);
-      } else if (!shard.retired()) {
-        books.shards.get(shard.id()).skipThrough(version - 1);
       }
     }
-    skipTo(version, unknown);
+    leaveGaps(version, unknown);
+  }
+
+  private void leaveGaps(long version, Map<Integer, Long> lastCommits) {
+    books.catalog.layout().shards().stream()
+        .filter(shard -> !shard.retired() && !books.isWaived(shard))
+        .forEach(shard -> books.shards.get(shard.id()).skipThrough(version - 1));
+    skipTo(version, lastCommits);
     books.facts = new Facts(version);
   }
 

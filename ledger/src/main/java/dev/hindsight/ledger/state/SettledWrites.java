@@ -234,6 +234,11 @@ final class SettledWrites {
     }
   }
 
+  /** Raises the floor, and remembers the ids below it until it rises again. */
+  void closeBelow(long version) {
+    floor = Math.max(floor, version);
+  }
+
   void raiseFloor(long version) {
     if (version <= floor) {
       return;

@@ -18,6 +18,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.CommitListener;
+import dev.hindsight.ledger.Eras;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.Outcome;
@@ -324,6 +325,24 @@ class LedgerFaultsTest {
       assertEquals(version, one.latest().version());
     }
     assertEquals(1, states.size(), states.toString());
+  }
+
+  @Test
+  void membersThatMissAReplicaAtAColdStartSkipOnceAndKeepTheirOutcomes() {
+    ledger = new TestLedger(root, 3);
+    Command early = new Command.Amend(Writes.id(0), new Change.Setting("early", "set"));
+    Fiber.await(ledger.client.submit(early));
+    long before = Fiber.await(ledger.client.snapshot()).version();
+    ledger.names.forEach(ledger::stop);
+    ledger.absent.add("c");
+    ledger.names.forEach(ledger::start);
+    ledger.awaitReady();
+
+    assertEquals(before + 1 + Eras.GAP, Fiber.await(ledger.client.snapshot()).version());
+    ledger.write(1);
+    assertEquals(
+        new Outcome.Committed(before, List.of()), Fiber.await(ledger.client.submit(early)));
+    assertEquals(2, ledger.written());
   }
 
   @Test

@@ -48,6 +48,9 @@ public final class TestLedger implements AutoCloseable {
 
   volatile boolean replicasAnswer = true;
 
+  /** The replica nodes that do not answer even then. */
+  final Set<String> absent = ConcurrentHashMap.newKeySet();
+
   private final Path root;
   private final int entriesPerSnapshot;
   private final Map<String, LedgerServer> servers = new ConcurrentHashMap<>();
@@ -85,7 +88,7 @@ public final class TestLedger implements AutoCloseable {
             Writes.LAYOUT,
             Writes.witnesses(
                 node ->
-                    replicasAnswer
+                    replicasAnswer && !absent.contains(node)
                         ? Writes.EMPTY_REPLICAS.ask(node, 0)
                         : CompletableFuture.failedFuture(new IOException("down"))),
             Courier.NONE,
@@ -139,7 +142,7 @@ public final class TestLedger implements AutoCloseable {
 
   /** A member's files whose names match. */
   List<Path> files(String member, String namePattern) {
-    try (Stream<Path> files = Files.walk(folder(member).resolve("raft-5"))) {
+    try (Stream<Path> files = Files.walk(folder(member).resolve("raft-6"))) {
       return files.filter(file -> file.getFileName().toString().matches(namePattern)).toList();
     } catch (IOException | UncheckedIOException changedMeanwhile) {
       return List.of();

@@ -18,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedMember implements AppliedState {
 
+  /** Shorter than a member's, so that a storm sees skips before its operator steps in. */
+  private static final long PATIENCE_MILLIS = 200;
+
   public final LedgerState state;
+  private final Timers timers;
+  private final Absentees absentees;
   private final Function<Command, Outcome> log;
   private final RollCall rollCall;
   private final Notary notary;
@@ -35,6 +40,12 @@ public final class SimulatedMember implements AppliedState {
     this.state = state;
     this.log = log;
     rollCall = new RollCall(witnesses, ofOperator == null ? witnesses.configured() : List.of());
+    this.timers = timers;
+    absentees =
+        new Absentees(
+            rollCall,
+            command -> CompletableFuture.completedFuture(log.apply(command)),
+            PATIENCE_MILLIS);
     notary = new Notary(witnesses, this, task -> timers.after(250, task));
     doubts =
         new Doubts(
@@ -65,7 +76,9 @@ public final class SimulatedMember implements AppliedState {
     Standing standing = state.standing();
     confirmed =
         confirmed
-            || ((!callsTheRoll || rollCall.objection(standing, ~standing.waived()) == null)
+            || ((!callsTheRoll
+                    || (rollCall.objection(standing, ~standing.waived()) == null
+                        && absentees.areAllowedFor(standing, timers.nowMillis())))
                 && doubts.mayProceed(standing));
     if (isReady()) {
       notary.catchUp();

@@ -42,8 +42,12 @@ public sealed interface ReplicaRequest {
    */
   record Testify(long leastFact) implements ReplicaRequest {}
 
+  /** The same for a roll call, once its replicas doubt what is on its way to them. */
+  record AnswerRoll() implements ReplicaRequest {}
+
   /**
-   * Has a node sync the mark at which a ledger is about to be rebuilt. The shard's id is ignored.
+   * Has a node sync the mark to which the ledger has skipped, or at which it is about to be
+   * rebuilt. The shard's id is ignored.
    */
   record Note(Mark mark) implements ReplicaRequest {}
 
@@ -54,8 +58,10 @@ public sealed interface ReplicaRequest {
    * A hint that a write has committed. It has no reply.
    *
    * @param batch for a replica that may not have it
+   * @param era one that the ledger had reached before the commit. A replica in another asks the
+   *     ledger, which may have lost the commit since
    */
-  record Notice(Link link, @Nullable WritePart batch) implements ReplicaRequest {}
+  record Notice(Link link, @Nullable WritePart batch, long era) implements ReplicaRequest {}
 
   /** Says that a staged write can never commit. It has no reply. */
   record Discard(WriteId id) implements ReplicaRequest {}
@@ -169,6 +175,7 @@ public sealed interface ReplicaRequest {
       }
       case Testify(long leastFact) -> out.number(12).number(leastFact);
       case Note(Mark mark) -> mark.encode(out.number(40));
+      case AnswerRoll _ -> out.number(42);
       case ReadDossier _ -> out.number(41);
       case Stage(WriteId id, WritePart batch, long buildsOn, boolean patient) -> {
         id.encode(out.number(0));
@@ -182,6 +189,7 @@ public sealed interface ReplicaRequest {
         if (batch != null) {
           batch.encode(out);
         }
+        out.fixed(notice.era());
       }
       case Discard(WriteId id) -> id.encode(out.number(2));
       case Upload(SegmentFile file, long offset, byte[] chunk) -> {
@@ -223,7 +231,7 @@ public sealed interface ReplicaRequest {
   static ReplicaRequest decode(Decoder in) {
     return switch (in.natural()) {
       case 0 -> new Stage(WriteId.decode(in), WritePart.decode(in), in.number(), in.bool());
-      case 1 -> new Notice(decodeLink(in), in.bool() ? WritePart.decode(in) : null);
+      case 1 -> new Notice(decodeLink(in), in.bool() ? WritePart.decode(in) : null, in.fixed());
       case 2 -> new Discard(WriteId.decode(in));
       case 3 -> new Upload(SegmentFile.decode(in), in.number(), in.bytes());
       case 4 -> new LoadState(in.fixed(), in.bool());
@@ -249,6 +257,7 @@ public sealed interface ReplicaRequest {
       case 12 -> new Testify(in.number());
       case 40 -> new Note(Mark.decode(in));
       case 41 -> new ReadDossier();
+      case 42 -> new AnswerRoll();
       default -> throw Decoder.malformed("unknown request to a replica");
     };
   }
