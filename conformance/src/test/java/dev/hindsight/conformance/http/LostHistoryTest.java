@@ -180,11 +180,17 @@ class LostHistoryTest {
     }
   }
 
-  @Test
-  void aRevocationThatOnlyAWaivedStoreNotedIsStillKnownToTheGateway() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevocationThatOnlyAWaivedStoreNotedIsStillKnownToTheGateway(boolean notedBefore)
+      throws Exception {
     Client.Reply made;
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client client = cluster.gateways(List.of("door"), null, 1 << 20).getFirst();
+      if (notedBefore) {
+        // The gateway notes the settings to which the revocation will return.
+        assertEquals(404, client.send("DELETE", "/tokens/ann").status());
+      }
       made =
           client
               .send("POST", "/tokens", "application/json", "{\"name\": \"ann\", \"read\": [\"a\"]}")

@@ -60,10 +60,14 @@ final class AccessMark {
     earlier = Mark.NONE;
   }
 
-  /** It blocks if the settings have changed. */
+  /**
+   * It blocks if the settings have changed. They may be equal and yet have changed, as when a token
+   * was made and revoked, so only the same object shows that they have not.
+   */
+  @SuppressWarnings("ReferenceEquality")
   synchronized void note(Catalog catalog) {
     check(catalog);
-    if (catalog.version() > notedAt && !catalog.settings().equals(noted)) {
+    if (catalog.version() > notedAt && catalog.settings() != noted) {
       try {
         FILE.write(file, new Mark(Eras.of(catalog).current(), catalog.version())::encode);
         noted = catalog.settings();
