@@ -1,5 +1,6 @@
 package dev.hindsight.catalog;
 
+import java.util.function.Predicate;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.util.ArrayList;
@@ -21,28 +22,52 @@ public final class PartedLayouts {
    * @param stores the mask of those that it went on without
    */
   public static Layout join(Layout present, long stores, Layout other) {
-    List<Store> all = new ArrayList<>(present.stores());
-    long taken = 0;
-    for (Store store : other.stores()) {
-      if (store.id() == all.size()) {
-        all.add(store);
-        taken |= store.mask();
-      } else if ((stores & store.mask()) != 0
-          && changedAt(other, store) > changedAt(present, store)) {
-        taken |= store.mask();
-      }
-    }
-    for (Shard shard : other.shards()) {
-      // A store that is added again gets its old id, though the present may not know of its drop.
-      if (shard.id() >= present.shards().size()
-          && shard.parent() == Shard.NO_PARENT
-          && !shard.isDropped()) {
-        taken |= 1L << shard.store();
-      }
-    }
+    return taking(
+        present,
+        other,
+        store ->
+            isNew(present, other, store)
+                || ((stores & store.mask()) != 0 && changedAt(other, store) > changedAt(present, store)));
+  }
+
+  /** Whether it was added, or added again under its old id, in the other history alone. */
+  private static boolean isNew(Layout present, Layout other, Store store) {
+    return store.id() >= present.stores().size()
+        || other.shards().stream()
+            .skip(present.shards().size())
+            .anyMatch(shard -> shard.store() == store.id() && shard.parent() == Shard.NO_PARENT && !shard.isDropped());
+  }
+
+  /**
+   * The present layout, without the stores that the other has dropped. It keeps its epoch.
+   *
+   * @param stores the mask of those that may go: a write outweighs a drop
+   */
+  public static Layout withDropsOf(Layout other, long stores, Layout present) {
+    return taking(
+        present,
+        other,
+        store -> {
+          List<Shard> live = present.liveStores().contains(store) ? present.shardsOf(store.id()) : List.of();
+          return (stores & store.mask()) != 0
+              && !live.isEmpty()
+              && live.stream().allMatch(shard -> isDroppedIn(other, shard));
+        });
+  }
+
+  private static boolean isDroppedIn(Layout layout, Shard shard) {
+    return shard.id() < layout.shards().size()
+        && layout.shard(shard.id()).isDropped()
+        && mayBecome(shard, layout.shard(shard.id()));
+  }
+
+  private static Layout taking(Layout present, Layout other, Predicate<Store> wanted) {
+    long taken = other.stores().stream().filter(wanted).mapToLong(Store::mask).reduce(0, (a, b) -> a | b);
     if (taken == 0) {
       return present;
     }
+    List<Store> all = new ArrayList<>(present.stores());
+    other.stores().stream().skip(all.size()).forEach(all::add);
     List<Shard> shards = new ArrayList<>(present.shards());
     for (Shard shard : other.shards()) {
       boolean takes = (taken >>> shard.store() & 1) != 0;
