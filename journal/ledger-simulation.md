@@ -47,7 +47,7 @@ A fix shifts a seed's later draws, so a seed that passes proves nothing. `LossSc
 | [A key that only a waived store kept](bugs/waived-store-alone-kept-a-key.md) | 1 | 0 |
 | [A version that the roll call did not hear of](bugs/cold-start-gives-an-unheard-version-again.md), fixed since | 4 | 4 |
 | [A write found late follows a later one](bugs/held-write-passes-a-later-one.md), open | 3 | 5 |
-| [A rebuild rests on one replica](bugs/rebuild-rests-on-one-replica.md), open | 0 | 2 |
+| [A rebuild rests on one replica](bugs/rebuild-rests-on-one-replica.md) | 0 | 2 |
 
 Under the simulation's earlier draws, seed 172 tore a write by the first cause of the left-out replica, and seed 438 is the write found late. No check was wrong.
 
@@ -57,8 +57,8 @@ With the whole of [the attempt at the rebuild that rests on one replica](bugs/re
 |---|---|---|
 | 1868 | The voters of a shard differ | A cold start gives a version again |
 | 1880 | A write follows a later one | Not traced; it looks like the write found late |
-| 1400 | An unacknowledged write to two stores ends in one | Open, with no test. A rebuild with a waiver renumbers a shard's later commits and holds the write. The next hears a replica that has them all under their first versions, and restores the write only in the other store |
-| 2870 | A repeat is acknowledged, and its write is in no store | Open, with no test. A rebuild drops the unacknowledged write, and after the next its key is known. Where the key comes from was not traced |
+| 1400 | An unacknowledged write to two stores ends in one | [Fixed since](bugs/rebuilds-with-waivers-spoil-unacknowledged-writes.md), in scenes of its kind. A rebuild with a waiver renumbers a shard's later commits and holds the write. The next hears a replica that has them all under their first versions, and restores the write only in the other store |
+| 2870 | A repeat is acknowledged, and its write is in no store | The same. A rebuild drops the unacknowledged write, and after the next its key is known |
 
 With only the half that was kept, seeds 0 to 599 fail once, at 438. Seed 1868 fails too; 1400, 1880 and 2870 pass, which shows only that their draws differ.
 

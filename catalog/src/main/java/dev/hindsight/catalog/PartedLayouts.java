@@ -1,12 +1,12 @@
 package dev.hindsight.catalog;
 
-import java.util.function.Predicate;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Joins the layouts of two histories that have parted. One went on without some stores, and has
@@ -27,7 +27,8 @@ public final class PartedLayouts {
         other,
         store ->
             isNew(present, other, store)
-                || ((stores & store.mask()) != 0 && changedAt(other, store) > changedAt(present, store)));
+                || ((stores & store.mask()) != 0
+                    && changedAt(other, store) > changedAt(present, store)));
   }
 
   /** Whether it was added, or added again under its old id, in the other history alone. */
@@ -35,7 +36,11 @@ public final class PartedLayouts {
     return store.id() >= present.stores().size()
         || other.shards().stream()
             .skip(present.shards().size())
-            .anyMatch(shard -> shard.store() == store.id() && shard.parent() == Shard.NO_PARENT && !shard.isDropped());
+            .anyMatch(
+                shard ->
+                    shard.store() == store.id()
+                        && shard.parent() == Shard.NO_PARENT
+                        && !shard.isDropped());
   }
 
   /**
@@ -48,7 +53,8 @@ public final class PartedLayouts {
         present,
         other,
         store -> {
-          List<Shard> live = present.liveStores().contains(store) ? present.shardsOf(store.id()) : List.of();
+          List<Shard> live =
+              present.liveStores().contains(store) ? present.shardsOf(store.id()) : List.of();
           return (stores & store.mask()) != 0
               && !live.isEmpty()
               && live.stream().allMatch(shard -> isDroppedIn(other, shard));
@@ -62,7 +68,8 @@ public final class PartedLayouts {
   }
 
   private static Layout taking(Layout present, Layout other, Predicate<Store> wanted) {
-    long taken = other.stores().stream().filter(wanted).mapToLong(Store::mask).reduce(0, (a, b) -> a | b);
+    long taken =
+        other.stores().stream().filter(wanted).mapToLong(Store::mask).reduce(0, (a, b) -> a | b);
     if (taken == 0) {
       return present;
     }

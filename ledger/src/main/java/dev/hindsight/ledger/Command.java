@@ -185,8 +185,15 @@ public sealed interface Command {
    *     comes to the same versions
    * @param keys those of a {@link KeyTable}
    * @param drops by shard, the version that dropped it, where that is known
+   * @param epoch of the layout in the newest dossier, or 0 in the logs of format 5 and before. A
+   *     rebuild skips it, so it tells a surviving log that has missed one
    */
-  record Renewal(Mark mark, Map<Integer, Long> drops, List<String> waived, byte[] keys) {}
+  record Renewal(
+      Mark mark, Map<Integer, Long> drops, List<String> waived, byte[] keys, long epoch) {
+    public Renewal(Mark mark, Map<Integer, Long> drops, List<String> waived, byte[] keys) {
+      this(mark, drops, waived, keys, 0);
+    }
+  }
 
   /**
    * A slice of an encoded {@link Restore}, which may be too long for one command. They are sent in

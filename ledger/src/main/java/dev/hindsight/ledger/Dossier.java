@@ -13,9 +13,11 @@ import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mark of the last <i>fact</i>: a change that leaves no trace in a shard's commits
  * @param drops by shard, the version that dropped it
- * @param lasting the settings that outlive a rebuild
+ * @param lasting the settings that outlive a rebuild, and the {@link Gaps}
  * @param allHomes an encoded record with the home of every graph, or no bytes if those that the
  *     node has are brought up to date by {@code moreHomes}
  * @param moreHomes encoded records, oldest first
@@ -156,12 +158,16 @@ public record Dossier(
 
   /** With all homes if {@code moreHomes} is null, which takes a while. */
   public static Dossier of(
-      Catalog catalog, Mark mark, @Nullable List<byte[]> moreHomes, @Nullable Proofs proofs) {
+      Catalog catalog,
+      Mark mark,
+      Gaps gaps,
+      @Nullable List<byte[]> moreHomes,
+      @Nullable Proofs proofs) {
     return new Dossier(
         mark,
         catalog.layout(),
         dropsIn(catalog),
-        lastingIn(catalog),
+        Stream.concat(lastingIn(catalog).stream(), Stream.of(gaps.asSetting())).toList(),
         moreHomes == null ? encode(catalog.homes(), catalog.layout()) : new byte[0],
         requireNonNullElse(moreHomes, List.of()),
         proofs,
@@ -201,6 +207,10 @@ public record Dossier(
         .collect(Collectors.toMap(Change.Setting::key, Change.Setting::value, (first, _) -> first));
   }
 
+  public Gaps gaps() {
+    return Gaps.in(lastingByKey());
+  }
+
   /** The version that its homes are as of. In a waiver that lies before its mark. */
   public long homesAt() {
     Weighed weighed = hasWaivers() ? Weighed.in(lastingByKey()) : null;
@@ -208,31 +218,30 @@ public record Dossier(
   }
 
   /**
-   * This answer of the ledger as a node keeps it in place of an earlier one. A waiver that began
-   * with no rebuild has no record of its homes' version, so the node carries its own over.
+   * This answer of the ledger as a node keeps it in place of an earlier one. The node carries over
+   * the gaps that the ledger lacks, and in a waiver that began with no rebuild, the version of its
+   * homes.
    */
   public Dossier succeeding(Dossier kept) {
-    if (!hasWaivers()) {
-      return this;
+    List<Change.Setting> settings = new ArrayList<>(lasting);
+    settings.removeIf(setting -> setting.key().equals(Gaps.KEY));
+    settings.add(gaps().and(kept.gaps()).asSetting());
+    if (hasWaivers()) {
+      Weighed rebuilt = requireNonNullElse(Weighed.in(lastingByKey()), new Weighed(0, 0, false));
+      long own = kept.homesAt();
+      Weighed weighed =
+          own < rebuilt.before() ? rebuilt : new Weighed(own, rebuilt.before(), rebuilt.owing());
+      settings.removeIf(setting -> setting.key().equals(Weighed.KEY));
+      settings.add(weighed.asSetting());
     }
-    Weighed rebuilt = requireNonNullElse(Weighed.in(lastingByKey()), new Weighed(0, 0, false));
-    long own = kept.homesAt();
-    Weighed weighed =
-        own < rebuilt.before() ? rebuilt : new Weighed(own, rebuilt.before(), rebuilt.owing());
     return new Dossier(
-        mark,
-        layout,
-        drops,
-        Stream.concat(carriedOn(), Stream.of(weighed.asSetting())).toList(),
-        allHomes,
-        moreHomes,
-        proofs,
-        keys);
+        mark, layout, drops, List.copyOf(settings), allHomes, moreHomes, proofs, keys);
   }
 
   /** The settings that a rebuild takes over. */
   public Stream<Change.Setting> carriedOn() {
-    return lasting.stream().filter(setting -> !setting.key().equals(Weighed.KEY));
+    return lasting.stream()
+        .filter(setting -> !Set.of(Weighed.KEY, Gaps.KEY).contains(setting.key()));
   }
 
   /** Those of them that change with the homes. */

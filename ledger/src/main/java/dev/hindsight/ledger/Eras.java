@@ -54,6 +54,11 @@ public final class Eras {
     return version >= earlier && version - earlier < GAP / 4;
   }
 
+  /** Whether a version or an epoch lies past another, with an operator's command between them. */
+  public static boolean skips(long later, long earlier) {
+    return later > earlier && !follows(later, earlier);
+  }
+
   public static Eras of(Catalog catalog) {
     return parse(catalog.settings().getOrDefault(KEY, ""));
   }

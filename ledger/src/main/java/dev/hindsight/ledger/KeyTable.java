@@ -4,6 +4,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import java.nio.ByteBuffer;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -32,7 +33,7 @@ public record KeyTable(Mark through, boolean all, byte[] keys) {
   public byte[] upTo(long version) {
     Encoder out = new Encoder();
     for (int at = 0; at < keys.length; at += KEY_BYTES) {
-      if (new Decoder(keys, at + 2 * Long.BYTES, Long.BYTES).fixed() <= version) {
+      if (version(at / KEY_BYTES) <= version) {
         out.raw(keys, at, KEY_BYTES);
       }
     }
@@ -56,6 +57,20 @@ public record KeyTable(Mark through, boolean all, byte[] keys) {
         .forEach(key -> out.raw(other.keys, key * KEY_BYTES, KEY_BYTES));
     out.raw(keys, 0, keys.length);
     return out.toBytes();
+  }
+
+  /** Without the keys whose writes' stores and version pass a test. */
+  public KeyTable without(BiPredicate<Long, Long> dropped) {
+    long[] stores = storesOf(keys);
+    Encoder out = new Encoder();
+    IntStream.range(0, stores.length)
+        .filter(key -> !dropped.test(stores[key], version(key)))
+        .forEach(key -> out.raw(keys, key * KEY_BYTES, KEY_BYTES));
+    return new KeyTable(through, all, out.toBytes());
+  }
+
+  private long version(int key) {
+    return new Decoder(keys, key * KEY_BYTES + 2 * Long.BYTES, Long.BYTES).fixed();
   }
 
   private ByteBuffer name(int key) {

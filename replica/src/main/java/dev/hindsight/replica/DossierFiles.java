@@ -110,9 +110,15 @@ final class DossierFiles {
     return kept.moreHomes().stream().mapToLong(homes -> homes.length).sum();
   }
 
-  synchronized void note(Mark mark) throws IOException {
+  /** Takes the mark of a rebuild, and its proofs if it gives any. */
+  synchronized void note(Mark mark, Dossier.Proofs proofs) throws IOException {
     if (mark.version() > furthest.version()) {
       write(mark, homesBase, kept);
+    }
+    if (!proofs.links().isEmpty()) {
+      PROOFS.write(folder.resolve("proofs"), proofs::encode);
+      provenAt = proofs.version();
+      provesNothing = false;
     }
   }
 

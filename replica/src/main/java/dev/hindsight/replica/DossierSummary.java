@@ -4,6 +4,7 @@ import dev.hindsight.catalog.Change;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.Dossier;
+import dev.hindsight.ledger.Gaps;
 import java.util.List;
 
 /**
@@ -22,7 +23,8 @@ record DossierSummary(
     long homesAt,
     long provenAt,
     long keyedAt,
-    List<Change.Setting> permanent) {
+    List<Change.Setting> permanent,
+    Gaps gaps) {
   static DossierSummary of(
       Dossier dossier, boolean hasHomes, long furthest, long provenAt, long keyedAt) {
     return new DossierSummary(
@@ -31,7 +33,8 @@ record DossierSummary(
         hasHomes ? dossier.homesAt() : -1,
         provenAt,
         keyedAt,
-        dossier.permanent());
+        dossier.permanent(),
+        dossier.gaps());
   }
 
   boolean isInWaiver() {
@@ -39,12 +42,13 @@ record DossierSummary(
   }
 
   Encoder encode(Encoder out) {
-    return out.number(furthest)
+    out.number(furthest)
         .signed(notedAt)
         .signed(homesAt)
         .number(provenAt)
         .number(keyedAt)
         .list(permanent, (_, setting) -> out.string(setting.key()).string(setting.value()));
+    return gaps.encode(out);
   }
 
   static DossierSummary decode(Decoder in) {
@@ -54,6 +58,7 @@ record DossierSummary(
         in.signed(),
         in.number(),
         in.number(),
-        in.list(_ -> new Change.Setting(in.string(), in.string())));
+        in.list(_ -> new Change.Setting(in.string(), in.string())),
+        Gaps.decode(in));
   }
 }

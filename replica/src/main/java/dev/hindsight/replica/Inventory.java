@@ -11,6 +11,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Eras;
+import dev.hindsight.ledger.Gaps;
 import dev.hindsight.ledger.Hold;
 import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.ledger.client.LedgerAdmin.ReplicaReport;
@@ -35,13 +36,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
  * What one shard's folder holds, for rebuilding a ledger that has lost commits.
  *
- * @param strays the siblings in its log that no replica of their own shards has applied
+ * @param strays the siblings in its log that no replica of their own shards has applied, and its
+ *     own batches that only a minority has
  * @param shared its staged writes that have several stores
  * @param graphs with what follows, empty unless the contents were asked for
  * @param stagedGraphs those of the staged writes that were asked about
@@ -59,6 +63,9 @@ record Inventory(
 
   /** Of the keys that no dossier has yet. A node answers for all its shards in one message. */
   private static final int MOST_KEYS = 65_536;
+
+  /** Of the batches that only a minority has applied, of all shards: they share one message. */
+  private static final long MOST_OWN_STRAY_BYTES = 32 << 20;
 
   /** The namespaces of a predicate's subjects and objects, and how many quads have it. */
   record Spread(Namespaces subjects, Namespaces objects, long quads) {
@@ -94,6 +101,9 @@ record Inventory(
             ? 0
             : survey.keysAfter();
     long applied = disk.applied();
+    if (survey.common().containsKey(shard)) {
+      strays.addAll(ownStrays(shard, disk, survey.common()));
+    }
     disk.readLog(
         entry -> {
           entry.updateStaged(staged);
@@ -161,6 +171,24 @@ record Inventory(
             .toList());
   }
 
+  /** Without the commits in its log that its shard has gone on without. */
+  Inventory without(Gaps gaps) {
+    LongPredicate stands = version -> !gaps.holds(report.shard(), version);
+    return new Inventory(
+        new ReplicaReport(
+            report.shard(),
+            report.applied(),
+            report.recent().stream().filter(link -> stands.test(link.version())).toList(),
+            report.staged(),
+            report.keys().stream().filter(key -> stands.test(key.version())).toList()),
+        strays.stream().filter(stray -> stands.test(stray.version())).toList(),
+        shared,
+        graphs,
+        stagedGraphs,
+        predicates,
+        stagedKeys);
+  }
+
   private static Hold holdOf(int shard, WriteId id, WritePart batch) {
     ShardChange change = ShardChange.decode(new Decoder(batch.change()));
     boolean listed = !batch.hasFiles() && change.clearedGraphs().isEmpty();
@@ -173,10 +201,27 @@ record Inventory(
             : List.of());
   }
 
+  /** A majority that lacks more than fits has lost its folders, and needs a whole copy anyway. */
+  private static List<Stray> ownStrays(int shard, SurveyedShard disk, Map<Integer, Long> common) {
+    long after = requireNonNull(common.get(shard));
+    AtomicLong room = new AtomicLong(MOST_OWN_STRAY_BYTES / common.size());
+    List<Stray> own = new ArrayList<>();
+    disk.readLog(
+        entry -> {
+          if (entry instanceof LogEntry.Applied(Commit(Link link, WritePart batch))
+              && link.version() > after
+              && !batch.hasFiles()
+              && room.addAndGet(-batch.weight()) >= 0) {
+            own.add(new Stray(shard, link.version(), link.id(), batch));
+          }
+        });
+    return room.get() < 0 ? List.of() : own;
+  }
+
   private static void stageStrays(int shard, SurveyedShard disk, ReplicaRequest.Survey survey) {
     List<CompletableFuture<Void>> held =
         survey.strays().stream()
-            .filter(stray -> stray.shard() == shard)
+            .filter(stray -> stray.shard() == shard && stray.version() > disk.applied())
             .map(stray -> disk.stage(stray.id(), stray.batch(), List.of()))
             .toList();
     if (!held.isEmpty()) {
@@ -196,7 +241,7 @@ record Inventory(
     return siblings.stream()
         .filter(sibling -> reached.getOrDefault(sibling.shard(), version) < version)
         .filter(sibling -> !sibling.batch().hasFiles())
-        .map(sibling -> new Stray(sibling.shard(), link.id(), sibling.batch()))
+        .map(sibling -> new Stray(sibling.shard(), version, link.id(), sibling.batch()))
         .toList();
   }
 

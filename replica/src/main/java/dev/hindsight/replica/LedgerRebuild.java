@@ -20,9 +20,11 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.Eras;
+import dev.hindsight.ledger.Gaps;
 import dev.hindsight.ledger.Hold;
 import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Mark;
+import dev.hindsight.ledger.Remains;
 import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.ledger.Weighed;
 import dev.hindsight.ledger.client.LedgerAdmin;
@@ -36,6 +38,7 @@ import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.ReplicaRequest.Stray;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +72,17 @@ public final class LedgerRebuild {
           shards.stream().flatMap(shard -> shard.report().recent().stream()).toList());
     }
 
+    /** A folder that ends on a dropped commit says nothing: it will be filled anew. */
+    Answer without(Gaps gaps) {
+      return new Answer(
+          layout,
+          dossier,
+          shards.stream()
+              .filter(shard -> !gaps.holds(shard.report().shard(), shard.report().applied()))
+              .map(shard -> shard.without(gaps))
+              .toList());
+    }
+
     static Answer decode(byte[] reply) {
       Decoder in = new Decoder(reply);
       return new Answer(Layout.decode(in), DossierSummary.decode(in), in.list(Inventory::decode));
@@ -87,6 +101,7 @@ public final class LedgerRebuild {
   private final Network network;
   private final Absent absent;
   private Layout layout;
+  private Gaps gaps = Gaps.NONE;
 
   private LedgerRebuild(Network network, Absent absent, Layout layout) {
     this.network = network;
@@ -142,6 +157,9 @@ public final class LedgerRebuild {
               : Stream.of(layout, ofHomes.layout())
                   .reduce(present, (own, other) -> PartedLayouts.join(own, waived, other));
     } while (!asked.contains(layout.shards()));
+    if (dossier.hasWaivers()) {
+      layout = PartedLayouts.withDropsOf(ofHomes.layout(), unwritten(answers, dossier), layout);
+    }
     long survived = admin.stoppedAt(reports(answers).toList());
     if (layout != present) {
       // It must take the place of the surviving log's.
@@ -149,7 +167,12 @@ public final class LedgerRebuild {
     }
     KeyTable keys =
         requireNonNullElse(newest(answers, DossierSummary::keyedAt).keys(), KeyTable.NONE);
-    Dossier.Proofs proofs = proofs(answers, dossier, ofHomes.homesAt());
+    Remains remains = admin.remains();
+    if (Eras.skips(dossier.layout().epoch(), remains.epoch())) {
+      remains = Remains.NONE;
+    }
+    Dossier.Proofs noted = proofs(answers, dossier, ofHomes.homesAt());
+    Dossier.Proofs proofs = noted.and(remains.proofs(), Long.MAX_VALUE);
     Mark mark =
         admin.markAfter(
             LongStream.concat(
@@ -163,37 +186,40 @@ public final class LedgerRebuild {
                     reports(answers).mapToLong(ReplicaReport::applied))
                 .max()
                 .orElse(0));
+    gaps = gaps(answers, remains.gaps());
+    ReplicaRequest note =
+        new ReplicaRequest.Note(mark, absent.stores().isEmpty() ? Dossier.Proofs.NONE : proofs);
     // A full disk must not stop a rebuild, and the new ledger has its mark noted again.
     answers.keySet().stream()
-        .map(node -> call(node, new ReplicaRequest.Note(mark)))
+        .map(node -> call(node, note))
         .toList()
-        .forEach(noted -> Fiber.await(noted.handle((_, _) -> true)));
+        .forEach(reply -> Fiber.await(reply.handle((_, _) -> true)));
 
-    Set<WriteId> staged =
-        reports(survey(new ReplicaRequest.Survey(true, false, List.of(), Map.of(), strays(proofs))))
-            .flatMap(report -> report.staged().stream())
-            .collect(Collectors.toSet());
-    List<Link> proven = proofs.links().stream().filter(link -> staged.contains(link.id())).toList();
-    List<Link> links =
-        Stream.concat(
-                proven.stream(),
-                reports(survey(new ReplicaRequest.Survey(true, false, List.copyOf(staged))))
-                    .flatMap(report -> report.recent().stream()))
+    List<Hold> holds =
+        Stream.concat(remains.holds().stream(), Hold.among(dossier.lasting()).stream())
             .distinct()
             .toList();
+    Set<WriteId> staged =
+        reports(survey(ReplicaRequest.Survey.staging(strays(proofs))))
+            .flatMap(report -> report.staged().stream())
+            .collect(Collectors.toSet());
+    Evidence evidence =
+        new Evidence(
+            reports(survey(new ReplicaRequest.Survey(true, false, List.copyOf(staged)))).toList(),
+            proofs,
+            gaps,
+            holds);
+    List<Link> links = evidence.commits();
     List<WriteId> committed = links.stream().map(Link::id).distinct().toList();
     List<Inventory> shards =
-        inventories(
-                survey(
-                    new ReplicaRequest.Survey(
-                        true, true, committed, Map.of(), List.of(), keys.through().version())))
+        inventories(survey(ReplicaRequest.Survey.ofContents(committed, keys.through().version())))
             .toList();
     // A node of another store may have a copy of a waived shard, which says nothing of where it
     // ends.
     List<ReplicaReport> reports =
         shards.stream()
             .filter(shard -> !isWaived(shard.report().shard()))
-            .map(shard -> shard.report(links))
+            .map(shard -> shard.report(evidence.dueAt(shard.report())))
             .toList();
     Set<Integer> found =
         reports.stream()
@@ -205,14 +231,26 @@ public final class LedgerRebuild {
         new Weighed(
             ofHomes.homesAt(),
             mark.version(),
-            !absent.stores().isEmpty() && !proofs.links().isEmpty());
+            !absent.stores().isEmpty() && !noted.links().isEmpty());
+    Command.Renewal renewal =
+        new Command.Renewal(
+            mark,
+            dossier.drops(),
+            List.copyOf(absent.stores()),
+            evidence
+                .undropped(gaps.undropped(keys, layout))
+                .withUndroppedOf(
+                    evidence.undropped(
+                        gaps.undropped(requireNonNullElse(ofHomes.keys(), KeyTable.NONE), layout)),
+                    dossier.waived()),
+            dossier.layout().epoch());
     admin.rebuild(
         new Restoration(
                 layout,
                 reports,
                 links,
-                Hold.among(dossier.lasting()),
-                survived,
+                holds,
+                Eras.skips(renewal.epoch(), survived) ? 0 : survived,
                 absent.equals(Absent.NONE))
             .command(
                 contents(layout, shards, ofHomes.homesIn(layout)),
@@ -221,12 +259,7 @@ public final class LedgerRebuild {
                     Stream.concat(dossier.carriedOn(), ofHomes.released()),
                     answers,
                     weighed),
-                new Command.Renewal(
-                    mark,
-                    dossier.drops(),
-                    List.copyOf(absent.stores()),
-                    keys.withUndroppedOf(
-                        requireNonNullElse(ofHomes.keys(), KeyTable.NONE), dossier.waived()))),
+                renewal),
         reports);
     return (long) staged.size() - committed.size();
   }
@@ -240,6 +273,34 @@ public final class LedgerRebuild {
                 .filter(answer -> !parted || answer.dossier().isInWaiver())
                 .map(Answer::layout))
         .reduce(newest.layout(), PartedLayouts::later);
+  }
+
+  /** The mask of the stores that have answered, and have taken no write since a waiver began. */
+  private long unwritten(Map<String, Answer> answers, Dossier inWaiver) {
+    Map<Integer, Long> reached = Evidence.reached(reports(answers));
+    return ~layout.shards().stream()
+        .filter(
+            shard ->
+                isWaived(shard.id())
+                    || Eras.skips(reached.getOrDefault(shard.id(), 0L), inWaiver.homesAt()))
+        .mapToLong(shard -> 1L << shard.store())
+        .reduce(0, (a, b) -> a | b);
+  }
+
+  /** The newest, unless a shard's majority is in one: a later rebuild has then not heard of it. */
+  private Gaps gaps(Map<String, Answer> answers, Gaps logged) {
+    Gaps noted =
+        answers.values().stream()
+            .map(answer -> answer.dossier().gaps())
+            .reduce(Gaps.NONE, Gaps::and)
+            .and(logged);
+    return noted.of(
+        id ->
+            id < layout.shards().size()
+                && applied(layout.shard(id), answers)
+                        .filter(version -> noted.holds(id, version))
+                        .count()
+                    < layout.shard(id).majority());
   }
 
   private boolean isWaived(int shard) {
@@ -257,7 +318,8 @@ public final class LedgerRebuild {
       proofs =
           proofs.and(
               requireNonNullElse(read(node).proofs(), Dossier.Proofs.NONE),
-              waivedAt - Eras.GAP / 4,
+              // The last rebuild's new versions lie half a gap before it.
+              waivedAt - Eras.GAP * 3 / 4,
               newest.layout().epoch());
     }
     return proofs;
@@ -296,26 +358,53 @@ public final class LedgerRebuild {
   }
 
   /**
-   * Finds what a write that was not staged lacks to be whole. Once its shards have staged that, it
-   * is restored like any other.
+   * Finds what a write that was not staged lacks to be whole, and to outlive the replicas that have
+   * applied it. Once its shards have staged that, it is restored like any other.
    */
   private List<Stray> strays(Dossier.Proofs proofs) {
-    Map<Integer, Long> reached =
-        reports(survey(new ReplicaRequest.Survey(true, false, List.of())))
-            .collect(Collectors.toMap(ReplicaReport::shard, ReplicaReport::applied, Math::max));
+    Map<String, Answer> answers = survey(new ReplicaRequest.Survey(true, false, List.of()));
+    Map<Integer, Long> reached = Evidence.reached(reports(answers));
+    Map<Integer, Long> byMajority = new HashMap<>(reached);
+    Map<Integer, Long> common = new HashMap<>();
+    for (Shard shard : layout.shards()) {
+      if (!shard.retired() && !isWaived(shard.id())) {
+        long version = appliedByMajority(shard, answers);
+        if (version < reached.getOrDefault(shard.id(), 0L)) {
+          common.put(shard.id(), version);
+        }
+      }
+    }
+    byMajority.putAll(common);
     Set<Map.Entry<Integer, WriteId>> seen = new HashSet<>();
     return Stream.concat(
-            inventories(
-                    survey(new ReplicaRequest.Survey(true, false, List.of(), reached, List.of())))
+            inventories(survey(ReplicaRequest.Survey.finding(reached, common)))
                 .flatMap(shard -> shard.strays().stream()),
             proofs.links().stream()
                 .flatMap(
                     link ->
                         Inventory.straysOf(
-                            link, proofs.carried().getOrDefault(link.id(), new byte[0]), reached)
+                            link, proofs.carried().getOrDefault(link.id(), new byte[0]), byMajority)
                             .stream()))
         .filter(stray -> seen.add(Map.entry(stray.shard(), stray.id())))
         .toList();
+  }
+
+  private static long appliedByMajority(Shard shard, Map<String, Answer> answers) {
+    return applied(shard, answers)
+        .sorted(Comparator.reverseOrder())
+        .skip(shard.majority() - 1)
+        .findFirst()
+        .orElse(0L);
+  }
+
+  /** The last commit of each voter that has answered. */
+  private static Stream<Long> applied(Shard shard, Map<String, Answer> answers) {
+    return shard.voters().stream()
+        .flatMap(voter -> Stream.ofNullable(answers.get(voter)))
+        .flatMap(answer -> answer.shards().stream())
+        .map(Inventory::report)
+        .filter(report -> report.shard() == shard.id())
+        .map(ReplicaReport::applied);
   }
 
   /** By node. One that holds only shards which have been split may have left the cluster. */
@@ -338,7 +427,7 @@ public final class LedgerRebuild {
     replies.forEach(
         (node, reply) -> {
           try {
-            answers.put(node, Answer.decode(Fiber.await(reply)));
+            answers.put(node, Answer.decode(Fiber.await(reply)).without(gaps));
           } catch (HindsightException failure) {
             if (needed.contains(node) || failure.code() != ErrorCode.NODE_UNREACHABLE) {
               throw failure;

@@ -6,6 +6,7 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.Testimony;
@@ -77,7 +78,10 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
       @Override
       public CompletableFuture<?> note(String node, Mark mark) {
         return network.call(
-            node, Service.REPLICA, new ReplicaRequest.Note(mark).encode(0), NOTING_MILLIS);
+            node,
+            Service.REPLICA,
+            new ReplicaRequest.Note(mark, Dossier.Proofs.NONE).encode(0),
+            NOTING_MILLIS);
       }
 
       private CompletableFuture<Testimony> hear(String node, ReplicaRequest request, long millis) {
@@ -177,8 +181,8 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
           hosting.testify(leastFact).thenApply(said -> said.encode(new Encoder()).toBytes());
       case ReplicaRequest.AnswerRoll _ ->
           hosting.answerRoll().thenApply(said -> said.encode(new Encoder()).toBytes());
-      case ReplicaRequest.Note(Mark mark) ->
-          Blocking.run(aside, () -> hosting.dossier().note(mark)).thenApply(_ -> NOTHING);
+      case ReplicaRequest.Note(Mark mark, Dossier.Proofs proofs) ->
+          Blocking.run(aside, () -> hosting.dossier().note(mark, proofs)).thenApply(_ -> NOTHING);
       case ReplicaRequest.ReadDossier _ ->
           Blocking.call(aside, () -> hosting.dossier().whole().encode(new Encoder()).toBytes());
       case ReplicaRequest.KeepVersions(List<Long> versions) -> {

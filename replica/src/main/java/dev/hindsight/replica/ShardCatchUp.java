@@ -70,6 +70,7 @@ final class ShardCatchUp {
   private int copiesInCluster;
   private long mayHurryAtMillis = Long.MIN_VALUE;
   private long retryMillis;
+  private boolean knowsGaps;
   private boolean askingLedger;
   private boolean diskBusy;
   private boolean resting;
@@ -297,6 +298,7 @@ final class ShardCatchUp {
           doubting = false;
           era = state.era();
           gaps.addAll(state.gaps());
+          knowsGaps = true;
           ledgerSeemsBehind = state.lastCommit() < after;
           boolean news = !state.links().isEmpty() || state.truncatedThrough() > truncatedThrough;
           truncatedThrough = Math.max(truncatedThrough, state.truncatedThrough());
@@ -344,7 +346,7 @@ final class ShardCatchUp {
   }
 
   private void pulled(String peer, long after, Pulled answer) {
-    if (isDropped(answer.applied())) {
+    if (!knowsGaps || isDropped(answer.applied())) {
       return;
     }
     backlog.heardOf(answer.applied());

@@ -14,6 +14,7 @@ import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.Eras;
 import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.Remains;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.Testimony;
 import dev.hindsight.ledger.Waivers;
@@ -132,6 +133,11 @@ final class LosableLedger implements StoppedLedger {
       throw new HindsightException(ErrorCode.CONFLICT, "the ledger is working");
     }
     return catalog().version();
+  }
+
+  @Override
+  public Remains remains() {
+    return state.remains();
   }
 
   @Override

@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Losses that a {@link LossStorm} meets once in a thousand seeds, played step by step. */
 class LossScenesTest {
@@ -249,7 +248,6 @@ class LossScenesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aKeyIsDroppedWithSuchAWriteThatWasNotStaged() {
     loseThatReplicaAndTheLedger(false);
   }
@@ -273,13 +271,142 @@ class LossScenesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aShardOutlivesItIfThatWriteWasNotStaged() {
     loseThatReplica(false);
   }
 
   private void loseThatReplica(boolean staged) {
     rebuildOnOneReplicasWord(staged);
+    storm.startEmpty("c0");
+    assertPromisesHold();
+  }
+
+  /** Only c0 hears that a write has committed, and dies with the ledger. */
+  private void loseAWriteWithItsOnlyWitness(int... stores) {
+    storm.deafen(name -> LossStorm.NODES.contains(name) && !name.equals("c0"));
+    write(stores);
+    simulator.run(1_500);
+    storm.nodes.get("c0").kill();
+    putBack(null);
+  }
+
+  private void rebuildWithout(String node) {
+    storm.rebuild(new Absent(Set.of(node), Set.of()), storm.firstLayout);
+    simulator.run(1_000);
+  }
+
+  private void waive(int store) {
+    LossStorm.nodesOf(store).forEach(name -> storm.nodes.get(name).kill());
+    storm.rebuild(new Absent(Set.of(), Set.of("s" + store)), storm.firstLayout);
+    simulator.run(1_000);
+  }
+
+  private void start(int store) {
+    LossStorm.nodesOf(store).forEach(name -> storm.nodes.get(name).start());
+  }
+
+  private void repeatTheWrites() {
+    for (int left = 10; left > 0; left--) {
+      storm.record.repeat(simulator.random, storm.gateways[0].committer());
+    }
+    simulator.run(1_000);
+  }
+
+  private void assertPromisesHoldAfterRepeats() {
+    storm.heal();
+    repeatTheWrites();
+    assertPromisesHold();
+  }
+
+  @Test
+  void aWriteThatARebuildDroppedDoesNotComeBackInOneOfItsStores() {
+    loseAWriteWithItsOnlyWitness(1, 2);
+    rebuildWithout("c0");
+    write(1);
+    putBack(null);
+    assertPromisesHold();
+  }
+
+  @Test
+  void norDoesItsKey() {
+    loseAWriteWithItsOnlyWitness(2);
+    rebuildWithout("c0");
+    write(2);
+    simulator.run(11_000);
+    putBack(null);
+    assertPromisesHoldAfterRepeats();
+  }
+
+  @Test
+  void norDoesALogThatMissedThatRebuildBringItBack() {
+    storm.deafen(LossStorm.NODES::contains);
+    write(1, 2);
+    LosableLedger.Disks old = storm.ledger.copy();
+    putBack(null);
+    storm.rebuild(Absent.NONE, storm.firstLayout);
+    simulator.run(1_000);
+    write(1);
+    putBack(old);
+    assertPromisesHoldAfterRepeats();
+  }
+
+  @Test
+  void aWriteThatOnlyTheSurvivingLogStillProvesIsFinishedInAWaivedStore() {
+    loseAWriteWithItsOnlyWitness(1, 2);
+    storm.nodes.get("c0").start();
+    simulator.lose = message -> message.to().equals(SimulatedClient.LEDGER);
+    waive(1);
+    storm.nodes.get("c0").kill();
+    start(1);
+    rebuildWithout("c0");
+    assertPromisesHold();
+  }
+
+  @Test
+  void theProofOfAWaivedStoresWriteGoesWhereItsKeyGoes() {
+    List<String> witnesses = LossStorm.nodesOf(1);
+    storm.deafen(name -> LossStorm.NODES.contains(name) && !witnesses.contains(name));
+    write(0);
+    simulator.lose =
+        message -> LossStorm.NODES.contains(message.to()) && !witnesses.contains(message.to());
+    simulator.run(11_000);
+    putBack(null);
+    waive(0);
+    putBack(null);
+    start(0);
+    waive(1);
+    write(0);
+    assertPromisesHoldAfterRepeats();
+  }
+
+  @Test
+  void theOnlyReplicaThatHasACommitKeepsItsLog() {
+    simulator.run(2_000);
+    storm.deafen(List.of("c1", "c2")::contains);
+    write(2);
+    storm.tidy("c0");
+    simulator.run(2_000);
+    putBack(null);
+    simulator.lose = message -> message.to().equals("c0") && LAST_STORE.contains(message.from());
+    storm.rebuild(Absent.NONE, storm.firstLayout);
+    simulator.run(11_000);
+    storm.startEmpty("c0");
+    assertPromisesHold();
+  }
+
+  @Test
+  void aShardOutlivesTheOnlyReplicaThatAppliedARenumberedCommit() {
+    storm.deafen(LAST_STORE::contains);
+    write(1, 2);
+    putBack(null);
+    simulator.lose =
+        message ->
+            List.of("c1", "c2").contains(message.from())
+                && !message.to().equals("operator")
+                && !message.body().equals(Simulator.REPLY);
+    rebuildWithout("a0");
+    storm.ledger.putBack(null);
+    storm.rebuild(Absent.NONE, storm.firstLayout);
     storm.startEmpty("c0");
     assertPromisesHold();
   }

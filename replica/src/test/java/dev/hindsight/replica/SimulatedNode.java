@@ -306,7 +306,7 @@ final class SimulatedNode {
             layout,
             DossierSummary.of(
                 dossier,
-                dossier != Dossier.EMPTY,
+                dossier.allHomes().length > 0,
                 furthest.version(),
                 requireNonNullElse(dossier.proofs(), Dossier.Proofs.NONE).version(),
                 requireNonNullElse(dossier.keys(), KeyTable.NONE).through().version()),
@@ -334,7 +334,11 @@ final class SimulatedNode {
             .forEach(open -> open.replica.doubt());
         yield handle(shard, new ReplicaRequest.Testify(0));
       }
-      case ReplicaRequest.Note(Mark mark) -> {
+      case ReplicaRequest.Note(Mark mark, Dossier.Proofs proofs) -> {
+        if (!proofs.links().isEmpty()) {
+          dossier =
+              dossier.with(dossier.allHomes(), dossier.moreHomes(), proofs).with(dossier.keys());
+        }
         reach(mark);
         yield CompletableFuture.completedFuture(new byte[0]);
       }

@@ -231,6 +231,36 @@ class LoneWitnessTest {
     }
   }
 
+  /** A write that was acknowledged in the waiver outweighs the drop. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDropThatOnlyAWaivedStoreNotedComesBackWithIt(boolean writesInIt) throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      LostHistoryTest.amend(cluster.ledger(), addingC("a"));
+      insertIntoC(client, 0);
+      cluster.networks.isolate("a");
+      haveNoted(cluster);
+      TestFolders.copy(folder.resolve("ledger"), folder.resolve("old"));
+      LostHistoryTest.amend(cluster.ledger(), new LayoutChange.DropStore("c"));
+    }
+    putLedgerBack();
+    try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
+      admin(cluster).override(Set.of("b"));
+      haveNoted(cluster);
+      if (writesInIt) {
+        insertIntoC(cluster.unreadyGateway(null, List.of(), List.of()), 2);
+      }
+    }
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      endWaiver(cluster);
+      assertEquals(writesInIt, catalog(cluster).layout().store("c") != null);
+      assertEquals(
+          writesInIt ? List.of("0", "2") : List.of(),
+          cluster.gateway().rows("SELECT ?o { ?s <urn:p> ?o } ORDER BY ?o"));
+    }
+  }
+
   private static LayoutChange addingC(String node) {
     return new LayoutChange.AddStore("c", List.of(List.of(node)));
   }

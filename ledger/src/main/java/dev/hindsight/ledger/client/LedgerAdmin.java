@@ -3,12 +3,14 @@ package dev.hindsight.ledger.client;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Eras;
 import dev.hindsight.ledger.Mark;
+import dev.hindsight.ledger.Remains;
 import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.ledger.Waivers;
 import dev.hindsight.ledger.protocol.LedgerRequest;
@@ -85,6 +87,26 @@ public final class LedgerAdmin implements StoppedLedger {
         statuses().stream().map(MemberStatus::version).reduce(version, Math::max) + Eras.GAP);
   }
 
+  @Override
+  public Remains remains() {
+    byte[] request = LedgerRequest.REMAINS.begin().toBytes();
+    return withBestLog(statuses())
+        .map(
+            best ->
+                members
+                    .call(best.name(), request, RESTORE_TIMEOUT_MILLIS)
+                    .thenApply(reply -> Remains.decode(new Decoder(reply)))
+                    .exceptionally(_ -> Remains.NONE))
+        .map(Fiber::await)
+        .orElse(Remains.NONE);
+  }
+
+  private static Optional<MemberStatus> withBestLog(List<MemberStatus> running) {
+    return running.stream()
+        .filter(member -> !member.log().equals(MemberStatus.LogEnd.EMPTY))
+        .max(Comparator.comparingLong(MemberStatus::logName).thenComparing(MemberStatus::log));
+  }
+
   private static long newEra() {
     return ThreadLocalRandom.current().nextLong() | 1;
   }
@@ -99,10 +121,7 @@ public final class LedgerAdmin implements StoppedLedger {
     List<MemberStatus> byLog =
         running.stream().sorted(Comparator.comparing(MemberStatus::log).reversed()).toList();
     List<String> present = byLog.stream().map(MemberStatus::name).toList();
-    Optional<MemberStatus> best =
-        running.stream()
-            .filter(member -> !member.log().equals(MemberStatus.LogEnd.EMPTY))
-            .max(Comparator.comparingLong(MemberStatus::logName).thenComparing(MemberStatus::log));
+    Optional<MemberStatus> best = withBestLog(running);
     long keptLog = best.map(MemberStatus::logName).orElse(0L);
     long newLog =
         running.stream().map(MemberStatus::logName).reduce(leastLogName, Math::max)

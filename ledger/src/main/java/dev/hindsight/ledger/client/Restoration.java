@@ -131,7 +131,7 @@ public record Restoration(
     due.forEach(
         (version, id) ->
             links.add(new Link(version, links.isEmpty() ? base : links.getLast().version(), id)));
-    links.addAll(0, heldAfter.isEmpty() ? leadingTo(base, shard, copies) : List.of());
+    links.addAll(0, leadingTo(base, shard, copies));
     return new Command.Tail(shard, links.isEmpty() ? base : links.getFirst().previous(), links);
   }
 
@@ -150,11 +150,16 @@ public record Restoration(
         .forEach(link -> byVersion.put(link.version(), link));
     List<Link> newestFirst = new ArrayList<>();
     for (Link link = byVersion.get(furthest);
-        link != null && !link.isRenumbered();
+        link != null && !survivorMayBranchAt(link);
         link = byVersion.get(link.previous())) {
       newestFirst.add(link);
     }
     return newestFirst.reversed();
+  }
+
+  /** Whether the surviving log may have other commits, dropped since, in the place of this one. */
+  private boolean survivorMayBranchAt(Link link) {
+    return survived > link.previous() && Eras.skips(link.version(), link.previous());
   }
 
   private List<Command.UsedKey> newestKeys() {

@@ -2,6 +2,7 @@ package dev.hindsight.ledger.client;
 
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Mark;
+import dev.hindsight.ledger.Remains;
 import dev.hindsight.ledger.client.LedgerAdmin.ReplicaReport;
 import java.util.List;
 
@@ -13,6 +14,9 @@ public interface StoppedLedger {
    * not work or lack what these replicas have applied.
    */
   long stoppedAt(List<ReplicaReport> replicas);
+
+  /** Those of the log that a rebuild would keep, or none if its member does not answer. */
+  Remains remains();
 
   /** A mark for a rebuilt ledger, far past this version and all that the running members know. */
   Mark markAfter(long version);

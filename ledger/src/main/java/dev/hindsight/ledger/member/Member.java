@@ -208,6 +208,9 @@ final class Member implements AutoCloseable {
       case SUBMIT, SUBMIT_PATIENTLY -> submit(in, request, kind == LedgerRequest.SUBMIT_PATIENTLY);
       case PASS_ON -> Forwarding.toLeader(members, raft.getInfo().getLeaderId(), request);
       case HEALTH -> CompletableFuture.completedFuture(watch.health().toBytes());
+      case REMAINS ->
+          CompletableFuture.completedFuture(
+              machine.read(LedgerState::remains).encode(new Encoder()).toBytes());
       case CAN_SYNC ->
           CompletableFuture.completedFuture(
               new Encoder().bool(!isFrozen() && !hasFailed()).toBytes());

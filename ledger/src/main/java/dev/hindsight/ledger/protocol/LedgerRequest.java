@@ -2,6 +2,7 @@ package dev.hindsight.ledger.protocol;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.Remains;
 
 /** The first byte of a message to a member or a relay. Ordinals are sent: only append. */
 public enum LedgerRequest {
@@ -41,7 +42,9 @@ public enum LedgerRequest {
   /** A whole {@link #SUBMIT} or {@link #SUBMIT_PATIENTLY}, which any member hands to its leader. */
   PASS_ON,
   /** Gives false if the member's log has failed, or its disk has not answered for seconds. */
-  CAN_SYNC;
+  CAN_SYNC,
+  /** Gives the {@link Remains} of the member's log, whether or not the ledger works. */
+  REMAINS;
 
   private static final LedgerRequest[] ALL = values();
 

@@ -1,10 +1,13 @@
 package dev.hindsight.ledger.state;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.ledger.Hold;
 import dev.hindsight.ledger.Waivers;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** What the ledger knows, which {@link WriteRules} and {@link Recovery} change. */
@@ -44,6 +47,21 @@ final class Books {
   void followLayout() {
     followWaivers();
     shards.follow(catalog.layout());
+  }
+
+  /** Keeps only the version and the settings. */
+  void forgetWrites(Layout layout) {
+    Catalog fresh =
+        Catalog.of(layout)
+            .withOnly(
+                catalog.settings().entrySet().stream()
+                    .map(setting -> new Change.Setting(setting.getKey(), setting.getValue()))
+                    .toList());
+    catalog = fresh.skippedTo(catalog.version(), Map.of());
+    shards.all.clear();
+    shards.unstaged = new UnstagedWrites();
+    settled.forgetKeys();
+    followLayout();
   }
 
   boolean isWaived(Shard shard) {

@@ -54,7 +54,8 @@ public final class Codec {
         if (renewal == null) {
           out.number(11).list(keys, (_, key) -> out.string(key.key()).number(key.version()));
         } else {
-          ByShard.encode(renewal.mark().encode(out.number(47)), renewal.drops())
+          ByShard.encode(
+                  renewal.mark().encode(out.number(60).number(renewal.epoch())), renewal.drops())
               .list(renewal.waived(), Encoder::string)
               .bytes(renewal.keys())
               .list(keys, (_, key) -> key.encode(out));
@@ -107,12 +108,18 @@ public final class Codec {
 
       case 40 ->
           restore(
-              renewal(in, bare -> KeyTable.ofBare(bare, 0)),
+              renewal(0, in, bare -> KeyTable.ofBare(bare, 0)),
               in.list(Command.UsedKey::decodeBare),
               settings(in),
               in);
       case 47 ->
-          restore(renewal(in, keys -> keys), in.list(Command.UsedKey::decode), settings(in), in);
+          restore(renewal(0, in, keys -> keys), in.list(Command.UsedKey::decode), settings(in), in);
+      case 60 ->
+          restore(
+              renewal(in.number(), in, keys -> keys),
+              in.list(Command.UsedKey::decode),
+              settings(in),
+              in);
       case 41 -> new Command.Begin(in.fixed());
       case 50 -> new Command.Skip(in.fixed());
       case 42 -> new Command.Objection(in.string(), Testimony.decode(in));
@@ -126,9 +133,13 @@ public final class Codec {
     };
   }
 
-  private static Command.Renewal renewal(Decoder in, UnaryOperator<byte[]> keys) {
+  private static Command.Renewal renewal(long epoch, Decoder in, UnaryOperator<byte[]> keys) {
     return new Command.Renewal(
-        Mark.decode(in), ByShard.decode(in), in.list(Decoder::string), keys.apply(in.bytes()));
+        Mark.decode(in),
+        ByShard.decode(in),
+        in.list(Decoder::string),
+        keys.apply(in.bytes()),
+        epoch);
   }
 
   private static List<Change.Setting> settings(Decoder in) {

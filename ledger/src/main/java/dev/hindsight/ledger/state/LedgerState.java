@@ -14,17 +14,20 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.Eras;
+import dev.hindsight.ledger.Gaps;
 import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Outcome.Reason;
 import dev.hindsight.ledger.Outcome.Refused;
+import dev.hindsight.ledger.Remains;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.Testimony;
 import dev.hindsight.ledger.Waivers;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
@@ -118,7 +121,29 @@ public final class LedgerState {
             ? keysAfter(keysHad)
             : null;
     Catalog now = books.catalog;
-    return () -> Dossier.of(now, mark, more, proofs).with(keys);
+    Gaps gaps = finalGaps(mark.version());
+    return () -> Dossier.of(now, mark, gaps, more, proofs).with(keys);
+  }
+
+  /** Its gaps count as of its last rebuild, since an override may have raised its version. */
+  public Remains remains() {
+    long epoch = books.catalog.layout().epoch();
+    return new Remains(epoch, finalGaps(epoch), books.shards.proofs(books.catalog), books.holds);
+  }
+
+  /** Those of a waived shard are not known. */
+  private Gaps finalGaps(long version) {
+    Map<Integer, Gaps.OfShard> gaps = new TreeMap<>();
+    for (Shard shard : books.catalog.layout().shards()) {
+      if (!shard.isDropped() && !books.isWaived(shard)) {
+        gaps.put(shard.id(), new Gaps.OfShard(version, finalGaps(books.shards.get(shard.id()))));
+      }
+    }
+    return new Gaps(gaps);
+  }
+
+  private List<ShardCommits.Gap> finalGaps(ShardHistory history) {
+    return history.gaps().stream().filter(gap -> isFinal(gap, history)).toList();
   }
 
   /** All of them after a mark of another era, in which some may have been lost. */
@@ -146,7 +171,7 @@ public final class LedgerState {
         floorOf(shard),
         history.confirmed(),
         Eras.of(books.catalog).current(),
-        history.gaps().stream().filter(gap -> isFinal(gap, history)).toList(),
+        finalGaps(history),
         books.shards.unstaged.after(shard, afterVersion));
   }
 
@@ -244,6 +269,7 @@ public final class LedgerState {
     // The log may be the only proof of a commit that a waived store has yet to apply.
     return through > books.catalog.version()
             || from < Waivers.since(catalog())
+            || isAheadOfMajority(asker, through)
             || books.catalog.layout().shards().stream()
                 .anyMatch(
                     shard ->
@@ -253,6 +279,14 @@ public final class LedgerState {
                                 || books.shards.get(shard.id()).mayLack(from, through)))
         ? new Refused(Reason.NOT_SETTLED, "some shard has yet to apply one of those commits")
         : DONE;
+  }
+
+  /** A rebuild would then need that log, to hand its commits to the shard's other replicas. */
+  private boolean isAheadOfMajority(int shard, long version) {
+    return books.shards.has(shard)
+        && !catalog().layout().shard(shard).retired()
+        && books.shards.get(shard).confirmed()
+            < Math.min(version, books.shards.get(shard).lastCommit());
   }
 
   /** The encoding runs to the end of its input, so nothing may follow it. */

@@ -200,17 +200,24 @@ final class Recovery {
     if (restore.nonce() == lastRestoreNonce) {
       return DONE;
     }
+    Command.Renewal renewal = restore.renewal();
+    boolean outdated =
+        renewal != null && Eras.skips(renewal.epoch(), books.catalog.layout().epoch());
     Layout layout =
         restore.layout().epoch() > books.catalog.layout().epoch()
             ? restore.layout()
             : books.catalog.layout();
     if (!WriteRules.isWellFormed(restore.contents(), layout)
-        || layout.shards().size() < books.shards.all.size()
+        || (!outdated && layout.shards().size() < books.shards.all.size())
         || restore.contents().shards().length > 0
         || restore.tails().stream().anyMatch(tail -> tail.shard() >= layout.shards().size())) {
       return Refused.invalid("the replicas name a shard or store that the ledger lacks");
     }
     Map<Integer, Long> dropsKnown = Dossier.dropsIn(books.catalog);
+    if (outdated) {
+      // It may have commits, keys and shards that the rebuild which it missed has dropped.
+      books.forgetWrites(layout);
+    }
     try {
       books.catalog = books.catalog.relaid(layout).apply(recounting(restore.contents()));
     } catch (HindsightException conflict) {
@@ -227,14 +234,13 @@ final class Recovery {
       history.keepOnly(List.of());
       lastCommits.put(tail.shard(), history.lastCommit());
     }
-    if (restore.renewal() != null) {
+    if (renewal != null) {
       delayHalves(restore.tails());
     }
     long highest =
         books.shards.all.stream()
             .map(ShardHistory::lastCommit)
             .reduce(books.catalog.version() - 1, Math::max);
-    Command.Renewal renewal = restore.renewal();
     if (renewal == null) {
       skipTo(highest + Eras.GAP, lastCommits);
     } else {

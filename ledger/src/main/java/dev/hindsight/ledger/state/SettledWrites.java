@@ -214,6 +214,11 @@ final class SettledWrites {
     }
   }
 
+  void forgetKeys() {
+    own.clear();
+    restored.clear();
+  }
+
   private SequencedMap<KeyHash, KeyUse> tableOf(KeyUse use) {
     return use.marked < 0 ? restored : own;
   }

@@ -223,6 +223,8 @@ public final class ShardHistory {
   void extend(Command.Tail tail) {
     if (tail.base() > lastCommit()) {
       commits.clear();
+      // They may be of a history that went on without what the replicas have.
+      gaps.clear();
       truncatedThrough = tail.base();
     }
     Set<WriteId> known =
@@ -233,6 +235,7 @@ public final class ShardHistory {
               || (tail.base() < truncatedThrough
                   && Eras.follows(truncatedThrough, link.firstVersion()));
       if (link.version() > lastCommit() && !included) {
+        gaps.removeIf(gap -> gap.holds(link.version()));
         if (link.isRenumbered() && !Eras.follows(link.version(), lastCommit())) {
           // A replica that was left out may have it under its first version.
           skipThrough(link.version() - 1);

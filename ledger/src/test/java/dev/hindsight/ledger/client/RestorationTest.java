@@ -46,7 +46,8 @@ class RestorationTest {
                 List.of(),
                 new Command.Renewal(mark, Map.of(), List.of(), new byte[0]));
     assertInstanceOf(Outcome.Done.class, state.execute(restore));
-    return state.commits(0, restore.tails().getFirst().base()).links();
+    long furthest = Stream.of(replicas).mapToLong(ReplicaReport::applied).max().orElseThrow();
+    return state.commits(0, furthest).links();
   }
 
   private static List<WriteId> ids(List<Link> links) {

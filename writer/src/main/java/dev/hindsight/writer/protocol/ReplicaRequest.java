@@ -4,11 +4,12 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.ByShard;
+import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.ShardCommits.Link;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A message of the {@code REPLICA} service: a shard's id, a tag and the fields in order. */
@@ -48,8 +49,10 @@ public sealed interface ReplicaRequest {
   /**
    * Has a node sync the mark to which the ledger has skipped, or at which it is about to be
    * rebuilt. The shard's id is ignored.
+   *
+   * @param proofs to keep through a waiver, since the new ledger keeps the keys of their writes
    */
-  record Note(Mark mark) implements ReplicaRequest {}
+  record Note(Mark mark, Dossier.Proofs proofs) implements ReplicaRequest {}
 
   /** Asks a node for the {@link Dossier} that it keeps. The shard's id is ignored. */
   record ReadDossier() implements ReplicaRequest {}
@@ -126,40 +129,46 @@ public sealed interface ReplicaRequest {
    *     count too
    * @param reached by shard, the last commit that any replica has applied. The answer has the
    *     siblings of later commits
+   * @param common for each shard of which only a minority has got that far, the last commit that a
+   *     majority has applied. The answer has the batches of later commits
    * @param keysAfter the answer has the idempotency keys of later commits
-   * @param strays siblings that their shards stage first
+   * @param strays batches that replicas stage first, unless they have applied them
    */
   record Survey(
       boolean fence,
       boolean contents,
       List<WriteId> writes,
       Map<Integer, Long> reached,
+      Map<Integer, Long> common,
       List<Stray> strays,
       long keysAfter)
       implements ReplicaRequest {
     public Survey(boolean fence, boolean contents, List<WriteId> writes) {
-      this(fence, contents, writes, Map.of(), List.of());
+      this(fence, contents, writes, Map.of(), Map.of(), List.of(), Long.MAX_VALUE);
     }
 
-    public Survey(
-        boolean fence,
-        boolean contents,
-        List<WriteId> writes,
-        Map<Integer, Long> reached,
-        List<Stray> strays) {
-      this(fence, contents, writes, reached, strays, Long.MAX_VALUE);
+    public static Survey finding(Map<Integer, Long> reached, Map<Integer, Long> common) {
+      return new Survey(true, false, List.of(), reached, common, List.of(), Long.MAX_VALUE);
+    }
+
+    public static Survey staging(List<Stray> strays) {
+      return new Survey(true, false, List.of(), Map.of(), Map.of(), strays, Long.MAX_VALUE);
+    }
+
+    public static Survey ofContents(List<WriteId> writes, long keysAfter) {
+      return new Survey(true, true, writes, Map.of(), Map.of(), List.of(), keysAfter);
     }
   }
 
-  /** A shard's batch of an unstaged write that only other shards have applied. */
-  record Stray(int shard, WriteId id, WritePart batch) {
+  /** A shard's batch of a commit that a majority of it may have neither applied nor staged. */
+  record Stray(int shard, long version, WriteId id, WritePart batch) {
     public void encode(Encoder out) {
-      id.encode(out.number(shard));
+      id.encode(out.number(shard).number(version));
       batch.encode(out);
     }
 
     public static Stray decode(Decoder in) {
-      return new Stray(in.natural(), WriteId.decode(in), WritePart.decode(in));
+      return new Stray(in.natural(), in.number(), WriteId.decode(in), WritePart.decode(in));
     }
   }
 
@@ -174,7 +183,7 @@ public sealed interface ReplicaRequest {
         }
       }
       case Testify(long leastFact) -> out.number(12).number(leastFact);
-      case Note(Mark mark) -> mark.encode(out.number(40));
+      case Note(Mark mark, Dossier.Proofs proofs) -> proofs.encode(mark.encode(out.number(40)));
       case AnswerRoll _ -> out.number(42);
       case ReadDossier _ -> out.number(41);
       case Stage(WriteId id, WritePart batch, long buildsOn, boolean patient) -> {
@@ -213,16 +222,16 @@ public sealed interface ReplicaRequest {
       case Probe _ -> out.number(9);
       case ReadKept(long reading, long page, long version, long lastCommit) ->
           out.number(30).fixed(reading).number(page).number(version).number(lastCommit);
-      case Survey survey ->
-          out.number(10)
-              .bool(survey.fence())
-              .bool(survey.contents())
-              .list(survey.writes(), (_, id) -> id.encode(out))
-              .list(
-                  survey.reached().entrySet(),
-                  (_, last) -> out.number(last.getKey()).number(last.getValue()))
-              .list(survey.strays(), (_, stray) -> stray.encode(out))
-              .number(survey.keysAfter());
+      case Survey survey -> {
+        out.number(10)
+            .bool(survey.fence())
+            .bool(survey.contents())
+            .list(survey.writes(), (_, id) -> id.encode(out));
+        ByShard.encode(out, survey.reached());
+        ByShard.encode(out, survey.common())
+            .list(survey.strays(), (_, stray) -> stray.encode(out))
+            .number(survey.keysAfter());
+      }
     }
     return out.toBytes();
   }
@@ -249,13 +258,13 @@ public sealed interface ReplicaRequest {
               in.bool(),
               in.bool(),
               in.list(WriteId::decode),
-              in.list(_ -> Map.entry(in.natural(), in.number())).stream()
-                  .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+              ByShard.decode(in),
+              ByShard.decode(in),
               in.list(Stray::decode),
               in.number());
       case 11 -> new Confirm(in.number(), in.bool(), in.bool() ? WriteId.decode(in) : null);
       case 12 -> new Testify(in.number());
-      case 40 -> new Note(Mark.decode(in));
+      case 40 -> new Note(Mark.decode(in), Dossier.Proofs.decode(in));
       case 41 -> new ReadDossier();
       case 42 -> new AnswerRoll();
       default -> throw Decoder.malformed("unknown request to a replica");
