@@ -98,7 +98,9 @@ public final class RestoreCommand implements Callable<Integer> {
                           "store",
                           store,
                           "replace",
-                          store == null ? null : true)))
+                          store == null ? null : true,
+                          "restore",
+                          store == null ? true : null)))
               .path("triples")
               .asLong();
       restoreKeys(client, backup);

@@ -14,7 +14,7 @@ enum WriteKind {
       "update using-graph-uri using-named-graph-uri store format output results default-graph-uri"
           + " named-graph-uri"),
   ADD_FILES("graph store default format name base skip-bad keep-labels delete"),
-  LOAD_FILES("graph store default format name base skip-bad keep-labels delete replace"),
+  LOAD_FILES("graph store default format name base skip-bad keep-labels delete replace restore"),
   REPLACE_BY_FILES("graph store default format name base skip-bad keep-labels replace"),
   ROLLBACK("store to"),
   CLAIM("store prefix"),

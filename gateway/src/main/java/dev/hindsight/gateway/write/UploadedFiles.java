@@ -149,12 +149,7 @@ public final class UploadedFiles {
     if (call.parameters().one("store") != null && !deleting) {
       rest = rest.withHomes(Map.of(graph, commits.store().name()));
     }
-    boolean restoresAll =
-        mode == Mode.ADD
-            && !deleting
-            && call.parameters().one("store") == null
-            && keepsLabels(call);
-    if (mode == Mode.REPLACE_GRAPH || restoresAll) {
+    if (mode == Mode.REPLACE_GRAPH || call.parameters().flag("restore")) {
       rest = rest.bulkIn(Query.ALL_STORES);
     }
     LoadIntake intake = new LoadIntake(call, commits, rest, graph, mode, deleting, THREADS);
