@@ -13,7 +13,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SmallRestoreTest {
   @Test
-  void aWholeRestoreOfAFewQuadsKeepsAStateAndASmallLoadOfLabelsNone(@TempDir Path folder) throws IOException {
+  void aWholeRestoreOfAFewQuadsKeepsAStateAndASmallLoadOfLabelsNone(@TempDir Path folder)
+      throws IOException {
     try (TestCluster cluster = TestCluster.up("--stores=a,b", "--nodes=1", "--replicas=1")) {
       String url = "--url=" + cluster.gateway();
       succeeds("update", url, "INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:p> 1 } }");
@@ -21,7 +22,8 @@ class SmallRestoreTest {
       String emptied = succeeds("update", url, "DELETE WHERE { GRAPH ?g { ?s ?p ?o } }");
       succeeds("restore", url, folder.resolve("saved"));
       new Endpoint(cluster.gateway())
-          .load("format=nq&keep-labels=true", "_:x <urn:p> <urn:o> <urn:store:a> .".getBytes(UTF_8));
+          .load(
+              "format=nq&keep-labels=true", "_:x <urn:p> <urn:o> <urn:store:a> .".getBytes(UTF_8));
       succeeds("update", url, "DELETE WHERE { GRAPH <urn:store:a> { ?s ?p ?o } }");
       cluster.command("down");
       try (Stream<Path> files = Files.walk(cluster.local().folder())) {

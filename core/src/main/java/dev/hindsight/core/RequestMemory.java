@@ -94,9 +94,13 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
     return !willHaveRoom(root.largeLimit() / 4);
   }
 
+  public boolean isGathering() {
+    return held.get() > GATHERING_BYTES;
+  }
+
   /** Whether it has begun to gather rows, and others leave too little room to see that through. */
   public boolean isUnlikelyToFit() {
-    return held.get() > GATHERING_BYTES && isCrowdedOut() && !willHaveRoom(SPILLING_BYTES);
+    return isGathering() && isCrowdedOut() && !willHaveRoom(SPILLING_BYTES);
   }
 
   /**

@@ -72,7 +72,7 @@ final class FreshStarts {
     ranShort = true;
     boolean patient =
         TimeUnit.NANOSECONDS.toMillis(position.timeoutNanos()) >= MemoryTurn.PATIENT_MILLIS;
-    return (patient || !young) && turn.tryJoin(exchange.memory(), young);
+    return (patient || !young) && turn.tryJoin(exchange.memory(), young, System.nanoTime());
   }
 
   private void pauseAfter(HindsightException lack) {

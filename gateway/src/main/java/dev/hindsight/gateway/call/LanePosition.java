@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.RequestMemory;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Lane;
 import dev.hindsight.gateway.admission.ShapeCosts;
@@ -122,7 +123,7 @@ final class LanePosition implements Congestion {
   @Override
   public boolean worked(long remoteNanos) {
     // By the time that it ran out of room it would be too old to refuse.
-    if (exchange.memory().isUnlikelyToFit() && mayRefuse()) {
+    if (lacksRoom(exchange.memory()) && mayRefuse()) {
       throw refuseMidway(MemoryAccount.spent());
     }
     if (meters.isEmpty()
@@ -140,6 +141,11 @@ final class LanePosition implements Congestion {
       throw refuseMidway(refusal);
     }
     return true;
+  }
+
+  private boolean lacksRoom(RequestMemory memory) {
+    return memory.isUnlikelyToFit()
+        || (memory.isGathering() && admission.memoryTurn().isBehind(System.nanoTime()));
   }
 
   /** An operator could take a refusal for a cue to move to disk, and go on. */

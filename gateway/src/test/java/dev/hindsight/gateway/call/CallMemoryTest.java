@@ -2,6 +2,7 @@ package dev.hindsight.gateway.call;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.ErrorCode;
@@ -10,6 +11,7 @@ import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.RequestMemory;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Lane;
+import dev.hindsight.gateway.admission.MemoryTurn;
 import dev.hindsight.gateway.http.Recipient;
 import dev.hindsight.gateway.http.UnreadAnswers;
 import dev.hindsight.sparql.Queries;
@@ -22,6 +24,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -139,6 +142,30 @@ class CallMemoryTest extends OnOneCall {
     } while (answer.equals("old"));
 
     assertTrue(answer.contains("hold this node's memory"), answer);
+  }
+
+  @Test
+  void aYoungQueryThatGathersRowsGivesWayToOneThatHasLongWaitedForMemory() throws Exception {
+    Function<Call, Object> gather =
+        call -> {
+          call.exchange().memory().hold().insist(8 << 20);
+          admit(call).congestion().worked(0);
+          return call.mayRefuse() ? "gathered" : "old";
+        };
+    MemoryTurn turn = admission.memoryTurn();
+    try (RequestMemory holder = new RequestMemory(MemoryAccount.PROCESS);
+        RequestMemory starved = new RequestMemory(MemoryAccount.PROCESS)) {
+      long now = System.nanoTime();
+      turn.tryTake(holder, now);
+      turn.tryJoin(starved, false, now - TimeUnit.SECONDS.toNanos(10));
+      assertEquals("gathered", askYoung(gather));
+
+      assertFalse(turn.tryTake(starved, now));
+      assertTrue(askYoung(gather).contains("hold this node's memory"));
+
+      turn.leave(starved);
+      assertEquals("gathered", askYoung(gather));
+    }
   }
 
   @Test
