@@ -3,6 +3,7 @@ package dev.hindsight.cli.admin;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.ledger.NewStores;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.RolePlacement;
@@ -58,6 +59,7 @@ final class StoreCommands {
       changer.requireAllowed(trial);
       Usage.require(on.isEmpty() || on.size() >= replicas, "--on needs a node for each replica");
       on.forEach(changer::requireReplicaNode);
+      NewStores.requireWitness(changer.operator().ledger(), name);
       List<List<String>> voters = new ArrayList<>();
       for (int shard = 0; shard < shards; shard++) {
         voters.add(new ArrayList<>());
@@ -70,7 +72,7 @@ final class StoreCommands {
                       : on.get((shard * replicas + copy) % on.size()));
         }
       }
-      changer.place(new LayoutChange.AddStore(name, voters), on);
+      NewStores.add(changer.operator().ledger(), name, () -> changer.place(new LayoutChange.AddStore(name, voters), on));
       changer.awaitStore(name);
       System.out.println("Store " + name + " is ready.");
     }

@@ -24,7 +24,9 @@ import dev.hindsight.core.Term;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.NewStores;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.replica.LedgerRebuild;
@@ -210,6 +212,31 @@ class LostHistoryTest {
               .with("Authorization", "Bearer " + made.json().path("token").asText());
       assertEquals(503, ann.query(ALL).status());
       SmallCluster.await(() -> admin.statuses().getFirst().state().contains("a rebuild"));
+    }
+  }
+
+  @Test
+  void aStoreIsAddedOnlyOnceAnotherHasNotedThat() throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      cluster.gateway();
+      LedgerClient ledger = cluster.ledger();
+      NewStores.Addition addition =
+          () -> {
+            assertEquals(List.of("c"), NewStores.underWay(ledger.snapshot().join()));
+            ledger.amend(new LayoutChange.AddStore("c", List.of(List.of("a")))).join();
+          };
+      List.of("a", "b").forEach(cluster.networks::isolate);
+      assertEquals(
+          ErrorCode.STORE_UNREACHABLE,
+          assertThrows(HindsightException.class, () -> NewStores.add(ledger, "c", addition)).code());
+      assertEquals(2, ledger.snapshot().join().layout().stores().size());
+      assertEquals(List.of(), NewStores.underWay(ledger.snapshot().join()));
+
+      cluster.networks.heal();
+      SmallCluster.await(() -> ledger.amend(Dossier.PROVE).handle((_, cause) -> cause == null).join());
+      NewStores.add(ledger, "c", addition);
+      ledger.amend(new LayoutChange.DropStore("c")).join();
+      assertEquals(List.of(), NewStores.underWay(ledger.snapshot().join()));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Mark;
+import dev.hindsight.ledger.NewStores;
 import dev.hindsight.ledger.Testimony;
 import dev.hindsight.ledger.state.Standing;
 import java.util.HashMap;
@@ -147,6 +148,10 @@ final class RollCall {
             .filter(node -> layout.shardsOn(node).isEmpty() && !enough.contains(node))
             .toList();
     wanted.addAll(unheard);
+    List<String> added = NewStores.underWay(ledger.catalog());
+    List<String> possibleHosts =
+        others.stream().filter(node -> !added.isEmpty() && !heard.containsKey(node)).toList();
+    wanted.addAll(possibleHosts);
     List<String> ahead = objections(ledger).stream().map(Command.Objection::node).sorted().toList();
     wanted.addAll(ahead);
     if (!ahead.isEmpty()) {
@@ -157,6 +162,12 @@ final class RollCall {
           ErrorCode.STORE_UNREACHABLE,
           "%s to confirm that the ledger has lost nothing: start a majority of its replicas, or all if some are empty, or run 'cluster ledger-waive' if it is gone"
               .formatted(String.join(" and ", silent)));
+    }
+    if (!possibleHosts.isEmpty()) {
+      return new HindsightException(
+          ErrorCode.STORE_UNREACHABLE,
+          "%s to confirm that store %s was never added: start them, or run 'cluster ledger-override'"
+              .formatted(String.join(", ", possibleHosts), String.join(" or ", added)));
     }
     return unheard.isEmpty()
         ? null

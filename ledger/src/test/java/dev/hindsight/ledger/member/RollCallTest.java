@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Eras;
@@ -117,6 +118,22 @@ class RollCallTest {
     assertTrue(verdict(rollCall("added"), blank).startsWith("a rebuild"));
     running.put("added", new Testimony(0, Mark.NONE));
     assertEquals("", verdict(rollCall("added"), blank));
+  }
+
+  @Test
+  void aLedgerThatWasAddingAStoreWaitsForEveryNode() {
+    running.put("a", LEVEL);
+    running.put("b", LEVEL);
+    Catalog adding = CATALOG.apply(new Change.Setting("adding-store/new", "begun"));
+    assertEquals("", verdict(rollCall("a", "b", "c", "spare"), CATALOG));
+    assertTrue(
+        verdict(rollCall("a", "b", "c", "spare"), adding)
+            .startsWith("c, spare to confirm that store new was never added"));
+    running.put("c", LEVEL);
+    running.put("spare", new Testimony(EPOCH + 1, Mark.NONE));
+    assertTrue(verdict(rollCall("a", "b", "c", "spare"), adding).startsWith("a rebuild"));
+    running.put("spare", new Testimony(EPOCH, Mark.NONE));
+    assertEquals("", verdict(rollCall("a", "b", "c", "spare"), adding));
   }
 
   @Test
