@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** the seeded simulation of lost ledgers.
+- **Found by** the seeded simulation of lost ledgers. A real cluster of eight nodes then showed it too: the replica answered with two unacknowledged writes, and without an acknowledged one. With the fix the same run holds.
 - **How it showed.** The ledger is put back to a copy that lacks only unacknowledged commits. One replica alone has applied them, and misses the roll call. The ledger gives their versions to new writes. The replica returns, looks up to date, and has the lost commits in the place of acknowledged ones. Its peers may copy from it.
   A commit that was still on its way during the roll call did similar harm: replicas applied it, so its version was acknowledged twice, or a query saw a write that was then dropped.
 - **Cause.** A cold start skipped no versions, and replicas compared only versions.

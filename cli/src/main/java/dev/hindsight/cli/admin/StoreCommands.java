@@ -72,7 +72,10 @@ final class StoreCommands {
                       : on.get((shard * replicas + copy) % on.size()));
         }
       }
-      NewStores.add(changer.operator().ledger(), name, () -> changer.place(new LayoutChange.AddStore(name, voters), on));
+      NewStores.add(
+          changer.operator().ledger(),
+          name,
+          () -> changer.place(new LayoutChange.AddStore(name, voters), on));
       changer.awaitStore(name);
       System.out.println("Store " + name + " is ready.");
     }

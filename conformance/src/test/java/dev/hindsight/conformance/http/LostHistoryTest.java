@@ -228,12 +228,14 @@ class LostHistoryTest {
       List.of("a", "b").forEach(cluster.networks::isolate);
       assertEquals(
           ErrorCode.STORE_UNREACHABLE,
-          assertThrows(HindsightException.class, () -> NewStores.add(ledger, "c", addition)).code());
+          assertThrows(HindsightException.class, () -> NewStores.add(ledger, "c", addition))
+              .code());
       assertEquals(2, ledger.snapshot().join().layout().stores().size());
       assertEquals(List.of(), NewStores.underWay(ledger.snapshot().join()));
 
       cluster.networks.heal();
-      SmallCluster.await(() -> ledger.amend(Dossier.PROVE).handle((_, cause) -> cause == null).join());
+      SmallCluster.await(
+          () -> ledger.amend(Dossier.PROVE).handle((_, cause) -> cause == null).join());
       NewStores.add(ledger, "c", addition);
       ledger.amend(new LayoutChange.DropStore("c")).join();
       assertEquals(List.of(), NewStores.underWay(ledger.snapshot().join()));
