@@ -50,9 +50,11 @@ class ServiceTest extends OnSmallCluster {
     remote
         .createResource("urn:s1")
         .addProperty(remote.createProperty("urn:text"), "<&>".repeat(50_000));
+    remote.createResource("urn:s2").addProperty(remote.createProperty("urn:label"), "a", "en");
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/capped", this::answer);
     server.createContext("/endless", ServiceTest::answerEndlessly);
+    server.createContext("/sloppy", ServiceTest::answerWithABadTag);
     server.setExecutor(threads);
     server.start();
     allowing = cluster.gateway(null, List.of(), List.of(address("")));
@@ -94,6 +96,17 @@ class ServiceTest extends OnSmallCluster {
     }
   }
 
+  private static void answerWithABadTag(HttpExchange exchange) throws IOException {
+    boolean counts = new String(exchange.getRequestBody().readAllBytes(), UTF_8).contains("COUNT");
+    String row = "{'l': {'type': 'literal', 'value': 'a', 'xml:lang': 'TAG'}}";
+    String rows = counts ? "" : row.replace("TAG", "en") + "," + row.replace("TAG", "en_US");
+    String answer = "{'head': {'vars': ['l']}, 'results': {'bindings': [" + rows + "]}}";
+    exchange.sendResponseHeaders(200, 0);
+    try (exchange) {
+      exchange.getResponseBody().write(answer.replace('\'', '"').getBytes(UTF_8));
+    }
+  }
+
   private String capped(String body) {
     return " SERVICE <" + address("/capped") + "> { " + body + " } ";
   }
@@ -104,6 +117,15 @@ class ServiceTest extends OnSmallCluster {
         IntStream.range(0, count)
             .mapToObj(i -> "<urn:s" + step * i + "> <urn:want> \"1\" .\n")
             .collect(Collectors.joining()));
+  }
+
+  @Test
+  void oneEndpointsBadTagIsNotSentToAnother() {
+    String query =
+        "SELECT ?d { SERVICE <%s> { [] <urn:name> ?l } OPTIONAL { %s } FILTER(BOUND(?d)) }"
+            .formatted(address("/sloppy"), capped("?d <urn:label> ?l"));
+    assertEquals(1, allowing.rows(query).size());
+    assertEquals(1, allowing.rows(query.replace("{  SERVICE", "{ SERVICE SILENT")).size());
   }
 
   @Test

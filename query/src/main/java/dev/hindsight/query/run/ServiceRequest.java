@@ -1,9 +1,11 @@
 package dev.hindsight.query.run;
 
+import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.core.Terms;
 import dev.hindsight.operators.Batch;
+import dev.hindsight.rdf.TermRules;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -57,10 +59,7 @@ record ServiceRequest(RemoteService.Keys keys, List<int[]> rowsOfKeys) {
 
   /** Any other term is left to the join here. */
   private static boolean canBeWritten(Term term) {
-    String iri = term.kind() == TermKind.IRI ? term.text() : term.datatype();
-    return iri != null
-        && iri.indexOf(':') > 0
-        && iri.chars().noneMatch(unit -> unit <= ' ' || "<>\"{}|^`\\".indexOf(unit) >= 0)
+    return TermRules.problem(new Slice().set(term)) == null
         // SPARQL undoes these escapes before it reads a string.
         && !term.text().contains("\\u")
         && !term.text().contains("\\U");
