@@ -62,6 +62,9 @@ With the whole of [the attempt at the rebuild that rests on one replica](bugs/re
 
 With only the half that was kept, seeds 0 to 599 fail once, at 438. Seed 1868 fails too; 1400, 1880 and 2870 pass, which shows only that their draws differ.
 
+With [the skip at a cold start](bugs/cold-start-gives-an-unheard-version-again.md), seeds 0 to 1,499 fail 3 times. Seeds 741 and 1021 have the symptom of the write found late.
+Seed 1442 tears an unacknowledged write, with no skip in its course: one rebuild holds the write, the next waives the holder and restores the write in the other store, and the third leaves the holder without it.
+
 ## On real clusters
 
 - 70,000 keyed writes, a lost ledger and a rebuild: of 7,450 repeats each got its first version, and none applied again.
