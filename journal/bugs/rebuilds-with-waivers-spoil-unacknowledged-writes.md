@@ -8,10 +8,12 @@ Status: fixed
 
 | Cause | Fix | Test in `LossScenesTest` |
 |---|---|---|
-| A replica that was left out showed the next rebuild a dropped write, or its key. | Dossiers keep each shard's final `Gaps`. A rebuild disregards commits, keys and replicas in them. | `aWriteThatARebuildDropped…`, `norDoesItsKey` |
+| A replica that was left out showed the next rebuild a dropped write, or its key. | Dossiers keep each shard's `Gaps`. A rebuild disregards commits, keys and replicas in them. | `aWriteThatARebuildDropped…`, `norDoesItsKey` |
 | The surviving log was from before the last rebuild, and had the write. | The ledger forgets such a log's commits, keys and shards. | `norDoesALogThatMissed…` |
 | Only the surviving log still knew of a commit, and finished it in its own shards alone. | A rebuild reads that log's `Remains`. | `aWriteThatOnlyTheSurvivingLog…` |
 | A rebuild gave every node the key of a waived store's write, and its proof stayed with one store. | It hands the proofs to all nodes with its mark. | `theProofOfAWaivedStoresWrite…` |
+| The same, after a cold start or an override had gone on without that replica. | Their gaps count too. | `norDoesOneThatAnOldLedger…` |
+| A rebuild that found a held write's commit ended the hold, though its shard was waived and did not get it. | That hold stays. | `aHoldOutlivesAWaiverOfItsOwnStore` |
 | A replica pulled a dropped commit from a peer before the ledger had told it the gaps. | It waits for them. | None: seen in one seed |
 
 - **Wrong guesses.** Taking the old proofs of every dossier brought dropped writes back. Judging each of a write's versions by itself dropped writes that had been renumbered.

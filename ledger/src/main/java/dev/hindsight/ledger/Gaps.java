@@ -14,10 +14,10 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
- * The versions in which each shard is known to have no commit, for good. A replica that was left
- * out of a rebuild may have applied one there, which a later rebuild must not bring back: other
- * shards have gone on without it, and its key may have been used again. Dossiers keep them among
- * their settings. Immutable.
+ * The versions in which each shard is known to have no commit, for good. A replica that was absent
+ * at a skip may have applied one there, which a later rebuild must not bring back: other shards
+ * have gone on without it, and its key may have been used again. Dossiers keep them among their
+ * settings. Immutable.
  */
 public record Gaps(Map<Integer, OfShard> shards) {
   public static final Gaps NONE = new Gaps(Map.of());

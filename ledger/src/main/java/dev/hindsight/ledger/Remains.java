@@ -9,16 +9,26 @@ import java.util.List;
  * the shards that the log says nothing of, even if no dossier has noted it yet.
  *
  * @param epoch of its layout
+ * @param lastCommits by shard
  */
-public record Remains(long epoch, Gaps gaps, Dossier.Proofs proofs, List<Hold> holds) {
-  public static final Remains NONE = new Remains(0, Gaps.NONE, Dossier.Proofs.NONE, List.of());
+public record Remains(
+    long epoch, Gaps gaps, Dossier.Proofs proofs, List<Hold> holds, List<Long> lastCommits) {
+  public static final Remains NONE =
+      new Remains(0, Gaps.NONE, Dossier.Proofs.NONE, List.of(), List.of());
 
   public Encoder encode(Encoder out) {
-    return proofs.encode(gaps.encode(out.number(epoch))).list(holds, (_, hold) -> hold.encode(out));
+    return proofs
+        .encode(gaps.encode(out.number(epoch)))
+        .list(holds, (_, hold) -> hold.encode(out))
+        .list(lastCommits, Encoder::number);
   }
 
   public static Remains decode(Decoder in) {
     return new Remains(
-        in.number(), Gaps.decode(in), Dossier.Proofs.decode(in), in.list(Hold::decode));
+        in.number(),
+        Gaps.decode(in),
+        Dossier.Proofs.decode(in),
+        in.list(Hold::decode),
+        in.list(Decoder::number));
   }
 }

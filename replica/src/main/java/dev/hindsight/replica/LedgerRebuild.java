@@ -251,6 +251,7 @@ public final class LedgerRebuild {
                 links,
                 holds,
                 Eras.skips(renewal.epoch(), survived) ? 0 : survived,
+                remains.lastCommits(),
                 absent.equals(Absent.NONE))
             .command(
                 contents(layout, shards, ofHomes.homesIn(layout)),

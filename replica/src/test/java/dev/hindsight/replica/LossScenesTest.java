@@ -11,10 +11,12 @@ import dev.hindsight.replica.LedgerRebuild.Absent;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Losses that a {@link LossStorm} meets once in a thousand seeds, played step by step. */
 class LossScenesTest {
@@ -327,6 +329,23 @@ class LossScenesTest {
     assertPromisesHold();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneThatAnOldLedgerWentOnWithout(boolean overridden) {
+    write(0);
+    simulator.run(2_000);
+    LosableLedger.Disks old = storm.ledger.copy();
+    loseAWriteWithItsOnlyWitness(1, 2);
+    putBack(old);
+    if (overridden) {
+      storm.ledger.override(List.of());
+    }
+    simulator.run(20_000);
+    assertTrue(storm.ledger.isReady());
+    write(1);
+    assertPromisesHoldAfterRepeats();
+  }
+
   @Test
   void norDoesItsKey() {
     loseAWriteWithItsOnlyWitness(2);
@@ -376,6 +395,74 @@ class LossScenesTest {
     start(0);
     waive(1);
     write(0);
+    assertPromisesHoldAfterRepeats();
+  }
+
+  @Test
+  void aShardOutlivesTheOnlyReplicaWithItsFirstCommitSinceASkip() {
+    write(0);
+    putBack(null);
+    storm.rebuild(Absent.NONE, storm.firstLayout);
+    simulator.run(2_000);
+    loseAWriteWithItsOnlyWitness(2);
+    waive(2);
+    simulator.lose = message -> message.to().equals("c0") && LAST_STORE.contains(message.from());
+    start(2);
+    simulator.run(1_000);
+    storm.rebuild(Absent.NONE, storm.firstLayout);
+    simulator.run(11_000);
+    storm.startEmpty("c0");
+    assertPromisesHold();
+  }
+
+  @Test
+  void aHoldOutlivesAWaiverOfItsOwnStore() {
+    storm.deafen(Set.of("b1", "b2", "c0", "c1", "c2")::contains);
+    write(1, 2);
+    simulator.run(1_500);
+    putBack(null);
+    waive(1);
+    for (int left = 8; left > 0; left--) {
+      write(2);
+    }
+    putBack(null);
+    start(1);
+    waive(2);
+    assertPromisesHold();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aHeldWriteOutlivesTheReplacementOfItsDisksOneByOne() {
+    storm.deafen(LAST_STORE::contains);
+    write(0, 2);
+    putBack(null);
+    waive(0);
+    for (String node : LAST_STORE) {
+      storm.startEmpty(node);
+      simulator.run(5_000);
+    }
+    assertPromisesHold();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aKeyIsDroppedWithItsWriteThoughTwoRebuildsShareNoStore() {
+    storm.deafen(LAST_STORE::contains);
+    write(2);
+    simulator.lose = message -> LAST_STORE.contains(message.to());
+    simulator.run(11_000);
+    putBack(null);
+    for (List<Integer> waived : List.of(List.of(0, 1), List.of(2), List.of(2))) {
+      waived.forEach(
+          store -> LossStorm.nodesOf(store).forEach(name -> storm.nodes.get(name).kill()));
+      Set<String> names = waived.stream().map(store -> "s" + store).collect(Collectors.toSet());
+      storm.rebuild(new Absent(Set.of(), names), storm.firstLayout);
+      simulator.run(2_000);
+      write(2);
+      putBack(null);
+      waived.forEach(this::start);
+    }
     assertPromisesHoldAfterRepeats();
   }
 

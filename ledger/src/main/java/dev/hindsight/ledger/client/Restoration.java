@@ -26,6 +26,7 @@ import java.util.stream.Collectors;
  * @param commits those that any log or dossier proves, of the writes that some replica has staged
  * @param holds those of the last dossier
  * @param survived the last version of the members
+ * @param survivingCommits the last of each shard in their log, as far as that is known
  * @param allAsked whether no node or store was left out
  */
 public record Restoration(
@@ -34,6 +35,7 @@ public record Restoration(
     List<Link> commits,
     List<Hold> holds,
     long survived,
+    List<Long> survivingCommits,
     boolean allAsked) {
 
   /** They travel in one message. Older ones come from a dossier. */
@@ -55,7 +57,9 @@ public record Restoration(
             (shard, copies) ->
                 tails.add(tail(shard, copies, renewal.mark().version() - Eras.GAP / 2)));
     List<Change.Setting> kept = new ArrayList<>(settings);
+    // That of a shard which is now waived itself must last until the shard is back.
     holds.stream()
+        .filter(hold -> tails.stream().anyMatch(tail -> tail.shard() == hold.shard()))
         .filter(hold -> commits.stream().anyMatch(link -> link.id().equals(hold.id())))
         .forEach(decided -> kept.remove(decided.asSetting()));
     return new Command.Restore(
@@ -150,7 +154,7 @@ public record Restoration(
         .forEach(link -> byVersion.put(link.version(), link));
     List<Link> newestFirst = new ArrayList<>();
     for (Link link = byVersion.get(furthest);
-        link != null && !survivorMayBranchAt(link);
+        link != null && !survivorMayBranchAt(shard, link);
         link = byVersion.get(link.previous())) {
       newestFirst.add(link);
     }
@@ -158,8 +162,9 @@ public record Restoration(
   }
 
   /** Whether the surviving log may have other commits, dropped since, in the place of this one. */
-  private boolean survivorMayBranchAt(Link link) {
-    return survived > link.previous() && Eras.skips(link.version(), link.previous());
+  private boolean survivorMayBranchAt(int shard, Link link) {
+    long last = shard < survivingCommits.size() ? survivingCommits.get(shard) : survived;
+    return last > link.previous() && Eras.skips(link.version(), link.previous());
   }
 
   private List<Command.UsedKey> newestKeys() {

@@ -24,10 +24,12 @@ import dev.hindsight.ledger.Remains;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.Testimony;
 import dev.hindsight.ledger.Waivers;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -121,22 +123,30 @@ public final class LedgerState {
             ? keysAfter(keysHad)
             : null;
     Catalog now = books.catalog;
-    Gaps gaps = finalGaps(mark.version());
+    // Once the ledger works, a majority has vouched for every gap, and may drop what it has staged.
+    Gaps gaps = gaps(mark.version(), ShardHistory::gaps);
     return () -> Dossier.of(now, mark, gaps, more, proofs).with(keys);
   }
 
   /** Its gaps count as of its last rebuild, since an override may have raised its version. */
   public Remains remains() {
     long epoch = books.catalog.layout().epoch();
-    return new Remains(epoch, finalGaps(epoch), books.shards.proofs(books.catalog), books.holds);
+    return new Remains(
+        epoch,
+        gaps(epoch, this::finalGaps),
+        books.shards.proofs(books.catalog),
+        books.holds,
+        Arrays.stream(books.shards.lastCommits()).boxed().toList());
   }
 
   /** Those of a waived shard are not known. */
-  private Gaps finalGaps(long version) {
+  private Gaps gaps(long version, Function<ShardHistory, List<ShardCommits.Gap>> chosen) {
     Map<Integer, Gaps.OfShard> gaps = new TreeMap<>();
     for (Shard shard : books.catalog.layout().shards()) {
       if (!shard.isDropped() && !books.isWaived(shard)) {
-        gaps.put(shard.id(), new Gaps.OfShard(version, finalGaps(books.shards.get(shard.id()))));
+        gaps.put(
+            shard.id(),
+            new Gaps.OfShard(version, List.copyOf(chosen.apply(books.shards.get(shard.id())))));
       }
     }
     return new Gaps(gaps);

@@ -40,7 +40,13 @@ class RestorationTest {
     Mark mark = new Mark(++rebuilds, rebuilds * 2 * Eras.GAP);
     Command.Restore restore =
         new Restoration(
-                LAYOUT, List.of(replicas), proven, holds, state.catalog().version(), allAsked)
+                LAYOUT,
+                List.of(replicas),
+                proven,
+                holds,
+                state.catalog().version(),
+                state.remains().lastCommits(),
+                allAsked)
             .command(
                 CommitRecord.builder(),
                 List.of(),

@@ -477,7 +477,7 @@ class LedgerFaultsTest {
     List<LedgerAdmin.ReplicaReport> replicas =
         List.of(new LedgerAdmin.ReplicaReport(shard, 500, List.of(), Set.of(), List.of()));
     ledger.admin.rebuild(
-        new Restoration(Writes.LAYOUT, replicas, List.of(), List.of(), 0, true)
+        new Restoration(Writes.LAYOUT, replicas, List.of(), List.of(), 0, List.of(), true)
             .command(contents, List.of(), renewal()),
         replicas);
   }

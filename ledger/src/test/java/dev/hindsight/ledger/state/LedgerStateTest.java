@@ -405,6 +405,7 @@ class LedgerStateTest {
                 List.of(new Link(7, 0, lost)),
                 List.of(),
                 0,
+                List.of(),
                 true)
             .command(
                 CommitRecord.builder(),
