@@ -43,8 +43,6 @@
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
     <errorprone.flags>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:EnumOrdinal:OFF -Xep:ReferenceEquality:OFF -Xep:StringSplitter:OFF -Xep:AddressSelection:OFF -XepOpt:NullAway:AnnotatedPackages=dev.hindsight -XepOpt:NullAway:JSpecifyMode=true</errorprone.flags>
-    <!-- The same on every machine, and it starts the long tests of real clusters first. -->
-    <surefire.runOrder>alphabetical</surefire.runOrder>
   </properties>
 
   <dependencyManagement>
