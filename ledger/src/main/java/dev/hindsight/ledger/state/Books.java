@@ -25,12 +25,19 @@ final class Books {
   /** Those that are in force. */
   List<Hold> holds;
 
+  /**
+   * No key has gained a store since this version. Such a key keeps its own version, so whoever has
+   * the keys only up to an earlier one needs them all again. It is in no snapshot.
+   */
+  long keysWidenedAt;
+
   Books(Catalog catalog, ShardHistories shards, SettledWrites settled, RecentWrites recent) {
     this.catalog = catalog;
     this.shards = shards;
     this.settled = settled;
     this.recent = recent;
     facts = new Facts(catalog.version());
+    keysWidenedAt = catalog.version();
     waived = Waivers.in(catalog);
     holds = Hold.inForce(catalog);
   }

@@ -267,6 +267,7 @@ final class WriteRules {
     books.catalog = books.catalog.skippedTo(version, Map.of());
     // Earlier releases logged keys without the mark, and those still count as the cluster's own.
     books.settled.remember(keys, given -> given < 0 ? ~version : version);
+    books.keysWidenedAt = version;
     books.facts.keyed(version);
     return new Outcome.Committed(version, List.of());
   }

@@ -28,7 +28,9 @@ import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Command.Holder;
 import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.Eras;
+import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Mark;
+import dev.hindsight.ledger.RestoredKeys;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Outcome.Reason;
 import dev.hindsight.ledger.ShardCommits.Link;
@@ -87,6 +89,20 @@ class LedgerStateTest {
 
   private static void assertCommitted(Outcome outcome) {
     assertInstanceOf(Outcome.Committed.class, outcome);
+  }
+
+  @Test
+  void theNodesThatKeepKeysHearOfAFurtherStoreOfARestoredOne() {
+    byte[] key = new byte[KeyTable.BARE_KEY_BYTES];
+    state.execute(new Command.Remember(RestoredKeys.ofBare(key, 1)));
+    Mark had = state.keysAfter(Mark.NONE).through();
+
+    state.execute(new Command.Remember(RestoredKeys.ofBare(key, 2)));
+
+    for (LedgerState each : List.of(state, LedgerState.decode(new Decoder(bytes(state))))) {
+      assertArrayEquals(new long[] {3}, KeyTable.storesOf(each.keysAfter(had).keys()));
+      assertEquals(0, each.keysAfter(each.keysAfter(had).through()).keys().length);
+    }
   }
 
   @Test
