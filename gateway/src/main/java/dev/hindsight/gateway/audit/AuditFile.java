@@ -5,6 +5,9 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -24,7 +27,29 @@ record AuditFile(Path path, long maxBytes, int kept) {
         }
       }
     }
-    Files.write(path, lines, CREATE, APPEND, StandardOpenOption.DSYNC);
+    try (FileChannel file = FileChannel.open(path, CREATE, APPEND, StandardOpenOption.DSYNC)) {
+      long length = file.size();
+      try {
+        Channels.newOutputStream(file).write(lines);
+      } catch (IOException failure) {
+        // These lines count as lost, so no part of them stays.
+        file.truncate(length);
+        throw failure;
+      }
+    }
+  }
+
+  /** Ends a last line that was left unfinished, as by a power cut. */
+  void endCutLine() throws IOException {
+    long length = path.toFile().length();
+    if (length > 0) {
+      try (InputStream file = Files.newInputStream(path)) {
+        file.skipNBytes(length - 1);
+        if (file.read() != '\n') {
+          Files.write(path, new byte[] {'\n'}, APPEND);
+        }
+      }
+    }
   }
 
   private Path aged(int age) {

@@ -46,6 +46,7 @@ public final class AuditLog implements AutoCloseable {
   private volatile boolean closed;
   private final Thread thread = Thread.ofPlatform().name("audit").daemon().unstarted(this::run);
   private long reportedLost;
+  private boolean endsWhole;
   private volatile boolean stuck;
 
   public AuditLog(Path path) {
@@ -143,7 +144,12 @@ public final class AuditLog implements AutoCloseable {
       lines.write('\n');
     }
     try {
+      if (!endsWhole) {
+        file.endCutLine();
+      }
+      endsWhole = false;
       file.append(lines.toByteArray());
+      endsWhole = true;
       reportedLost = lostNow;
     } catch (IOException failure) {
       if (lost.getAndAdd(count) == reportedLost) {

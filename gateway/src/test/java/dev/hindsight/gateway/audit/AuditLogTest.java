@@ -3,6 +3,7 @@ package dev.hindsight.gateway.audit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertLinesMatch;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -40,6 +41,16 @@ class AuditLogTest {
     assertEquals(AuditLog.REFUSALS_PER_MINUTE + 2, lines.size());
     assertTrue(lines.get(lines.size() - 2).endsWith("\"two\\nlines\"}"));
     assertTrue(lines.getLast().endsWith("\"more-refusals\",\"count\":100000}"), lines.getLast());
+  }
+
+  @Test
+  void aLineThatWasCutShortSpoilsNoLaterOne() throws IOException {
+    Path file = Files.writeString(folder.resolve("log"), "{}\n{\"time\":\"20");
+    try (AuditLog log = new AuditLog(file)) {
+      log.add(Map.of("event", "update"));
+    }
+    assertLinesMatch(
+        List.of("{}", "{\"time\":\"20", "\\{\"time\":\"[^\"]+\",\"event\":\"update\"}"), Files.readAllLines(file));
   }
 
   @Test
