@@ -50,7 +50,8 @@ class AuditLogTest {
       log.add(Map.of("event", "update"));
     }
     assertLinesMatch(
-        List.of("{}", "{\"time\":\"20", "\\{\"time\":\"[^\"]+\",\"event\":\"update\"}"), Files.readAllLines(file));
+        List.of("{}", "{\"time\":\"20", "\\{\"time\":\"[^\"]+\",\"event\":\"update\"}"),
+        Files.readAllLines(file));
   }
 
   @Test

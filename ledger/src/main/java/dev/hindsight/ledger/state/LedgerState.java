@@ -156,10 +156,12 @@ public final class LedgerState {
     return history.gaps().stream().filter(gap -> isFinal(gap, history)).toList();
   }
 
-  /** All of them after a mark of another era, in which some may have been lost. */
+  /**
+   * All of them after a mark of another era, which may have lost some, or from before a restore.
+   */
   public KeyTable keysAfter(Mark had) {
     Mark now = new Mark(Eras.of(books.catalog).current(), books.catalog.version());
-    boolean all = had.era() != now.era();
+    boolean all = had.era() != now.era() || had.version() < books.keysWidenedAt;
     return new KeyTable(now, all, books.settled.keysAfter(all ? -1 : had.version()));
   }
 
