@@ -192,6 +192,11 @@ public final class TestFederation implements Network, AutoCloseable {
         ShardChange.of(List.of(), insert ? List.of() : quads, insert ? quads : List.of()));
   }
 
+  /** Puts the shards' quads into files now, which a large write otherwise does a moment later. */
+  public void flush() {
+    shards.forEach(ShardStore::flush);
+  }
+
   /** Makes the catalog count so many more triples of a known predicate, all of new terms. */
   public void overcount(int store, Term predicate, long triples) {
     Degrees unique = new Degrees(triples, (double) triples, Map.of());

@@ -104,11 +104,12 @@ class LongUpdatesTest extends OnSmallCluster {
 
   @Test
   void replacingAnotherStoresGraphSpoilsNoUpdate() {
-    load("a", numbered(5));
+    // The catalog remembers the predicates that other tests have put into store b.
+    load("a", numbered(5).replace("<urn:p>", "<urn:ofA>"));
     attempts.set(0);
     meanwhile =
         () -> client.send("PUT", "/data?store=b", "text/turtle", "<urn:x> <urn:q> 1 .").ok();
-    allowing.update("INSERT { ?s <urn:seen> ?o } WHERE { ?s <urn:p> ?o" + pause + "}").ok();
+    allowing.update("INSERT { ?s <urn:seen> ?o } WHERE { ?s <urn:ofA> ?o" + pause + "}").ok();
     assertEquals(1, attempts.get());
   }
 

@@ -64,6 +64,8 @@ class ScoutingTest {
     for (int store = 0; store < quads.size(); store++) {
       federation.insert(store, quads.get(store));
     }
+    // Scouts draw other samples from memory than from files.
+    federation.flush();
   }
 
   @AfterAll
