@@ -2,16 +2,21 @@ package dev.hindsight.ledger;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Keeps an old copy of the ledger from serving without a store that was added since. Its roll call
  * asks only the stores that it knows. So one of those first notes a setting which says that a store
- * is being added: a copy from before it is found out, and a copy that has it waits for every node.
+ * is being added: a copy from before it is found out, and a copy that has it asks the new store's
+ * nodes too. The setting counts only in its own era, since a command that is killed leaves it
+ * behind.
  */
 public final class NewStores {
   private static final String PREFIX = "adding-store/";
@@ -24,9 +29,11 @@ public final class NewStores {
   private NewStores() {}
 
   /** Runs an addition, or refuses to if no store is up. It blocks. */
-  public static void add(LedgerClient ledger, String name, Addition addition) throws IOException {
+  public static void add(LedgerClient ledger, LayoutChange.AddStore store, Addition addition)
+      throws IOException {
+    String name = store.name();
     try {
-      note(ledger, name, "begun");
+      note(ledger, name, noteOf(store, Fiber.await(ledger.snapshot())));
       addition.run();
     } finally {
       // Should this fail, the next addition of that name removes it.
@@ -53,12 +60,30 @@ public final class NewStores {
     }
   }
 
-  /** The names of the stores that a lost part of this catalog's history may have added. */
-  public static List<String> underWay(Catalog catalog) {
-    return catalog.settings().keySet().stream()
-        .filter(key -> key.startsWith(PREFIX))
-        .map(key -> key.substring(PREFIX.length()))
-        .filter(name -> catalog.layout().store(name) == null)
+  private static String noteOf(LayoutChange.AddStore store, Catalog catalog) {
+    return store.votersByShard().stream()
+        .map(voters -> String.join(",", voters))
+        .collect(Collectors.joining(" ", eraOf(catalog), ""));
+  }
+
+  private static String eraOf(Catalog catalog) {
+    return Eras.of(catalog).current() + " ";
+  }
+
+  /** The stores that a lost part of this catalog's history may have added. */
+  public static List<LayoutChange.AddStore> underWay(Catalog catalog) {
+    return catalog.settings().entrySet().stream()
+        .filter(
+            note -> note.getKey().startsWith(PREFIX) && note.getValue().startsWith(eraOf(catalog)))
+        .map(
+            note ->
+                new LayoutChange.AddStore(
+                    note.getKey().substring(PREFIX.length()),
+                    Stream.of(note.getValue().split(" "))
+                        .skip(1)
+                        .map(voters -> List.of(voters.split(",")))
+                        .toList()))
+        .filter(store -> catalog.layout().store(store.name()) == null)
         .toList();
   }
 }

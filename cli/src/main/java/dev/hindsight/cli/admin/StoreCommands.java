@@ -72,10 +72,8 @@ final class StoreCommands {
                       : on.get((shard * replicas + copy) % on.size()));
         }
       }
-      NewStores.add(
-          changer.operator().ledger(),
-          name,
-          () -> changer.place(new LayoutChange.AddStore(name, voters), on));
+      LayoutChange.AddStore store = new LayoutChange.AddStore(name, voters);
+      NewStores.add(changer.operator().ledger(), store, () -> changer.place(store, on));
       changer.awaitStore(name);
       System.out.println("Store " + name + " is ready.");
     }

@@ -220,15 +220,16 @@ class LostHistoryTest {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       cluster.gateway();
       LedgerClient ledger = cluster.ledger();
+      LayoutChange.AddStore store = new LayoutChange.AddStore("c", List.of(List.of("a")));
       NewStores.Addition addition =
           () -> {
-            assertEquals(List.of("c"), NewStores.underWay(ledger.snapshot().join()));
-            ledger.amend(new LayoutChange.AddStore("c", List.of(List.of("a")))).join();
+            assertEquals(List.of(store), NewStores.underWay(ledger.snapshot().join()));
+            ledger.amend(store).join();
           };
       List.of("a", "b").forEach(cluster.networks::isolate);
       assertEquals(
           ErrorCode.STORE_UNREACHABLE,
-          assertThrows(HindsightException.class, () -> NewStores.add(ledger, "c", addition))
+          assertThrows(HindsightException.class, () -> NewStores.add(ledger, store, addition))
               .code());
       assertEquals(2, ledger.snapshot().join().layout().stores().size());
       assertEquals(List.of(), NewStores.underWay(ledger.snapshot().join()));
@@ -236,7 +237,7 @@ class LostHistoryTest {
       cluster.networks.heal();
       SmallCluster.await(
           () -> ledger.amend(Dossier.PROVE).handle((_, cause) -> cause == null).join());
-      NewStores.add(ledger, "c", addition);
+      NewStores.add(ledger, store, addition);
       ledger.amend(new LayoutChange.DropStore("c")).join();
       assertEquals(List.of(), NewStores.underWay(ledger.snapshot().join()));
     }

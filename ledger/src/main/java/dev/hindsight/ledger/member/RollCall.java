@@ -1,6 +1,7 @@
 package dev.hindsight.ledger.member;
 
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -148,9 +149,13 @@ final class RollCall {
             .filter(node -> layout.shardsOn(node).isEmpty() && !enough.contains(node))
             .toList();
     wanted.addAll(unheard);
-    List<String> added = NewStores.underWay(ledger.catalog());
+    List<LayoutChange.AddStore> added = NewStores.underWay(ledger.catalog());
     List<String> possibleHosts =
-        others.stream().filter(node -> !added.isEmpty() && !heard.containsKey(node)).toList();
+        added.stream()
+            .flatMap(store -> store.votersByShard().stream())
+            .flatMap(voters -> neededOf(voters).stream())
+            .distinct()
+            .toList();
     wanted.addAll(possibleHosts);
     List<String> ahead = objections(ledger).stream().map(Command.Objection::node).sorted().toList();
     wanted.addAll(ahead);
@@ -167,7 +172,11 @@ final class RollCall {
       return new HindsightException(
           ErrorCode.STORE_UNREACHABLE,
           "%s to confirm that store %s was never added: start them, or run 'cluster ledger-override'"
-              .formatted(String.join(", ", possibleHosts), String.join(" or ", added)));
+              .formatted(
+                  String.join(", ", possibleHosts),
+                  added.stream()
+                      .map(LayoutChange.AddStore::name)
+                      .collect(Collectors.joining(" or "))));
     }
     return unheard.isEmpty()
         ? null
@@ -179,6 +188,13 @@ final class RollCall {
                     layout.liveStores().stream()
                         .map(store -> "store " + store.name())
                         .collect(Collectors.joining(" or "))));
+  }
+
+  /** The silent voters of a shard that may have been added, unless a majority has answered. */
+  private List<String> neededOf(List<String> voters) {
+    List<String> silent =
+        voters.stream().filter(node -> others.contains(node) && !heard.containsKey(node)).toList();
+    return 2 * silent.size() < voters.size() ? List.of() : silent;
   }
 
   static String lostTo(List<String> nodes) {

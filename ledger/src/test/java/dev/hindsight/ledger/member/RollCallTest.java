@@ -120,11 +120,25 @@ class RollCallTest {
     assertEquals("", verdict(rollCall("added"), blank));
   }
 
+  private static Catalog adding(long erasAgo, String voters) {
+    long era = Eras.of(CATALOG).current() - erasAgo;
+    return CATALOG.apply(new Change.Setting("adding-store/new", era + " " + voters));
+  }
+
   @Test
-  void aLedgerThatWasAddingAStoreWaitsForEveryNode() {
+  void anAdditionThatWasBrokenOffNeedsOnlyAMajorityOfItsNodesAndOnlyOnce() {
     running.put("a", LEVEL);
     running.put("b", LEVEL);
-    Catalog adding = CATALOG.apply(new Change.Setting("adding-store/new", "begun"));
+    assertEquals("", verdict(rollCall("a", "b", "c", "spare"), adding(0, "a,b,c")));
+    assertEquals("", verdict(rollCall("a", "b", "c", "spare"), adding(0, "removed")));
+    assertEquals("", verdict(rollCall("a", "b", "c", "spare"), adding(1, "c,spare")));
+  }
+
+  @Test
+  void aLedgerThatWasAddingAStoreWaitsForItsNodes() {
+    running.put("a", LEVEL);
+    running.put("b", LEVEL);
+    Catalog adding = adding(0, "c,spare");
     assertEquals("", verdict(rollCall("a", "b", "c", "spare"), CATALOG));
     assertTrue(
         verdict(rollCall("a", "b", "c", "spare"), adding)
