@@ -7,16 +7,15 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A backup of one store that lacks another's names under its prefix must be restored after that one](blind-store-backup-restores-in-one-order.md)
 - [A write that lists no keys drops cached results that it does not touch](cache-dropped-by-writes-without-keys.md)
 - [Conditional updates time out on a cold cluster (J6)](cold-rivals-time-out.md)
-- [An old ledger gives out a version that its roll call did not hear of](cold-start-gives-an-unheard-version-again.md)
 - [Just after a start on a fraction of a core, requests time out (J5)](cold-start-gives-timeouts.md)
 - [A long answer whose client reads none of its others is refused late](download-past-share-refused-late.md)
 - [A store whose drop was lost with the ledger takes writes that a rebuild drops](dropped-store-takes-writes-in-a-waiver.md)
 - [A gateway kept running a plan that suited only another's queries](gateway-keeps-anothers-plan.md)
+- [A held write is torn if its shard's disks are replaced during the waiver](held-write-is-lost-with-its-disks.md)
 - [Two unacknowledged writes may change places in a waiver](held-write-passes-a-later-one.md)
-- [A very large `BIND` behind a join or a subquery breaks the answer off](large-bind-behind-join-breaks-off.md)
+- [A very large `BIND` inside an `OPTIONAL` or a joined subquery breaks the answer off](large-bind-inside-optional-breaks-off.md)
 - [An idempotency key from before 0.3.0 ends with its token](old-keys-end-with-their-token.md)
-- [A rebuild rests on one replica, which is then lost](rebuild-rests-on-one-replica.md)
-- [Several rebuilds with waivers may tear, double or lose an unacknowledged write](rebuilds-with-waivers-spoil-unacknowledged-writes.md)
+- [Two rebuilds that share no store may disagree](rebuilds-that-share-no-store-disagree.md)
 - [A dead store's copy can still be lost when a store with a prefix is replaced](restart-after-replace-drops-dead-stores-copy.md)
 - [A clear keeps no state for what several small writes add just before its commit](small-writes-before-clear-not-counted.md)
 - [Old versions of a node in an unrelated folder can push out kept states](unrelated-folders-push-out-kept-states.md)
@@ -32,6 +31,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 - [A write was acknowledged because its replicas had passed its version](ack-by-a-later-commit.md)
 - [Commands side by side gave two nodes one name](add-node-twice-at-once.md)
+- [An old ledger serves without a store that was added while the others were down](added-store-missing-from-answers.md)
 - [Plans and their work showed the hubs of hidden stores](analyze-reveals-hidden-hubs.md)
 - [A crash lost the audit lines of acknowledged writes](audit-lost-in-a-crash.md)
 - [The audit line of a large write named the wrong graph](audit-names-wrong-graph.md)
@@ -53,6 +53,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A command whose output was lost exited with 0](cli-ignores-full-output.md)
 - [A clock that was a week ahead deleted every kept state](clock-ahead-deletes-kept-states.md)
 - [One gateway's wrong clock deleted tokens](clock-ahead-deletes-tokens.md)
+- [An old ledger gives out a version that its roll call did not hear of](cold-start-gives-an-unheard-version-again.md)
 - [A compressed body that was cut in a header passed for whole](compressed-body-cut-in-a-header.md)
 - [Ten large DESCRIBE queries at once killed the gateway](concurrent-describes-kill-gateway.md)
 - [Eight groupings at once killed all three replicas of a store](concurrent-groupings-kill-all-replicas.md)
@@ -90,6 +91,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [DROP ALL kept no state when a store's statistics were too low](drop-all-cannot-be-rolled-back.md)
 - [`DROP ALL` gave up a dropped store's prefixes](drop-all-frees-dropped-prefix.md)
 - [An acknowledged `DROP GRAPH` dropped nothing](drop-graph-after-store-readded.md)
+- [A drop that only a waived store had noted was undone for good](drop-known-to-waived-store-is-undone.md)
 - [`drop-replica` deleted the last live copy](drop-replica-deletes-last-live-copy.md)
 - [A store that was dropped and added again in a lost history lost its writes](dropped-and-readded-in-lost-history.md)
 - [A replica left out of a rebuild could return with a dropped commit](dropped-commit-returns-with-replica.md)
@@ -113,7 +115,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [One client's fourth sorted download hung, and its first three were cut off](fourth-sorted-download-hangs.md)
 - [A full disk emptied `raft-meta`, and intact ledgers were set aside](full-disk-empties-the-ledgers-vote-file.md)
 - [A nearly full disk ends the states kept for a rollback](full-disk-ends-kept-states.md)
+- [After a full disk, the next audit event was glued to a cut line](full-disk-glues-audit-lines.md)
 - [Seventeen function values differed from XPath's](function-values.md)
+- [A gateway does not note the revocation of a token that was just made](gateway-misses-a-quick-revocation.md)
 - [A ledger lost just after an emptying could leave one graph name in two stores](graph-in-two-stores-after-emptying.md)
 - [An update that read graphs' names missed one made meanwhile](graph-names-phantom.md)
 - [A query could see a new graph before its commit was safe](graph-names-read-before-confirmed.md)
@@ -131,6 +135,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A SERVICE endpoint that hung stopped every other client's queries](hung-service-stops-look-ups.md)
 - [About a thousand idle connections exhausted a gateway's heap](idle-connections-exhaust-gateway.md)
 - [An idle gateway followed a withdrawn policy](idle-gateway-keeps-old-policy.md)
+- [An interrupted `add-store` blocked every later cold start that lacked a replica](interrupted-add-store-blocks-cold-starts.md)
 - [IRI() failed for IRIs that the store holds](iri-function-rejects-stored-iris.md)
 - [Some relative ids of JSON-LD did not resolve as in Turtle](jsonld-ids-resolve-otherwise.md)
 - [Numbers in JSON literals changed](jsonld-json-literal-numbers.md)
@@ -148,6 +153,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A string compared without case if a subquery might bind its variable to a tag](lang-from-subquery-ignores-case.md)
 - [A language tag compared with case if its variable had a second source](lang-in-union-heeds-case.md)
 - [Strings compared without case if LANG bound their variable elsewhere](lang-variable-ignores-case.md)
+- [A very large `BIND` behind a join or a subquery broke the answer off](large-bind-behind-join-breaks-off.md)
 - [A large PUT to an existing graph gives its store 4 s, not 60](large-put-gives-up-early.md)
 - [A large request that finds no memory for ten seconds is refused late](large-request-refused-late.md)
 - [A late record of a load kept a replica's log from being trimmed](late-staged-record-keeps-the-log.md)
@@ -179,6 +185,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An empty ledger served, and intact replicas deleted their data](lost-ledger-serves-empty-after-drain.md)
 - [Thousands of graph operations in one update took quadratic time](many-graph-operations-quadratic.md)
 - [A member that missed a rebuild brought the old Raft history back](member-returns-after-rebuild.md)
+- [Requests that waited for memory timed out, while later ones were answered](memory-waiters-time-out.md)
 - [A mirror had no copy once another left its node](mirror-lost-when-its-store-moves.md)
 - [A form with no file emptied a graph or a store](multipart-without-file-empties-graph.md)
 - [A new gateway took a root token that had been replaced](new-gateway-takes-replaced-root-token.md)
@@ -206,6 +213,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A long command undid a `cluster set`](overlapping-commands-undo-settings.md)
 - [Overload that was spread over many shapes gave timeouts](overload-over-many-shapes-times-out.md)
 - [An overloaded store gave timeouts, not refusals](overloaded-store-gives-timeouts.md)
+- [A test of a replica's refusals failed when its gateways waited behind that replica](overloaded-store-test-shares-a-loop.md)
 - [`ledger-override` failed though the members had resumed](override-fails-though-it-worked.md)
 - [An override, then a rebuild, kept half of a transfer](override-then-rebuild-tears-write.md)
 - [A few xz or zstd files at once exhausted a gateway's memory](packed-files-exhaust-gateway.md)
@@ -234,14 +242,17 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A rebuild could not finish with many graphs under one site](rebuild-fails-on-claimed-prefixes.md)
 - [A rebuild forgot claimed prefixes](rebuild-forgets-claimed-prefix.md)
 - [A rebuild forgot the homes of empty graphs](rebuild-forgets-created-graph.md)
+- [A rebuild forgot the further stores of a restored key](rebuild-forgets-stores-of-restored-keys.md)
 - [Under large writes a rebuild forgot the keys of the last seconds](rebuild-forgets-trimmed-keys.md)
 - [A rebuild from an old note of the layout emptied the stores](rebuild-from-old-layout-empties-stores.md)
 - [A rebuild just after the start left a gateway's own root token](rebuild-misses-starting-gateways-root.md)
 - [A rebuild needed a node that had been removed](rebuild-needs-removed-node.md)
+- [A rebuild rested on one replica, which was then lost](rebuild-rests-on-one-replica.md)
 - [A later rebuild brought back the revoked token of an interrupted one](rebuild-revives-kept-token.md)
 - [A rebuild revived a revoked root token](rebuild-revives-root-token.md)
 - [A rebuild undid an acknowledged update](rebuild-undoes-acknowledged-update.md)
 - [After a rebuild that left a node out, the next one applied a write twice or in part](rebuilds-in-a-row-misplace-writes.md)
+- [Several rebuilds in a row tore, doubled or lost an unacknowledged write](rebuilds-with-waivers-spoil-unacknowledged-writes.md)
 - [A redirect to `?release=2` fetched another document](redirect-to-a-query-string.md)
 - [Relative IRIs under a `urn:` or `tag:` base differed by syntax](references-under-urn-resolved-wrongly.md)
 - [On a cold or starved gateway, a 429 took over a second](refusals-take-over-a-second.md)
@@ -289,6 +300,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The token of an earlier release's rebuild lost its keys at the next rebuild](second-rebuild-drops-admins-keys.md)
 - [A second rebuild gave out the first one's versions](second-rebuild-reuses-versions.md)
 - [`SERVICE` accepted malformed answers](service-bad-answer-accepted.md)
+- [One endpoint's malformed language tag dropped another's matches](service-bad-tag-spoils-keys.md)
 - [`IRI()` inside `SERVICE` ignored the base](service-base-lost.md)
 - [One blank node of an endpoint became several](service-blank-nodes-split.md)
 - [A burst of SERVICE queries on an idle gateway is partly refused](service-burst-refused.md)
@@ -317,6 +329,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Six slow downloads made others' large queries time out](slow-readers-starve-large-queries.md)
 - [45 slow downloads of a 15 MB SELECT killed the gateway](slow-select-readers-kill-gateway.md)
 - [Two slowly sent updates got others' long answers refused](slow-uploads-refuse-long-answers.md)
+- [Five tiny loads with `keep-labels` ended a store's kept states](small-loads-of-labels-end-kept-states.md)
 - [A small restore of all stores kept no state for a rollback](small-restore-keeps-no-state.md)
 - [A small load gives its store seconds, not a load's minute](small-upload-gives-up-early.md)
 - [Five writes of one triple each ended a store's state for a rollback](small-writes-end-rollback-state.md)
