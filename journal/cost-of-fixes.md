@@ -41,6 +41,9 @@ The runs do not tell the other fixes apart. The likely shares are a query's wait
 
 ## Not measured
 
+- A cold start with a replica down waits five seconds more. No store can be added while all others are down.
+- A sort that is short of memory writes its rows to disk more than once. A join before a very large `BIND` waits on disk, and is not reordered across it.
+- A graph's DELETE with no length waits 10 ms for a body.
 - Each gateway with traffic times learned plans itself, up to nine of them.
 - One client gets about two thirds as many downloads at once.
 - A small `/load` or clear is always staged, and a clear may run four times. Each ledger member and replica node syncs a byte each second.
