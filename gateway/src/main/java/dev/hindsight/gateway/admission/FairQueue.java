@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -50,6 +51,13 @@ final class FairQueue<T> {
 
   Stream<T> all() {
     return byClient.values().stream().flatMap(ArrayDeque::stream);
+  }
+
+  /** All, in the order that they would start in. */
+  List<T> inTurn() {
+    FairQueue<T> copy = new FairQueue<>();
+    byClient.forEach((client, own) -> own.forEach(waiter -> copy.add(client, waiter)));
+    return Stream.generate(copy::takeNext).limit(size).toList();
   }
 
   /** How many would start before this client's next. */

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * that it leaves empty go to waiters that it expects to start soon, and those are never refused. So
  * a slow machine finishes what it has taken in order, and sheds however few its connections are.
  * The same goes when it is other nodes that are slow, but only for requests that cannot wait.
+ *
+ * <p>Any other lane refuses those whom its {@link Forecast} gives no time: on arrival, and again
+ * just before they are too old to refuse, when the pace of a burst's first runs has shown.
  */
 public final class Lane {
   /**
@@ -105,6 +108,7 @@ public final class Lane {
     private long quickBefore;
     private long lateAfterNanos;
     private long allowedNanos;
+    private volatile Forecast.Progress progress = Forecast.Progress.NONE;
 
     private Ticket(Object client, long now, long ageNanos) {
       this.client = client;
@@ -131,6 +135,22 @@ public final class Lane {
      */
     public boolean sheds() {
       return size.sheds();
+    }
+
+    /** Hears from the running request of more processor time that it has had, on any node. */
+    public void worked(long nanos) {
+      Forecast.Progress before = progress;
+      progress = new Forecast.Progress(clock.nanos() - sinceNanos, before.workedNanos() + nanos);
+    }
+
+    private long leftNanos(long now) {
+      return allowedNanos - (now - arrivalNanos);
+    }
+
+    /** Whether it has waited for this long, and may still be refused. */
+    private boolean isDue(long waitNanos, long now) {
+      long ageNanos = now - arrivalNanos;
+      return !promised && ageNanos > waitNanos && ageNanos <= MOST_WAIT_NANOS;
     }
 
     /** Whether any request waits for a place in its lane. */
@@ -171,7 +191,7 @@ public final class Lane {
   private final Size size;
   private final Clock clock;
   private final Pace pace;
-  private final RecentRuns recent = new RecentRuns();
+  private final Forecast forecast = new Forecast();
   private final Shedding shedding;
   private final Width width;
   private final RefusalSpacing spacing;
@@ -231,7 +251,7 @@ public final class Lane {
     }
     queue.add(client, ticket);
     watch(now);
-    if (!expiring && size.sheds()) {
+    if (!expiring && (size.sheds() || forecast.knowsWork())) {
       expiring = true;
       expireSoon();
     }
@@ -317,7 +337,7 @@ public final class Lane {
     int ahead = queue.aheadOf(client);
     // Runs that have all outlasted the last few say more than those.
     long youngest = running.stream().mapToLong(each -> now - each.sinceNanos).min().orElse(0);
-    return (ahead + 1.0) * (double) Math.max(recent.medianNanos(), youngest) / size.width();
+    return (ahead + 1.0) * (double) Math.max(forecast.usualNanos(), youngest) / size.width();
   }
 
   private boolean hasRoom(Object client, long now) {
@@ -376,25 +396,7 @@ public final class Lane {
 
   private synchronized List<Ticket> takeStale() {
     long now = clock.nanos();
-    // A loop that is late may not look again before it is too late.
-    long mostWaitNanos =
-        Math.min(
-            hasShedLately() ? OVERLOADED_WAIT_NANOS : UNPROMISED_WAIT_NANOS,
-            MOST_WAIT_NANOS - width.lateNanos(now));
-    List<Ticket> due =
-        queue
-            .all()
-            .filter(each -> !each.promised && now - each.arrivalNanos > mostWaitNanos)
-            .filter(each -> now - each.arrivalNanos <= MOST_WAIT_NANOS)
-            .toList();
-    int ahead = queue.size() - due.size();
-    for (Ticket each : due) {
-      // One that would get a promise if it came again now is not sent away first.
-      long leftNanos = each.allowedNanos - (now - each.arrivalNanos);
-      each.promised = canPromise(ahead, size.waitShare() * (double) leftNanos, now);
-      ahead += each.promised ? 1 : 0;
-    }
-    List<Ticket> stale = due.stream().filter(each -> !each.promised).toList();
+    List<Ticket> stale = size.sheds() ? overdue(now) : doomed(now);
     stale.forEach(this::release);
     shedNanos = stale.isEmpty() ? shedNanos : now;
     expiring = !queue.isEmpty();
@@ -404,14 +406,43 @@ public final class Lane {
     return stale;
   }
 
+  private List<Ticket> doomed(long now) {
+    if (queue.all().noneMatch(each -> each.isDue(UNPROMISED_WAIT_NANOS, now))) {
+      return List.of();
+    }
+    return forecast.doomed(
+        running.stream().map(each -> each.progress).toList(),
+        queue.inTurn(),
+        each -> each.leftNanos(now),
+        each -> each.isDue(UNPROMISED_WAIT_NANOS, now));
+  }
+
+  private List<Ticket> overdue(long now) {
+    // A loop that is late may not look again before it is too late.
+    long mostWaitNanos =
+        Math.min(
+            hasShedLately() ? OVERLOADED_WAIT_NANOS : UNPROMISED_WAIT_NANOS,
+            MOST_WAIT_NANOS - width.lateNanos(now));
+    List<Ticket> due = queue.all().filter(each -> each.isDue(mostWaitNanos, now)).toList();
+    int ahead = queue.size() - due.size();
+    for (Ticket each : due) {
+      // One that would get a promise if it came again now is not sent away first.
+      each.promised = canPromise(ahead, size.waitShare() * (double) each.leftNanos(now), now);
+      ahead += each.promised ? 1 : 0;
+    }
+    return due.stream().filter(each -> !each.promised).toList();
+  }
+
   private synchronized void count(Ticket ticket) {
     if (ticket.state == State.RUNNING || ticket.state == State.SLOW) {
       long now = clock.nanos();
       pace.countOne(ticket.sinceNanos, now);
       if (!size.sheds()) {
-        // One that its deadline cut off, perhaps just after it began, is no sign of quicker runs.
-        boolean cutOff = now - ticket.arrivalNanos > ticket.allowedNanos - WATCH_NANOS;
-        recent.add(Math.max(now - ticket.sinceNanos, cutOff ? ticket.allowedNanos : 0));
+        if (ticket.leftNanos(now) < WATCH_NANOS) {
+          forecast.cutOff(now - ticket.sinceNanos, ticket.allowedNanos);
+        } else {
+          forecast.finished(now - ticket.sinceNanos, ticket.progress.workedNanos());
+        }
       }
       quick += now - ticket.sinceNanos <= SLOW_NANOS ? 1 : 0;
       width.finished(

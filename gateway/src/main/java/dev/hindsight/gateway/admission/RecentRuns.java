@@ -2,7 +2,7 @@ package dev.hindsight.gateway.admission;
 
 import java.util.ArrayDeque;
 
-/** How long the last few requests of a lane ran for. */
+/** How long the last few requests of a lane ran, or computed, for. */
 final class RecentRuns {
   private static final int KEPT = 5;
 

@@ -61,6 +61,7 @@ public final class ShapeCosts {
     private final long usedBeforeNanos = Fiber.usedNanos();
     private long ownNanos;
     private long remoteNanos;
+    private long reportedNanos;
     private @Nullable Tries lent;
     private boolean heavy;
     private boolean stray;
@@ -111,6 +112,15 @@ public final class ShapeCosts {
       heavy = isSuspect() && (over || !mayTry());
       setStray(over && !heavy);
       return heavy;
+    }
+
+    /** Tells the run's lane of the work that {@link #provesHeavy} has heard of meanwhile. */
+    public void reportTo(Lane.Ticket place) {
+      long usedNanos = ownNanos + remoteNanos;
+      if (usedNanos > reportedNanos) {
+        place.worked(usedNanos - reportedNanos);
+        reportedNanos = usedNanos;
+      }
     }
 
     /** A run that was cut off shows only the least that it needed. */

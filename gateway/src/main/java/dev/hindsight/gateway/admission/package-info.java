@@ -1,8 +1,9 @@
 /**
  * Decides which requests run now, which wait and which are refused.
  *
- * <p>Every queue is bounded, and a refusal is made on arrival, so it is quick. Lanes are locked,
- * but those on the path of light queries belong to one event loop and are never contended.
+ * <p>Every queue is bounded, and a refusal is made on arrival or soon after, so it is quick. Lanes
+ * are locked, but those on the path of light queries belong to one event loop and are never
+ * contended.
  *
  * <h2>Under overload</h2>
  *
@@ -19,7 +20,8 @@
  *       have no time to outlast their rivals. While the gateway refuses others, they and loads need
  *       time for ten commits.
  *   <li>Heavy queries or loads wait: More are refused once a turn takes half their {@code timeout}
- *       to come.
+ *       to come. If heavy queries prove much slower than the last few, those that have waited for
+ *       0.6 s and cannot end in time are refused too.
  *   <li>A connection ignores {@code Retry-After} during a flood: Its 429s are held back for up to
  *       0.75 s.
  *   <li>Light queries are running: Heavy queries, and any that have computed for half a second,

@@ -126,11 +126,14 @@ final class LanePosition implements Congestion {
     if (lacksRoom(exchange.memory()) && mayRefuse()) {
       throw refuseMidway(MemoryAccount.spent());
     }
-    if (meters.isEmpty()
-        || !meters.getLast().provesHeavy(remoteNanos)
-        || heavy
-        || !requireNonNull(ticket).sheds()
-        || exchange.response().isCommitted()) {
+    if (meters.isEmpty()) {
+      return false;
+    }
+    boolean proved = meters.getLast().provesHeavy(remoteNanos);
+    if ((heavy || proved) && ticket != rivalsTurn) {
+      meters.getLast().reportTo(requireNonNull(ticket));
+    }
+    if (!proved || heavy || !requireNonNull(ticket).sheds() || exchange.response().isCommitted()) {
       return false;
     }
     // However old it is, it leaves its place, since newer ones like it no longer come there.

@@ -185,7 +185,11 @@ public final class HolderService implements Network.Handler {
 
     @Override
     public boolean worked(long remoteNanos) {
-      boolean heavy = meter != null && meter.provesHeavy(remoteNanos);
+      if (meter == null) {
+        return false;
+      }
+      boolean heavy = meter.provesHeavy(remoteNanos);
+      meter.reportTo(requireNonNull(ticket));
       if (heavy) {
         try {
           becomeHeavy();

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -39,6 +40,7 @@ class LaneTest implements Lane.Clock {
   private long timeoutNanos = 300 * SECOND;
   private long now;
   private long lateNanos;
+  private int slowdown = 1;
   private long mostWaitNanos;
   private long serverFreeNanos;
   private long costNanos = SECOND / CAPACITY;
@@ -422,6 +424,98 @@ class LaneTest implements Lane.Clock {
 
     assertTrue(latencies("a", 0, 70).getMax() <= timeoutNanos, latencies("a", 0, 70).toString());
     assertTrue(served.size() >= 80, served.size() + " served");
+  }
+
+  /** Has a lane of two learn from a query that takes one second when it has a core to itself. */
+  private Lane heavyLaneThatRanInQuiet() {
+    Lane heavy = new Lane("heavy queries", new Lane.Size(2, 0, 32, 0.5), this);
+    burst(heavy, 1);
+    served.clear();
+    return heavy;
+  }
+
+  /** Sends queries that need a second of work each, at the present slowdown. */
+  private void burst(Lane heavy, int count) {
+    for (int i = 0; i < count; i++) {
+      String client = "client " + i;
+      long arrival = now;
+      try {
+        heavy
+            .enter(client, 0, timeoutNanos)
+            .admitted()
+            .whenComplete(
+                (ticket, _) -> {
+                  if (ticket == null) {
+                    mostWaitNanos = Math.max(mostWaitNanos, now - arrival);
+                    refused.add(client);
+                  } else {
+                    compute(ticket, SECOND, arrival);
+                  }
+                });
+      } catch (HindsightException _) {
+        refused.add(client);
+      }
+    }
+    run();
+  }
+
+  private void compute(Lane.Ticket ticket, long workNanos, long arrival) {
+    if (workNanos == 0) {
+      served.add(new Served("a", arrival, now - arrival));
+      ticket.leave();
+      return;
+    }
+    after(
+        5 * MILLI * slowdown,
+        () -> {
+          ticket.worked(5 * MILLI);
+          compute(ticket, workNanos - 5 * MILLI, arrival);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 22", "4, 10", "10, 4"})
+  void aBurstThatRunsSlowerThanTheLastQueriesIsCutToWhatEndsInTime(int times, int answered) {
+    timeoutNanos = 21 * SECOND;
+    Lane heavy = heavyLaneThatRanInQuiet();
+    slowdown = times;
+    burst(heavy, 22);
+
+    assertTrue(latencies("a", 0, 9).getMax() <= timeoutNanos, latencies("a", 0, 9).toString());
+    assertEquals(answered, served.size());
+    assertEquals(22 - answered, refused.size());
+    assertTrue(mostWaitNanos <= Lane.MOST_WAIT_NANOS, "refused after " + mostWaitNanos + " ns");
+  }
+
+  @Test
+  void aSlowedBurstThatHasTimeIsServed() {
+    Lane heavy = heavyLaneThatRanInQuiet();
+    slowdown = 10;
+    burst(heavy, 34);
+
+    assertEquals(List.of(), refused);
+  }
+
+  @Test
+  void aStallAtTheStartOfASmallBurstRefusesNobody() {
+    timeoutNanos = 120 * SECOND;
+    Lane heavy = heavyLaneThatRanInQuiet();
+    slowdown = 200;
+    after(1, () -> slowdown = 1);
+    burst(heavy, 10);
+
+    assertEquals(List.of(), refused);
+  }
+
+  /** Nothing says how much work they need until it is too late to refuse them. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void theFirstHeavyQueriesOfAGatewayAreRefusedOrEndInTime() {
+    timeoutNanos = 21 * SECOND;
+    slowdown = 10;
+    burst(new Lane("heavy queries", new Lane.Size(2, 0, 32, 0.5), this), 22);
+
+    assertTrue(latencies("a", 0, 9).getMax() <= timeoutNanos, latencies("a", 0, 9).toString());
   }
 
   private void runFor(long nanos, Lane narrow) {
