@@ -74,12 +74,23 @@ final class OutsideWaits implements AutoCloseable {
       throw refusal;
     }
     memory.resize(WAITER_BYTES);
-    Future<?> brief = after(BRIEF_MILLIS, () -> settleDown(route));
+    // Large ones count at once, or a burst would all find room before the first had settled down.
+    Runnable endCount =
+        giveBack == null && exchange.memory().isGathering() ? count(route) : () -> {};
+    Future<?> brief =
+        after(
+            BRIEF_MILLIS,
+            () -> {
+              endCount.run();
+              settleDown(route);
+            });
     Future<?> lasting = after(LASTING_MILLIS, exchange.memory()::linger);
     try {
       return wait.get();
     } finally {
-      brief.cancel(false);
+      if (brief.cancel(false)) {
+        endCount.run();
+      }
       lasting.cancel(false);
       stepBack.run();
       stepBack = () -> {};
@@ -94,13 +105,16 @@ final class OutsideWaits implements AutoCloseable {
   /** It counts against its client's share from now until it ends. */
   private void settleDown(Route route) {
     close();
-    long pool = WAITERS.poolBytes();
-    giveBack =
-        WAITERS.hold(
-            route,
-            Math.clamp(
-                exchange.memory().chargedBytes(), pool / MOST_WAITERS, pool / LEAST_WAITERS));
+    giveBack = count(route);
     stepBack = stepAside.get();
+  }
+
+  /** Returns what gives the share back. */
+  private Runnable count(Route route) {
+    long pool = WAITERS.poolBytes();
+    return WAITERS.hold(
+        route,
+        Math.clamp(exchange.memory().chargedBytes(), pool / MOST_WAITERS, pool / LEAST_WAITERS));
   }
 
   @Override
