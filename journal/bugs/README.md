@@ -11,6 +11,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A long answer whose client reads none of its others is refused late](download-past-share-refused-late.md)
 - [A store whose drop was lost with the ledger takes writes that a rebuild drops](dropped-store-takes-writes-in-a-waiver.md)
 - [A gateway kept running a plan that suited only another's queries](gateway-keeps-anothers-plan.md)
+- [A burst of heavy queries beside light ones was let in, and timed out](heavy-burst-times-out.md)
 - [A held write is torn if its shard's disks are replaced during the waiver](held-write-is-lost-with-its-disks.md)
 - [Two unacknowledged writes may change places in a waiver](held-write-passes-a-later-one.md)
 - [A very large `BIND` inside an `OPTIONAL` or a joined subquery breaks the answer off](large-bind-inside-optional-breaks-off.md)
@@ -25,12 +26,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 ## Not reproduced
 
 - [A gateway was killed for memory in its first build of a copy (J3)](first-build-kills-gateway.md)
+- [A small gateway once died amid four loads of long literals](gateway-died-amid-loads-of-long-literals.md)
 - [Queries timed out, and were not refused, when relays or commits fell behind (J4)](slow-ledger-gives-timeouts.md)
 
 ## Fixed
 
 - [A write was acknowledged because its replicas had passed its version](ack-by-a-later-commit.md)
 - [Commands side by side gave two nodes one name](add-node-twice-at-once.md)
+- [No cold start heeded the note of a store being added](add-store-note-is-never-heeded.md)
 - [An old ledger serves without a store that was added while the others were down](added-store-missing-from-answers.md)
 - [Plans and their work showed the hubs of hidden stores](analyze-reveals-hidden-hubs.md)
 - [A crash lost the audit lines of acknowledged writes](audit-lost-in-a-crash.md)
@@ -44,6 +47,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A base in SPARQL, or given to a Turtle load, was rewritten](base-is-rewritten.md)
 - [A borrowed copy could be older than a drop or a rebuild](borrowed-copy-misses-a-drop.md)
 - [Large updates that arrive briskly get others' long answers refused](brisk-uploads-refuse-long-answers.md)
+- [A burst of joins with a hung SERVICE passed its client's share of memory](burst-of-service-joins-passes-its-share.md)
 - [Unrelated writes emptied the result cache](cache-dropped-by-unrelated-writes.md)
 - [A cancelled write committed just after its timeout](cancel-forgotten-at-deadline.md)
 - [A cancelled load commits when its store returns](cancelled-load-commits-later.md)
@@ -299,6 +303,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A query failed with "unknown kind of term"](scouts-keep-forgotten-ids.md)
 - [The token of an earlier release's rebuild lost its keys at the next rebuild](second-rebuild-drops-admins-keys.md)
 - [A second rebuild gave out the first one's versions](second-rebuild-reuses-versions.md)
+- [A second rebuild brought back half of a write that the first had dropped](second-rebuild-revives-half-of-dropped-write.md)
 - [`SERVICE` accepted malformed answers](service-bad-answer-accepted.md)
 - [One endpoint's malformed language tag dropped another's matches](service-bad-tag-spoils-keys.md)
 - [`IRI()` inside `SERVICE` ignored the base](service-base-lost.md)

@@ -15,8 +15,7 @@ import java.util.stream.Stream;
  * Keeps an old copy of the ledger from serving without a store that was added since. Its roll call
  * asks only the stores that it knows. So one of those first notes a setting which says that a store
  * is being added: a copy from before it is found out, and a copy that has it asks the new store's
- * nodes too. The setting counts only in its own era, since a command that is killed leaves it
- * behind.
+ * nodes too.
  */
 public final class NewStores {
   private static final String PREFIX = "adding-store/";
@@ -33,7 +32,7 @@ public final class NewStores {
       throws IOException {
     String name = store.name();
     try {
-      note(ledger, name, noteOf(store, Fiber.await(ledger.snapshot())));
+      note(ledger, name, noteOf(store));
       addition.run();
     } finally {
       // Should this fail, the next addition of that name removes it.
@@ -60,27 +59,21 @@ public final class NewStores {
     }
   }
 
-  private static String noteOf(LayoutChange.AddStore store, Catalog catalog) {
+  private static String noteOf(LayoutChange.AddStore store) {
     return store.votersByShard().stream()
         .map(voters -> String.join(",", voters))
-        .collect(Collectors.joining(" ", eraOf(catalog), ""));
-  }
-
-  private static String eraOf(Catalog catalog) {
-    return Eras.of(catalog).current() + " ";
+        .collect(Collectors.joining(" "));
   }
 
   /** The stores that a lost part of this catalog's history may have added. */
   public static List<LayoutChange.AddStore> underWay(Catalog catalog) {
     return catalog.settings().entrySet().stream()
-        .filter(
-            note -> note.getKey().startsWith(PREFIX) && note.getValue().startsWith(eraOf(catalog)))
+        .filter(note -> note.getKey().startsWith(PREFIX))
         .map(
             note ->
                 new LayoutChange.AddStore(
                     note.getKey().substring(PREFIX.length()),
                     Stream.of(note.getValue().split(" "))
-                        .skip(1)
                         .map(voters -> List.of(voters.split(",")))
                         .toList()))
         .filter(store -> catalog.layout().store(store.name()) == null)

@@ -120,25 +120,24 @@ class RollCallTest {
     assertEquals("", verdict(rollCall("added"), blank));
   }
 
-  private static Catalog adding(long erasAgo, String voters) {
-    long era = Eras.of(CATALOG).current() - erasAgo;
-    return CATALOG.apply(new Change.Setting("adding-store/new", era + " " + voters));
+  private static Catalog adding(String voters) {
+    return CATALOG.apply(new Change.Setting("adding-store/new", voters));
   }
 
   @Test
-  void anAdditionThatWasBrokenOffNeedsOnlyAMajorityOfItsNodesAndOnlyOnce() {
+  void anAdditionThatWasBrokenOffNeedsOnlyAMajorityOfItsNodes() {
     running.put("a", LEVEL);
     running.put("b", LEVEL);
-    assertEquals("", verdict(rollCall("a", "b", "c", "spare"), adding(0, "a,b,c")));
-    assertEquals("", verdict(rollCall("a", "b", "c", "spare"), adding(0, "removed")));
-    assertEquals("", verdict(rollCall("a", "b", "c", "spare"), adding(1, "c,spare")));
+    assertEquals("", verdict(rollCall("a", "b", "c", "spare"), adding("a,b,c")));
+    assertEquals("", verdict(rollCall("a", "b", "c", "spare"), adding("removed")));
   }
 
   @Test
   void aLedgerThatWasAddingAStoreWaitsForItsNodes() {
     running.put("a", LEVEL);
     running.put("b", LEVEL);
-    Catalog adding = adding(0, "c,spare");
+    // A cold start begins its era before the roll call.
+    Catalog adding = adding("c,spare").apply(Eras.of(CATALOG).then(22, 4).asSetting());
     assertEquals("", verdict(rollCall("a", "b", "c", "spare"), CATALOG));
     assertTrue(
         verdict(rollCall("a", "b", "c", "spare"), adding)
