@@ -368,7 +368,7 @@ final class ShardCall {
   }
 
   private boolean isGone(int copy, long now) {
-    return copies.nodes()[copy].silenceNanos(now) > SILENCE_NANOS;
+    return copies.nodes()[copy].silenceToAllNanos(now) > SILENCE_NANOS;
   }
 
   private CutShort cutShort(String cause) {
