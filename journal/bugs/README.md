@@ -48,6 +48,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A borrowed copy could be older than a drop or a rebuild](borrowed-copy-misses-a-drop.md)
 - [Large updates that arrive briskly get others' long answers refused](brisk-uploads-refuse-long-answers.md)
 - [A burst of joins with a hung SERVICE passed its client's share of memory](burst-of-service-joins-passes-its-share.md)
+- [A busy replica that answered other event loops was taken for gone](busy-replica-taken-for-gone.md)
 - [Unrelated writes emptied the result cache](cache-dropped-by-unrelated-writes.md)
 - [A cancelled write committed just after its timeout](cancel-forgotten-at-deadline.md)
 - [A cancelled load commits when its store returns](cancelled-load-commits-later.md)
@@ -325,6 +326,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A `SERVICE` body with `?hindsight_key` lost rows](service-variable-collides.md)
 - [`cluster set --no-copy` took a misspelt store](set-accepts-misspelt-no-copy.md)
 - [A repeated `cluster set` succeeded though no store had noted it](set-again-not-witnessed.md)
+- [A replica's short pause got a small burst of heavy queries refused](short-pause-refuses-heavy-burst.md)
 - [A gateway that started while the provider was down refused its users](sign-on-keys-lost-in-outage.md)
 - [Sign-on took a token with an empty subject](sign-on-takes-empty-subject.md)
 - [`skip-bad` took a file with no good line from a zip](skip-bad-takes-bad-file-in-zip.md)

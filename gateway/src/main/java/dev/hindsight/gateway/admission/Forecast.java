@@ -18,6 +18,9 @@ final class Forecast {
   /** Runs that are on average younger than this have no pace yet. */
   private static final long PACED_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** So long with no work is a stall, such as a replica's pause, and says nothing of the pace. */
+  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   /** A lane lets a request wait for half of its time, which allows for this much. */
   private static final int HARMLESS_SLOWDOWN = 2;
 
@@ -25,11 +28,18 @@ final class Forecast {
   private static final int MOST_SLOWDOWN = 20;
 
   /**
-   * How long a request had run for at its last report, and the processor time that it had had on
-   * all nodes. One that is stalled reports nothing, and so does not count as slow.
+   * How long a request had run for at its last report, without stalls, and the processor time that
+   * it had had on all nodes.
    */
-  record Progress(long nanos, long workedNanos) {
-    static final Progress NONE = new Progress(0, 0);
+  record Progress(long nanos, long stalledNanos, long workedNanos) {
+    static final Progress NONE = new Progress(0, 0, 0);
+
+    /** After a report of more work, so long after its start. */
+    Progress and(long ranNanos, long moreNanos) {
+      long idleNanos = ranNanos - stalledNanos - nanos - moreNanos;
+      long stalled = stalledNanos + (idleNanos > STALL_NANOS ? idleNanos : 0);
+      return new Progress(ranNanos - stalled, stalled, workedNanos + moreNanos);
+    }
   }
 
   private final RecentRuns times = new RecentRuns();

@@ -140,7 +140,7 @@ public final class Lane {
     /** Hears from the running request of more processor time that it has had, on any node. */
     public void worked(long nanos) {
       Forecast.Progress before = progress;
-      progress = new Forecast.Progress(clock.nanos() - sinceNanos, before.workedNanos() + nanos);
+      progress = before.and(clock.nanos() - sinceNanos, nanos);
     }
 
     private long leftNanos(long now) {

@@ -496,11 +496,12 @@ class LaneTest implements Lane.Clock {
     assertEquals(List.of(), refused);
   }
 
-  @Test
-  void aStallAtTheStartOfASmallBurstRefusesNobody() {
-    timeoutNanos = 120 * SECOND;
+  @ParameterizedTest
+  @CsvSource({"200, 120", "90, 15"})
+  void aStallAtTheStartOfASmallBurstRefusesNobody(int times, int timeoutSeconds) {
+    timeoutNanos = timeoutSeconds * SECOND;
     Lane heavy = heavyLaneThatRanInQuiet();
-    slowdown = 200;
+    slowdown = times;
     after(1, () -> slowdown = 1);
     burst(heavy, 10);
 
