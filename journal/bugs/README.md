@@ -15,6 +15,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A held write is torn if its shard's disks are replaced during the waiver](held-write-is-lost-with-its-disks.md)
 - [Two unacknowledged writes may change places in a waiver](held-write-passes-a-later-one.md)
 - [A very large `BIND` inside an `OPTIONAL` or a joined subquery breaks the answer off](large-bind-inside-optional-breaks-off.md)
+- [After longer queries, a slowed burst of shorter ones is refused though it would end in time](longer-history-refuses-shorter-burst.md)
 - [An idempotency key from before 0.3.0 ends with its token](old-keys-end-with-their-token.md)
 - [Two rebuilds that share no store may disagree](rebuilds-that-share-no-store-disagree.md)
 - [A dead store's copy can still be lost when a store with a prefix is replaced](restart-after-replace-drops-dead-stores-copy.md)

@@ -41,6 +41,7 @@ class LaneTest implements Lane.Clock {
   private long now;
   private long lateNanos;
   private int slowdown = 1;
+  private long heavyWorkNanos = SECOND;
   private long mostWaitNanos;
   private long serverFreeNanos;
   private long costNanos = SECOND / CAPACITY;
@@ -434,7 +435,7 @@ class LaneTest implements Lane.Clock {
     return heavy;
   }
 
-  /** Sends queries that need a second of work each, at the present slowdown. */
+  /** Sends heavy queries, which run at the present slowdown. */
   private void burst(Lane heavy, int count) {
     for (int i = 0; i < count; i++) {
       String client = "client " + i;
@@ -449,7 +450,7 @@ class LaneTest implements Lane.Clock {
                     mostWaitNanos = Math.max(mostWaitNanos, now - arrival);
                     refused.add(client);
                   } else {
-                    compute(ticket, SECOND, arrival);
+                    compute(ticket, heavyWorkNanos, arrival);
                   }
                 });
       } catch (HindsightException _) {
@@ -504,6 +505,19 @@ class LaneTest implements Lane.Clock {
     slowdown = times;
     after(1, () -> slowdown = 1);
     burst(heavy, 10);
+
+    assertEquals(List.of(), refused);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aSlowedBurstThatHasTimeIsServedThoughLongerQueriesCameBefore() {
+    timeoutNanos = 30 * SECOND;
+    heavyWorkNanos = 3 * SECOND;
+    Lane heavy = heavyLaneThatRanInQuiet();
+    heavyWorkNanos = SECOND;
+    slowdown = 5;
+    burst(heavy, 7);
 
     assertEquals(List.of(), refused);
   }
