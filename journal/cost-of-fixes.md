@@ -5,8 +5,8 @@ Each [bug's file](bugs/README.md) names what its own fix costs. This entry has t
 ## The main path
 
 Each series is three alternating runs on an otherwise idle virtual machine of 32 cores, whose host had other tenants. [Figures](../docs/figures.md#release-030-against-020) has the commands and the latest series.
-Its median peak is 50% lower than the release's, its CPU time for a query 23% higher, and its writes' p50 47% longer. The release's first run waited for its host's cores.
-The series before it, of 41d627a6, had peaks of 29,900, 28,600 and 30,400 against 57,200, 63,200 and 58,000.
+Its median peak is 41% lower than the release's, its CPU time for a query 16% higher, and its writes' p50 34% longer. Its first run, and the release's first two, waited for the host's cores, so the true loss is probably nearer a half.
+The series of 0e392c68 had peaks of 29,000, 29,600 and 28,500 against 44,500, 59,500 and 58,100, and that of 41d627a6 had peaks of 29,900, 28,600 and 30,400 against 57,200, 63,200 and 58,000.
 
 Most of that is the price of [staging writes to several stores](bugs/waived-store-tears-write.md), which the stand-in often makes. This series is ddf449f6 with and without that one rule:
 
@@ -43,6 +43,7 @@ The runs do not tell the other fixes apart. The likely shares are a query's wait
 
 - A cold start with a replica down waits five seconds more. No store can be added while all others are down.
 - A sort that is short of memory writes its rows to disk more than once. A join before a very large `BIND` waits on disk, and is not reordered across it.
+- A forecast may refuse heavy queries that would have ended in time, and large joins with a quick `SERVICE` count against its share at once.
 - A graph's DELETE with no length waits 10 ms for a body.
 - Each gateway with traffic times learned plans itself, up to nine of them.
 - One client gets about two thirds as many downloads at once.
