@@ -254,7 +254,7 @@ public final class LedgerRebuild {
                 remains.lastCommits(),
                 absent.equals(Absent.NONE))
             .command(
-                contents(layout, shards, ofHomes.homesIn(layout)),
+                SurveyedContents.of(layout, shards, ofHomes.homesIn(layout)),
                 settings(
                     settings,
                     Stream.concat(dossier.carriedOn(), ofHomes.released()),
@@ -458,66 +458,5 @@ public final class LedgerRebuild {
 
   private static Stream<ReplicaReport> reports(Map<String, Answer> answers) {
     return inventories(answers).map(Inventory::report);
-  }
-
-  /** {@code noted} has the homes and claims that a dossier gives, if there is one. */
-  private static CommitRecordBuilder contents(
-      Layout layout, List<Inventory> shards, @Nullable GraphHomes noted) {
-    CommitRecordBuilder contents = CommitRecord.builder();
-    Set<Integer> counted = new HashSet<>();
-    Set<Integer> stores = new HashSet<>();
-    FoundGraphs graphs = noted == null ? new FoundGraphs() : new FoundGraphs(noted);
-    if (noted != null) {
-      for (Store store : layout.stores()) {
-        stores.add(store.id());
-        // A surviving log may have claims that were given up since.
-        contents.empty(store.id());
-      }
-    }
-    for (Inventory shard :
-        shards.stream()
-            .sorted(Comparator.comparingLong(copy -> -copy.report().applied()))
-            .toList()) {
-      int id = shard.report().shard();
-      if (id >= layout.shards().size()) {
-        throw new HindsightException(
-            ErrorCode.CONFLICT, "a replica holds shard " + id + ", which no known layout has");
-      }
-      int store = layout.shard(id).store();
-      boolean counts = !layout.shard(id).retired() && counted.add(id);
-      stores.add(store);
-      // What only an older replica has was deleted, and its name may have gone to another store.
-      if (counts || (layout.shard(id).retired() && !isSplitUp(layout, store, shards))) {
-        graphs.addAll(shard.graphs(), store);
-      }
-      graphs.addAll(shard.stagedGraphs(), store);
-      shard
-          .predicates()
-          .forEach(
-              (predicate, spread) ->
-                  contents.load(
-                      store,
-                      predicate,
-                      spread.subjects(),
-                      spread.objects(),
-                      counts
-                          ? new Counts(spread.quads(), Degrees.NONE, Degrees.NONE)
-                          : Counts.NONE));
-    }
-    graphs.shorten();
-    return contents.surveyed(stores, graphs.homes());
-  }
-
-  /** Whether each current shard of a store has taken over its part of the one that it came from. */
-  private static boolean isSplitUp(Layout layout, int store, List<Inventory> found) {
-    return layout.shardsOf(store).stream()
-        .allMatch(
-            shard ->
-                found.stream()
-                    .map(Inventory::report)
-                    .anyMatch(
-                        report ->
-                            report.shard() == shard.id()
-                                && report.applied() >= shard.bornVersion()));
   }
 }
