@@ -34,6 +34,7 @@ The runs do not tell the other fixes apart. The likely shares are a query's wait
 - Of eight inserts of 12 MB at once on two gateways of 1,200 MB, two got 429. The release took all eight.
 - A client that sent updates and half-closed its socket had 0 of 40 applied, against 40 of 40 before. None was answered, then or now.
 - Old versions took 920 MB on each replica, for an answer that stalled for 85 s under 227 loads and 227 writes of 1 MB.
+- On a gateway of 320 MB, 41 and 40 of 300 large joins with a quick `SERVICE` got 429, in bursts of 12 to 30, against none before they [counted at once](bugs/burst-of-service-joins-passes-its-share.md). Bursts of 8, or 1,200 MB, had none.
 - Large inserts on a gateway of 400 MB finished 64 times, against 116 before long texts took turns.
 - A long answer took 40 s to resume on another replica after 1.2 million rows, against 17 s while its notes were in mapped memory.
 - With eight processes on one core, late 429s fell from 1,110 to 230, but timeouts rose from 220 to 900.
@@ -43,7 +44,7 @@ The runs do not tell the other fixes apart. The likely shares are a query's wait
 
 - A cold start with a replica down waits five seconds more. No store can be added while all others are down.
 - A sort that is short of memory writes its rows to disk more than once. A join before a very large `BIND` waits on disk, and is not reordered across it.
-- A forecast may refuse heavy queries that would have ended in time, and large joins with a quick `SERVICE` count against its share at once.
+- A forecast may refuse heavy queries that would have ended in time.
 - A graph's DELETE with no length waits 10 ms for a body.
 - Each gateway with traffic times learned plans itself, up to nine of them.
 - One client gets about two thirds as many downloads at once.

@@ -616,3 +616,11 @@ So the command's skip matters only if no node has reached the empty ledger. [The
 
 With nothing taken out, just before 23e81201: `unsynced-and-lost-ledger` passed on eight nodes, and so did the seed of `LedgerMishapsTest`. Seed 591 of `ledger-mishap`, on one core, failed 11 Quick and 1 Available.
 `moved-and-lost-ledger` [failed Explicit](bugs/empty-ledger-names-no-store.md), and passed its one repeat after that fix. Neither new kind runs in CI.
+
+## The record after the last fixes
+
+A tester who wrote none of the code ran another tester's load and checker once on e5ee8a02. It adds tokens, backups, rollbacks, damaged files, clock jumps, relays and a learned plan that turns slow.
+No answer was wrong and no acknowledged write was lost, in about 225,000 answers and 80,000 writes, with 27 faults besides those of the learning part. The slow plan was back at its baseline within 15 s.
+
+**It failed the promise of quick refusals.** 64 heavy queries got 504 on gateways that had finished none, which is [open](bugs/heavy-burst-times-out.md).
+The record has no `SERVICE`, console, copy groups, restores of one store or power cuts, and only 13 shapes of query.

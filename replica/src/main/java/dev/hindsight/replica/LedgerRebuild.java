@@ -3,15 +3,9 @@ package dev.hindsight.replica;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Change;
-import dev.hindsight.catalog.CommitRecord;
-import dev.hindsight.catalog.CommitRecordBuilder;
-import dev.hindsight.catalog.Counts;
-import dev.hindsight.catalog.Degrees;
-import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.PartedLayouts;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -51,7 +45,6 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Rebuilds a ledger whose majority has lost its data, from the survivors and the replicas. */
 public final class LedgerRebuild {

@@ -1,56 +1,18 @@
 package dev.hindsight.replica;
 
-import static java.util.Objects.requireNonNullElse;
-
-import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.Degrees;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Layout;
-import dev.hindsight.catalog.PartedLayouts;
-import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.catalog.WriteId;
-import dev.hindsight.core.Decoder;
-import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.Dossier;
-import dev.hindsight.ledger.Eras;
-import dev.hindsight.ledger.Gaps;
-import dev.hindsight.ledger.Hold;
-import dev.hindsight.ledger.KeyTable;
-import dev.hindsight.ledger.Mark;
-import dev.hindsight.ledger.Remains;
-import dev.hindsight.ledger.ShardCommits.Link;
-import dev.hindsight.ledger.Weighed;
-import dev.hindsight.ledger.client.LedgerAdmin;
-import dev.hindsight.ledger.client.LedgerAdmin.ReplicaReport;
-import dev.hindsight.ledger.client.Restoration;
-import dev.hindsight.ledger.client.StoppedLedger;
-import dev.hindsight.ledger.member.Witnesses;
-import dev.hindsight.wire.Fiber;
-import dev.hindsight.wire.Network;
-import dev.hindsight.wire.Service;
-import dev.hindsight.writer.protocol.ReplicaRequest;
-import dev.hindsight.writer.protocol.ReplicaRequest.Stray;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the stores hold, as a rebuild tells the catalog from the replicas' inventories. */
@@ -58,8 +20,7 @@ final class SurveyedContents {
   private SurveyedContents() {}
 
   /** {@code noted} has the homes and claims that a dossier gives, if there is one. */
-  static CommitRecordBuilder of(
-      Layout layout, List<Inventory> shards, @Nullable GraphHomes noted) {
+  static CommitRecordBuilder of(Layout layout, List<Inventory> shards, @Nullable GraphHomes noted) {
     CommitRecordBuilder contents = CommitRecord.builder();
     Set<Integer> counted = new HashSet<>();
     Set<Integer> stores = new HashSet<>();
