@@ -14,27 +14,27 @@
 
   <!-- A module depends only on modules above it. -->
   <modules>
-    <module>core</module>
-    <module>wire</module>
-    <module>rdf</module>
-    <module>storage</module>
-    <module>catalog</module>
-    <module>ledger</module>
-    <module>writer</module>
-    <module>replica</module>
-    <module>algebra</module>
-    <module>functions</module>
-    <module>sparql</module>
-    <module>operators</module>
-    <module>query</module>
-    <module>learning</module>
-    <module>copy</module>
-    <module>gateway</module>
-    <module>node</module>
-    <module>bench</module>
-    <module>faults</module>
-    <module>cli</module>
-    <module>conformance</module>
+    <module>base/core</module>
+    <module>base/wire</module>
+    <module>base/rdf</module>
+    <module>store/storage</module>
+    <module>store/catalog</module>
+    <module>store/ledger</module>
+    <module>store/writer</module>
+    <module>store/replica</module>
+    <module>engine/algebra</module>
+    <module>engine/functions</module>
+    <module>engine/sparql</module>
+    <module>engine/operators</module>
+    <module>engine/query</module>
+    <module>engine/learning</module>
+    <module>server/copy</module>
+    <module>server/gateway</module>
+    <module>server/node</module>
+    <module>verify/bench</module>
+    <module>verify/faults</module>
+    <module>server/cli</module>
+    <module>verify/conformance</module>
   </modules>
 
   <properties>
