@@ -15,5 +15,6 @@ public enum Service {
   COPY,
   PLACEMENT,
   FORWARD,
-  ACCESS_NEWS
+  ACCESS_NEWS,
+  KEEPER
 }

@@ -6,13 +6,14 @@ import dev.hindsight.core.Term;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /** The cluster as of one version. Immutable; successive versions share nearly everything. */
 public final class Catalog {
 
-  private static final String HISTORY = "history/v1";
+  private static final String ORIGIN = "history/v1";
   private static final String EMPTIED = "emptied/v1/";
   private static final String TIDY = "tidy/v1/";
 
@@ -23,6 +24,8 @@ public final class Catalog {
   private final Summary summary;
   private final Statistics statistics;
   private final TreePMap<String, String> settings;
+  private final History history;
+  private final Outages outages;
 
   private Catalog(
       long version,
@@ -31,7 +34,11 @@ public final class Catalog {
       GraphHomes homes,
       Summary summary,
       Statistics statistics,
-      TreePMap<String, String> settings) {
+      TreePMap<String, String> settings,
+      History history,
+      Outages outages) {
+    this.history = history;
+    this.outages = outages;
     this.version = version;
     this.layout = layout;
     this.lastCommits = lastCommits;
@@ -50,7 +57,9 @@ public final class Catalog {
             GraphHomes.EMPTY,
             Summary.EMPTY,
             Statistics.EMPTY,
-            TreePMap.empty())
+            TreePMap.empty(),
+            History.NONE,
+            Outages.NONE)
         .relaid(0, layout);
   }
 
@@ -156,8 +165,32 @@ public final class Catalog {
    * Tells this cluster's commits from those of one that was emptied and filled again, which has the
    * same versions. It is taken from the first commit that carried its data, and is null until then.
    */
-  public @Nullable String history() {
-    return settings.get(HISTORY);
+  public @Nullable String origin() {
+    return settings.get(ORIGIN);
+  }
+
+  public History history() {
+    return history;
+  }
+
+  public Outages outages() {
+    return outages;
+  }
+
+  /** This version after another cold start. */
+  public Catalog with(History longer) {
+    return new Catalog(
+        version, layout, lastCommits, homes, summary, statistics, settings, longer, outages);
+  }
+
+  public Catalog with(Outages others) {
+    return new Catalog(
+        version, layout, lastCommits, homes, summary, statistics, settings, history, others);
+  }
+
+  /** Whether a setting is one that writes make, and not an operator. */
+  public static boolean describesData(String key) {
+    return Stream.of(EMPTIED, TIDY, ReleasedPrefixes.KEY).anyMatch(key::startsWith);
   }
 
   /** The next version. A change that contradicts this catalog is thrown. */
@@ -174,11 +207,13 @@ public final class Catalog {
               homes,
               summary,
               statistics,
-              value.isEmpty() ? settings.minus(key) : settings.plus(key, value));
+              value.isEmpty() ? settings.minus(key) : settings.plus(key, value),
+              history,
+              outages);
     };
   }
 
-  /** This version with a later layout of the same cluster, whose changes have been lost. */
+  /** This version with a later layout of the same cluster. */
   public Catalog relaid(Layout later) {
     return relaid(version, later);
   }
@@ -189,14 +224,24 @@ public final class Catalog {
     for (Change.Setting setting : others) {
       only = only.plus(setting.key(), setting.value());
     }
-    return new Catalog(version, layout, lastCommits, homes, summary, statistics, only);
+    return new Catalog(
+        version, layout, lastCommits, homes, summary, statistics, only, history, outages);
   }
 
   /** Skips to a later version, in which the given shards have the given last commits. */
   public Catalog skippedTo(long laterVersion, Map<Integer, Long> lastCommitByShard) {
     long[] newLastCommits = lastCommits.clone();
     lastCommitByShard.forEach((shard, last) -> newLastCommits[shard] = last);
-    return new Catalog(laterVersion, layout, newLastCommits, homes, summary, statistics, settings);
+    return new Catalog(
+        laterVersion,
+        layout,
+        newLastCommits,
+        homes,
+        summary,
+        statistics,
+        settings,
+        history,
+        outages);
   }
 
   private Catalog written(CommitRecord record) {
@@ -229,9 +274,11 @@ public final class Catalog {
         newHomes,
         newSummary,
         newStatistics,
-        record.carried().length == 0 || settings.containsKey(HISTORY)
+        record.carried().length == 0 || settings.containsKey(ORIGIN)
             ? newSettings
-            : newSettings.plus(HISTORY, record.id().toString()));
+            : newSettings.plus(ORIGIN, record.id().toString()),
+        history,
+        outages);
   }
 
   private Catalog relaid(long newVersion, Layout next) {
@@ -245,7 +292,15 @@ public final class Catalog {
       }
     }
     return new Catalog(
-        newVersion, next, newLastCommits, homes.in(next), summary, statistics, settings);
+        newVersion,
+        next,
+        newLastCommits,
+        homes.in(next),
+        summary,
+        statistics,
+        settings,
+        history,
+        outages);
   }
 
   /** Equal catalogs give equal bytes. */
@@ -258,9 +313,17 @@ public final class Catalog {
         (_, setting) -> out.string(setting.getKey()).string(setting.getValue()));
     summary.encode(out);
     statistics.encode(out);
+    history.encode(out).number(outages.waived()).number(outages.fenced());
   }
 
   public static Catalog decode(Decoder in) {
+    return decodeWithoutHistory(in)
+        .with(History.decode(in))
+        .with(new Outages(in.number(), in.number()));
+  }
+
+  /** As ledger formats up to 6 have it. */
+  public static Catalog decodeWithoutHistory(Decoder in) {
     long version = in.number();
     Layout layout = Layout.decode(in);
     long[] lastCommits = new long[layout.shards().size()];
@@ -271,6 +334,14 @@ public final class Catalog {
       settings = settings.plus(in.string(), in.string());
     }
     return new Catalog(
-        version, layout, lastCommits, homes, Summary.decode(in), Statistics.decode(in), settings);
+        version,
+        layout,
+        lastCommits,
+        homes,
+        Summary.decode(in),
+        Statistics.decode(in),
+        settings,
+        History.NONE,
+        Outages.NONE);
   }
 }

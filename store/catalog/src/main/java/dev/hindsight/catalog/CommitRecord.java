@@ -136,6 +136,23 @@ public record CommitRecord(
     return graphs.stream().anyMatch(home -> home.graph.equals(GraphHome.RELIED_ON));
   }
 
+  /**
+   * The mask of the stores that it makes or takes to be the home of a graph other than their own.
+   */
+  public long homeStores() {
+    long stores = 0;
+    for (GraphHome home : graphs) {
+      stores |=
+          home.isClaim() || (home.isName() && !GraphHomes.isOwn(home.graph)) ? 1L << home.store : 0;
+    }
+    return stores;
+  }
+
+  /** Whether it clears every graph of a store. */
+  public boolean empties(int store) {
+    return graphs.contains(new GraphHome(GraphHome.EMPTIED, store));
+  }
+
   public static CommitRecordBuilder builder() {
     return new CommitRecordBuilder();
   }

@@ -4,16 +4,13 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,31 +147,34 @@ public final class Layout {
     return new Layout(later, stores, shards, addresses);
   }
 
-  /**
-   * For a rebuild. A shard that was split off starts empty, as any other would, if it is lost and
-   * so are all that it came from.
-   */
-  public Layout withoutHistoryOf(Predicate<Shard> lost) {
-    Set<Integer> empty = new HashSet<>();
-    for (Shard shard : shards) {
-      List<Shard> line =
-          Stream.iterate(shard.id(), id -> id != Shard.NO_PARENT, id -> shard(id).parent())
-              .map(this::shard)
-              .toList();
-      if (!shard.retired() && line.stream().allMatch(lost)) {
-        line.forEach(each -> empty.add(each.id()));
-      }
+  /** With a store's shards dropped, and an empty one in the place of each, on the same nodes. */
+  public Layout withNewShards(int store) {
+    List<Shard> all = new ArrayList<>(shards);
+    all.replaceAll(shard -> shard.store() == store ? shard.dropped() : shard);
+    for (Shard old : shardsOf(store)) {
+      all.add(
+          new Shard(
+              all.size(),
+              store,
+              old.fromKey(),
+              old.toKey(),
+              old.voters(),
+              old.followers(),
+              epoch + 1,
+              Shard.NO_PARENT,
+              0,
+              false));
     }
-    return withBirths(empty, 0);
+    return new Layout(epoch + 1, stores, all, addresses);
   }
 
-  /** For a rebuild. These shards inherit from their parents at another version. */
-  public Layout withBirths(Set<Integer> ids, long version) {
-    return new Layout(
-        epoch,
-        stores,
-        shards.stream().map(each -> ids.contains(each.id()) ? each.bornAt(version) : each).toList(),
-        addresses);
+  /** The mask of the stores of some shards. Those that it lacks are left out. */
+  public long storesOf(int... ids) {
+    long mask = 0;
+    for (int id : ids) {
+      mask |= id >= 0 && id < shards.size() ? 1L << shard(id).store() : 0;
+    }
+    return mask;
   }
 
   /** The layout after a change made before any data exists. An impossible change is thrown. */

@@ -34,4 +34,20 @@ public sealed interface LayoutChange extends Change {
 
   /** Says where a node listens, as "host:port". The empty string forgets it. */
   record SetAddress(String node, String address) implements LayoutChange {}
+
+  /** The mask of the store whose own replicas it changes, if it is made to this layout. */
+  default long stores(Layout layout) {
+    return switch (this) {
+      case AddStore added -> maskOf(added.name, layout);
+      case DropStore(String name) -> maskOf(name, layout);
+      case AddVoter(int shard, _) -> layout.storesOf(shard);
+      case DropNode(int shard, _) -> layout.storesOf(shard);
+      case SplitShard(int shard) -> layout.storesOf(shard);
+      case AddFollower _, AddMirror _, AddMirrorCopy _, DropMirror _, SetAddress _ -> 0;
+    };
+  }
+
+  private static long maskOf(String name, Layout layout) {
+    return 1L << layout.stores().stream().takeWhile(store -> !store.name().equals(name)).count();
+  }
 }

@@ -49,11 +49,6 @@ public record Shard(
         id, store, fromKey, toKey, List.of(), List.of(), epoch, parent, bornVersion, true);
   }
 
-  /** As if this were its parent's last commit. At 0 it has nothing to inherit. */
-  Shard bornAt(long version) {
-    return new Shard(id, store, fromKey, toKey, voters, followers, epoch, parent, version, retired);
-  }
-
   /** Whether its store was dropped. That counts as its last commit. */
   public boolean isDropped() {
     return voters.isEmpty();
@@ -61,6 +56,12 @@ public record Shard(
 
   public int majority() {
     return voters.size() / 2 + 1;
+  }
+
+  /** Whether a node has this shard on behalf of another store. */
+  public boolean isMirror(String node) {
+    return followers.stream()
+        .anyMatch(follower -> follower.hostStore() != store && follower.node().equals(node));
   }
 
   /** Voters, then followers. */

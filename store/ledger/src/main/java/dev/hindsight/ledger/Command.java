@@ -1,13 +1,15 @@
 package dev.hindsight.ledger;
 
+import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.WriteId;
-import dev.hindsight.core.Decoder;
-import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.log.Lineage;
+import dev.hindsight.ledger.log.Position;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,7 @@ public sealed interface Command {
    * Outcome.Refused}. After a refusal for stale holders the same id may be sent with new ones.
    *
    * @param epoch of the layout by which the write was split and staged
-   * @param holders none for an {@linkplain #isUnstaged unstaged} write, which may also give {@link
+   * @param holders none for an {@linkplain #isUnstaged unstaged} write, which mostly gives {@link
    *     Outcome.Delivered}
    * @param reads what must not have changed, for a conditional update
    * @param idempotencyKey the client's key, then optionally a space and a fingerprint of the
@@ -67,18 +69,12 @@ public sealed interface Command {
   }
 
   /**
-   * A commit as versions before the limit on the catalog's bytes logged it. It is exempt, or
-   * replaying their log could refuse what they acknowledged.
-   */
-  record EarlierCommit(Commit commit) implements Command {}
-
-  /**
    * Gives what a commit with this key would give if the key is known, else {@link Outcome.Done}.
    */
   record Recall(String idempotencyKey) implements Command {}
 
   /**
-   * Settles a write whose outcome is unknown: {@link Outcome.Committed} if it has committed, else a
+   * Decides a write whose outcome is unknown: {@link Outcome.Committed} if it has committed, else a
    * refusal as {@code ABORTED}, after which it never will (or {@code EXPIRED}).
    */
   record Abort(WriteId id) implements Command {}
@@ -93,138 +89,89 @@ public sealed interface Command {
 
   /**
    * Reports that a replica has durably applied its shard's commits up to a version, and no longer
-   * needs their records. Refused as {@code STALE_HOLDERS} if the incarnation is over. Each report
-   * is a Raft write: send about one a second at most, and none when nothing changed.
+   * needs their records. Refused as {@code STALE_HOLDERS} if the incarnation is over.
    */
   record Applied(Holder replica, long version) implements Command {}
 
   /**
    * Changes the layout or a setting. Gives {@link Outcome.Committed}, or a refusal as {@code
-   * INVALID} or {@code NOT_SETTLED}.
+   * INVALID}, {@code NOT_SETTLED} or {@code KEEPERS_CHANGING}.
    */
   record Amend(WriteId id, Change change) implements Command {}
 
   /**
-   * Gives {@link Outcome.Done} if a majority of every shard but this one has reported applying its
-   * commits from one version through another, and else a refusal as {@code NOT_SETTLED}.
+   * Gives {@link Outcome.Done} once a store holds all that was executed before, and else {@link
+   * Outcome.Unheld}. A replica asks before it deletes anything on the ledger's word.
    */
-  record Settled(int shard, long from, long through) implements Command {}
-
-  /** Lets time pass, so that the floor rises. The leader sends one every ten seconds. */
-  record Tick() implements Command {}
-
-  /** Gives a new ledger its first layout, and does nothing to an old one. Members send it. */
-  record Open(Layout layout) implements Command {}
-
-  /**
-   * Begins an {@linkplain Eras era}, once for each name. The leader sends it after a cold start.
-   */
-  record Begin(long era) implements Command {}
-
-  /**
-   * Skips the versions that a replica which missed the roll call may have, unless the era is over
-   * or has given one out. Members send it.
-   */
-  record Skip(long era) implements Command {}
-
-  /** If the node knows more than the ledger does, the ledger stops until it is rebuilt. */
-  record Objection(String node, Testimony testimony) implements Command {}
-
-  /**
-   * Goes on from a log that may lack commits, in a new era. Only an operator sends it.
-   *
-   * @param waived the names of stores that are not waited for: see {@link Waivers}
-   */
-  record Resume(long era, List<String> waived) implements Command {}
-
-  /**
-   * Holds the staged writes that a waived store may have committed, before their shards go on.
-   * Members send it.
-   *
-   * @param readmitted the mask of the waived stores that have confirmed the ledger, whose waivers
-   *     end
-   */
-  record Proceed(long readmitted, List<Hold> holds) implements Command {}
-
-  /** The end of a waiver, as format 4 logged it. */
-  record Readmit(int store) implements Command {}
+  record Barrier(int store) implements Command {}
 
   /**
    * Takes over the keys of a {@link KeyTable}, whose writes have been restored. It takes a version.
    */
   record Remember(byte[] keys) implements Command {}
 
-  /** Says, by shard, a commit that a majority of its voters has synced. Writers send it. */
-  record Confirmed(Map<Integer, Long> commits) implements Command {}
+  /**
+   * An operator's decision on a fenced store. Gives {@link Outcome.Committed} or a refusal.
+   *
+   * @param logs the fenced logs that were looked at. Their entries fence the store no more
+   * @param replace true gives the store new, empty shards, and ends the fence with the next write
+   *     that replaces all of it. False ends it at once, without the writes that were left behind
+   */
+  record Salvage(WriteId id, int store, List<Lineage> logs, boolean replace) implements Command {}
+
+  // The others are the members' own.
+
+  /** Lets time pass, so that the floor rises. The leader sends one every ten seconds. */
+  record Tick() implements Command {}
+
+  /** The first entry of an era, which a cold start makes. */
+  record Begin(long era, @Nullable Fork fork) implements Command {}
 
   /**
-   * Goes on with what the replicas know, after commits were lost. Only an operator sends it.
+   * What a forced start changes.
    *
-   * @param nonce random, so that it takes effect once
-   * @param layout the newest that any replica knows; taken if it is newer than the ledger's
-   * @param contents a superset of the graphs, predicates and namespaces that lost commits added,
-   *     with the counts of all that replicas hold
-   * @param settings if there are any, they take the place of all the ledger's
-   * @param keys of commits that may have been lost, oldest first
-   * @param renewal null in the logs of format 3 and before
+   * @param roster the stores by which it settles, and all before it
+   * @param waived by store, each set of keepers that must be heard before it rejoins
+   * @param settings they take the place of those that a lost entry may have changed
    */
-  record Restore(
-      long nonce,
-      Layout layout,
-      List<Tail> tails,
-      CommitRecord contents,
-      List<Change.Setting> settings,
-      List<UsedKey> keys,
-      @Nullable Renewal renewal)
-      implements Command {}
+  record Fork(
+      Ancestry ancestry,
+      Roster roster,
+      Map<Integer, List<List<String>>> waived,
+      List<Change.Setting> settings) {}
+
+  /** A node that is to become a keeper has the whole log. */
+  record CaughtUp(String node) implements Command {}
+
+  /** A store's old and new keepers hold the entry at this index, which changed them. */
+  record HandedOver(int store, long index) implements Command {}
+
+  /** A waived store has been sealed and heard, and counts again. */
+  record Rejoin(int store) implements Command {}
 
   /**
-   * How a rebuilt ledger begins.
+   * Takes a store out of service.
    *
-   * @param mark its era and its least version. The replicas have noted it, so no later rebuild
-   *     comes to the same versions
-   * @param keys those of a {@link KeyTable}
-   * @param drops by shard, the version that dropped it, where that is known
-   * @param epoch of the layout in the newest dossier, or 0 in the logs of format 5 and before. A
-   *     rebuild skips it, so it tells a surviving log that has missed one
+   * @param lost one of its entries that this history lacks, or none if its keepers are empty
+   * @param minority whether replacing a minority of its keepers would end that
    */
-  record Renewal(
-      Mark mark, Map<Integer, Long> drops, List<String> waived, byte[] keys, long epoch) {
-    public Renewal(Mark mark, Map<Integer, Long> drops, List<String> waived, byte[] keys) {
-      this(mark, drops, waived, keys, 0);
-    }
+  record Fence(int store, Position lost, boolean minority) implements Command {}
+
+  /** The mask of the stores whose data, homes or nodes it may change. */
+  default long stores(Layout layout) {
+    return switch (this) {
+      case Commit commit -> layout.storesOf(commit.record.shards()) | commit.record.homeStores();
+      case Amend(_, LayoutChange change) -> change.stores(layout);
+      case Barrier(int store) -> 1L << store;
+      case Salvage salvage -> 1L << salvage.store;
+      default -> 0;
+    };
   }
 
-  /**
-   * A slice of an encoded {@link Restore}, which may be too long for one command. They are sent in
-   * order, and only the last has an effect.
-   */
-  record RestorePart(long nonce, int index, boolean last, byte[] bytes) implements Command {}
-
-  /**
-   * An idempotency key as in {@link Commit}, and the version that its write got.
-   *
-   * @param stores the mask of those that the write is known to have changed
-   */
-  record UsedKey(String key, long version, long stores) {
-    public UsedKey(String key, long version) {
-      this(key, version, 0);
-    }
-
-    public void encode(Encoder out) {
-      out.string(key).number(version).fixed(stores);
-    }
-
-    public static UsedKey decode(Decoder in) {
-      return new UsedKey(in.string(), in.number(), in.fixed());
-    }
-
-    /** As formats before 5 have it. */
-    public static UsedKey decodeBare(Decoder in) {
-      return new UsedKey(in.string(), in.number());
-    }
+  /** Whether it may change the {@link Roster}. */
+  default boolean reconfigures() {
+    return this instanceof Amend(_, LayoutChange _)
+        || this instanceof Begin
+        || this instanceof Rejoin;
   }
-
-  /** The end of a shard's history as its replicas know it: a version applied, then more commits. */
-  record Tail(int shard, long base, List<ShardCommits.Link> links) {}
 }

@@ -3,11 +3,7 @@ package dev.hindsight.ledger;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
-import dev.hindsight.catalog.WriteId;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.HindsightException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,11 +40,6 @@ public interface LedgerClient extends AutoCloseable {
     return CompletableFuture.completedFuture(true);
   }
 
-  /** Like {@link #submit}, for a command that may wait some milliseconds to share a Raft entry. */
-  default CompletableFuture<Outcome> submitPatiently(Command command) {
-    return submit(command);
-  }
-
   /**
    * A shard's commits after a version. If there are none and the layout's epoch is at most {@code
    * knownEpoch}, it may wait up to {@code waitMillis} for either to change.
@@ -62,39 +53,18 @@ public interface LedgerClient extends AutoCloseable {
    */
   CompletableFuture<Layout> layout(long knownEpoch, long waitMillis);
 
-  /** What a replica node keeps for the ledger. The member also weighs the node's testimony. */
-  CompletableFuture<Dossier> dossier(Dossier.Request request);
-
   /** The idempotency keys of the writes up to a version, as a {@link KeyTable} has them. */
   CompletableFuture<byte[]> keys(long version);
 
   /** Changes are heard as snapshots bring them, so an idle process hears nothing. */
   void listen(CommitListener listener);
 
-  /** Changes the layout or a setting, and gives the new version. A refusal is a failure. */
+  /**
+   * Changes the layout or a setting, and gives the new version. A refusal is a failure. It waits
+   * some seconds for stores that are down, and for new keepers to get the log.
+   */
   default CompletableFuture<Long> amend(Change change) {
-    return snapshot()
-        .thenCompose(
-            catalog -> {
-              // A waiver that begins after this snapshot has the id expire.
-              Waivers.requireAllowed(catalog, change);
-              return submit(
-                  new Command.Amend(
-                      new WriteId(catalog.version(), ThreadLocalRandom.current().nextLong(), 0),
-                      change));
-            })
-        .thenApply(
-            outcome -> {
-              if (outcome instanceof Outcome.Refused(Outcome.Reason reason, String message)) {
-                throw new HindsightException(
-                    reason == Outcome.Reason.INVALID ? ErrorCode.BAD_REQUEST : ErrorCode.NOT_READY,
-                    message);
-              }
-              if (outcome instanceof Outcome.Unwitnessed unsafe) {
-                throw new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN, unsafe.message());
-              }
-              return ((Outcome.Committed) outcome).version();
-            });
+    return new Amendment(this, change).run();
   }
 
   @Override

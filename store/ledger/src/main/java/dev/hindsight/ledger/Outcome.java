@@ -1,24 +1,25 @@
 package dev.hindsight.ledger;
 
+import dev.hindsight.catalog.History;
 import java.util.List;
 
 /** The ledger's definite answer to a {@link Command}. */
 public sealed interface Outcome {
   /**
-   * The write has this version.
+   * The write has this version. It may be acknowledged once its shards have confirmed it.
    *
    * @param previous for each of the record's shards, in order, the commit before this one. Empty if
-   *     the id had already committed: replicas then pull the links themselves
+   *     the id had already committed
    */
   record Committed(long version, List<Long> previous) implements Outcome {}
 
-  /** The write has this version, and a majority of each of its shards has synced that. */
+  /** The write has this version, its stores hold it, and a majority of each shard has synced it. */
   record Delivered(long version) implements Outcome {}
 
   /**
    * Another write with the same idempotency key has this version. This one will never commit.
    *
-   * @param unconfirmedShards those of its shards of which no majority has reported applying it
+   * @param unconfirmedShards those of its shards that must confirm it before it is acknowledged
    */
   record Duplicate(long version, List<Integer> unconfirmedShards) implements Outcome {
     public Duplicate(long version) {
@@ -29,18 +30,12 @@ public sealed interface Outcome {
   /**
    * The replica must apply its shard's commits up to {@code lastCommit} before it answers.
    *
-   * @param floor a gateway's word on a version below this may stem from a ledger that was lost
-   *     since
+   * @param history the only one that this life may serve. A forced start ends it
    */
-  record Incarnation(long incarnation, long lastCommit, long floor) implements Outcome {}
+  record Incarnation(long incarnation, long lastCommit, History history) implements Outcome {}
 
-  /** It has this version, but no store could note that, or not the one that it concerns. */
-  record Unwitnessed(long version) implements Outcome {
-    public String message() {
-      return "it is in force as version %d, but not yet safe without the ledger: no store answers that could note it, or not the one that it concerns"
-          .formatted(version);
-    }
-  }
+  /** It is in force, but a store that it names does not hold it yet. It may be sent again. */
+  record Unheld(String message) implements Outcome {}
 
   record Done() implements Outcome {}
 
@@ -67,8 +62,15 @@ public sealed interface Outcome {
      * has forgotten whether it did. A client gives this only if it knows that it did not.
      */
     EXPIRED,
-    /** Too few of the new voters hold the shard's commits yet. Try again soon. */
+    /** A shard is behind, or its store is out of service. Try again later. */
     NOT_SETTLED,
-    INVALID
+    INVALID,
+    /**
+     * It was not even proposed, since a store that it needs is down, or over half of all. A client
+     * gives this only if no other copy of it can have been taken.
+     */
+    UNAVAILABLE,
+    /** The new keepers are being sent the log, or the store's last change is still under way. */
+    KEEPERS_CHANGING
   }
 }

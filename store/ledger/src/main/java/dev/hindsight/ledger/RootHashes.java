@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  */
 public final class RootHashes {
   private static final String ISSUED = "issued-root/v1/";
-  private static final String REVOKED = Dossier.LASTING_PREFIX + "v1/";
+  private static final String REVOKED = LastingSettings.REVOKED_PREFIX + "v1/";
 
   private RootHashes() {}
 
@@ -39,8 +39,8 @@ public final class RootHashes {
         .filter(hash -> !isRevoked(hash, catalog));
   }
 
-  /** A setting as a {@link Dossier} keeps it for a rebuild, which revokes every issued token. */
-  static Change.Setting afterRebuild(Change.Setting setting) {
+  /** A setting after a forced start, which revokes every issued token. */
+  static Change.Setting afterForcedStart(Change.Setting setting) {
     return setting.key().startsWith(ISSUED)
         ? revoking(setting.key().substring(ISSUED.length()))
         : setting;

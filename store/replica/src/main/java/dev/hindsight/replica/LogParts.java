@@ -1,5 +1,7 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.core.RecordFile;
+
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Folders;
 import java.io.IOException;
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The files of a staging log, oldest first, and what each is needed for. For one thread. */
 final class LogParts implements AutoCloseable {
-  static final long KEPT_BYTES = 16 << 20;
+  static final RecordFile.Format FORMAT = new RecordFile.Format("hindsight staging log", 4);
+static final long KEPT_BYTES = 16 << 20;
 
   private static final int PART_BYTES = 2 << 20;
   private static final int MAX_PARTS = 64;
@@ -40,7 +43,7 @@ final class LogParts implements AutoCloseable {
 
   private record Position(long part, int offset) {}
 
-  private record Stored(Part part, StagingFile file) {}
+  private record Stored(Part part, RecordFile file) {}
 
   private final Path folder;
   private final TreeMap<Long, Stored> parts = new TreeMap<>();
@@ -63,8 +66,8 @@ final class LogParts implements AutoCloseable {
         if (name.matches("\\d{12}\\.log")) {
           lastNumber = Long.parseLong(name.substring(0, 12));
           Part part = new Part(lastNumber);
-          StagingFile file =
-              StagingFile.replay(
+          RecordFile file =
+              RecordFile.replay(FORMAT, 
                   path,
                   (offset, payload) -> {
                     LogEntry entry = LogEntry.decode(payload);
@@ -88,7 +91,7 @@ final class LogParts implements AutoCloseable {
     if (target == null || target.file().length() >= PART_BYTES) {
       Part part = new Part(++lastNumber);
       target =
-          new Stored(part, StagingFile.create(folder.resolve("%012d.log".formatted(part.number))));
+          new Stored(part, RecordFile.create(FORMAT, folder.resolve("%012d.log".formatted(part.number))));
       parts.put(part.number, target);
     }
     int offset = target.file().length();
@@ -104,7 +107,7 @@ final class LogParts implements AutoCloseable {
     writing = target;
     for (Encoded encoded : entries) {
       note(target.part(), offset, encoded.entry());
-      offset += StagingFile.framedLength(encoded.payload());
+      offset += RecordFile.framedLength(encoded.payload());
     }
   }
 

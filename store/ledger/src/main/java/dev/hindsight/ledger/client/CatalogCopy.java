@@ -6,8 +6,6 @@ import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.ledger.CommitListener;
-import dev.hindsight.ledger.Eras;
-import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.protocol.Feed;
 import dev.hindsight.ledger.protocol.Introduction;
 import dev.hindsight.ledger.protocol.News;
@@ -37,10 +35,10 @@ public final class CatalogCopy {
     return current == null ? -1 : current.version();
   }
 
-  /** How far it has got, and in which history. */
-  Mark mark() {
+  /** 0 before the first catalog. */
+  long era() {
     Catalog current = catalog;
-    return current == null ? Mark.NONE : new Mark(Eras.of(current).current(), current.version());
+    return current == null ? 0 : current.history().era();
   }
 
   /** Reads the start of a reply, and says whether the rest may be followed. */
@@ -50,9 +48,8 @@ public final class CatalogCopy {
     return current == null || sender.agreesWith(current);
   }
 
-  /** The same version may come under another name, since a first era takes none. */
   boolean wants(long version) {
-    return version >= version();
+    return version > version();
   }
 
   public News after(long version) {
@@ -67,8 +64,7 @@ public final class CatalogCopy {
   }
 
   synchronized void jumpTo(Catalog whole) {
-    if (whole.version() > version()
-        || (whole.version() == version() && Eras.of(whole).current() != mark().era())) {
+    if (wants(whole.version())) {
       feed.skipTo(whole.version());
       listeners.forEach(listener -> tell(listener, null, whole));
       catalog = whole;

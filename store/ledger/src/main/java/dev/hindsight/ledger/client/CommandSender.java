@@ -9,7 +9,8 @@ import dev.hindsight.ledger.NoMajority;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Limits;
-import dev.hindsight.ledger.protocol.Receipt;
+import dev.hindsight.ledger.protocol.Scheduler;
+import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Network;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,7 +38,7 @@ public final class CommandSender {
   private static final int MAX_OPEN_BUNCHES = 4;
   private static final int MAX_COMMANDS = 20_000;
   private static final long MAX_BYTES = 64 << 20;
-  private static final long PATIENT_GAP_MICROS = 8_000;
+
   private static final long TICK_MILLIS = 50;
   private static final int OVERDUE_TICKS = 3;
   private static final int LOST_TICKS = 20;
@@ -60,14 +61,14 @@ public final class CommandSender {
 
   private static final class Parcel extends CompletableFuture<Outcome> {
     final byte[] command;
-    final boolean patient;
+
     final long lastTick;
     final List<CommandTarget> openAt = new ArrayList<>(1);
     boolean queued;
     boolean unanswered;
 
-    Parcel(byte[] command, boolean patient, long lastTick) {
-      this.patient = patient;
+    Parcel(byte[] command, long lastTick) {
+
       this.command = command;
       this.lastTick = lastTick;
     }
@@ -130,22 +131,24 @@ public final class CommandSender {
     search =
         new RouteSearch(
             routes, relays, asked -> call(asked, asked.begin(LedgerRequest.SUBMIT)), this::found);
-    sentMicros = home.nowMicros() - Math.max(gapMicros, PATIENT_GAP_MICROS);
+    sentMicros = home.nowMicros() - gapMicros;
   }
 
-  static boolean hasExpired(Outcome outcome) {
-    return outcome instanceof Outcome.Refused refused && refused.reason() == Outcome.Reason.EXPIRED;
+  /** Whether a refusal says nothing of other copies of its command. */
+  static boolean isUndecided(Outcome outcome) {
+    return outcome instanceof Outcome.Refused(Outcome.Reason reason, _)
+        && (reason == Outcome.Reason.EXPIRED || reason == Outcome.Reason.UNAVAILABLE);
   }
 
   /** Takes an encoded command. It fails as {@link LedgerClient#submit} does. */
-  public CompletableFuture<Outcome> send(byte[] command, boolean patient) {
+  public CompletableFuture<Outcome> send(byte[] command) {
     if (commands >= MAX_COMMANDS || bytes >= MAX_BYTES) {
       return CompletableFuture.failedFuture(
           new HindsightException(
               ErrorCode.OVERLOADED,
               network.self() + " has too many writes waiting for the ledger"));
     }
-    Parcel parcel = new Parcel(command, patient, ticks + limitMillis / TICK_MILLIS);
+    Parcel parcel = new Parcel(command, ticks + limitMillis / TICK_MILLIS);
     commands++;
     bytes += command.length;
     byAge.add(parcel);
@@ -191,8 +194,8 @@ public final class CommandSender {
       return;
     }
     departing = true;
-    long gap = queue.element().patient ? Math.max(gapMicros, PATIENT_GAP_MICROS) : gapMicros;
-    home.after(Math.max(0, sentMicros + gap - home.nowMicros()), this::depart);
+
+    home.after(Math.max(0, sentMicros + gapMicros - home.nowMicros()), this::depart);
   }
 
   private void depart() {
@@ -203,11 +206,7 @@ public final class CommandSender {
             >= MAX_OPEN_BUNCHES) {
       return;
     }
-    Encoder request =
-        to.begin(
-            queue.stream().allMatch(parcel -> parcel.patient)
-                ? LedgerRequest.SUBMIT_PATIENTLY
-                : LedgerRequest.SUBMIT);
+    Encoder request = to.begin(LedgerRequest.SUBMIT);
     List<Parcel> parcels = new ArrayList<>();
     while (!queue.isEmpty()
         && (parcels.isEmpty()
@@ -239,7 +238,7 @@ public final class CommandSender {
 
   private static List<Outcome> outcomes(Decoder reply, int count) {
     try {
-      return Stream.generate(() -> Receipt.decode(reply).outcome()).limit(count).toList();
+      return Stream.generate(() -> Codec.outcome(reply)).limit(count).toList();
     } catch (HindsightException unreadable) {
       throw new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN, unreadable.getMessage());
     }
@@ -278,8 +277,8 @@ public final class CommandSender {
   }
 
   private void answer(Parcel parcel, Outcome outcome) {
-    if (hasExpired(outcome) && parcel.mayBeTaken()) {
-      // The ledger has forgotten whether another copy committed.
+    if (isUndecided(outcome) && parcel.mayBeTaken()) {
+
       fail(
           parcel,
           new HindsightException(

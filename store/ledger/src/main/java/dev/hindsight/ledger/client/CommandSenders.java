@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
+import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.wire.Network;
 import java.util.List;
 import java.util.Map;

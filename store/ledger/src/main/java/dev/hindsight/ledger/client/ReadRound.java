@@ -6,13 +6,10 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.Testimony;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.News;
-import dev.hindsight.ledger.state.Codec;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -62,7 +59,7 @@ final class ReadRound {
   private final Map<String, Long> known = new HashMap<>();
   private final Set<String> awaited = new HashSet<>();
 
-  /** The members that wait for a store to confirm the ledger. */
+  /** The members that wait to hear a store. */
   private final Set<String> unconfirmed = new HashSet<>();
 
   private long target = Long.MAX_VALUE;
@@ -70,7 +67,7 @@ final class ReadRound {
   private @Nullable Catalog chosen;
   private @Nullable Future<?> timer;
   private boolean askedAll;
-  private boolean objected;
+
   private String lastFailure = "no reply in time";
 
   ReadRound(
@@ -126,11 +123,7 @@ final class ReadRound {
     byte[] request =
         writeBack
             .encode(
-                LedgerRequest.READ
-                    .begin()
-                    .fixed(readerId)
-                    .signed(copy.version())
-                    .fixed(copy.mark().era()))
+                LedgerRequest.READ.begin().fixed(readerId).signed(copy.version()).fixed(copy.era()))
             .toBytes();
     members
         .call(member, request, CALL_TIMEOUT_MILLIS)
@@ -160,28 +153,12 @@ final class ReadRound {
     }
   }
 
-  /**
-   * Only the leader takes it, and it decides whether the ledger or just that member has lost
-   * anything.
-   */
-  private void object(String member) {
-    if (!objected) {
-      objected = true;
-      Command objection = new Command.Objection(members.self(), new Testimony(0, copy.mark()));
-      byte[] request = Codec.command(LedgerRequest.SUBMIT.begin(), objection).toBytes();
-      members.names().forEach(each -> members.call(each, request, CALL_TIMEOUT_MILLIS));
-    }
-    failed(
-        member,
-        new HindsightException(
-            ErrorCode.NOT_READY,
-            "it has lost commits that this node has seen, and needs a rebuild"));
-  }
-
   private void answered(String member, Decoder reply) {
     paceNanos = Math.max(paceNanos, reply.number());
     if (!copy.accepts(reply)) {
-      object(member);
+      failed(
+          member,
+          new HindsightException(ErrorCode.NOT_READY, "it lacks commits that this node has seen"));
       return;
     }
     News news = News.decode(reply);
@@ -195,7 +172,7 @@ final class ReadRound {
       if (highest >= returnedBefore) {
         target = highest;
       } else {
-        lastFailure = "it has gone back to version " + highest + ", and needs a rebuild";
+        lastFailure = "it has gone back to version " + highest;
       }
     }
     if (chosen == null && copy.version() >= target) {

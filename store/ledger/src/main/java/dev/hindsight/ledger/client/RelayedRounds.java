@@ -62,7 +62,7 @@ final class RelayedRounds {
             .fixed(readerId)
             .signed(copy.version())
             .bool(overlaps)
-            .fixed(copy.mark().era())
+            .fixed(copy.era())
             .toBytes();
     long confirmedBefore = confirmed.get();
     return relays

@@ -1,6 +1,7 @@
 package dev.hindsight.ledger.client;
 
 import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.util.Comparator;

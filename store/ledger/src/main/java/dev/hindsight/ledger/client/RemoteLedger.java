@@ -8,7 +8,6 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.CommitListener;
-import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
@@ -18,6 +17,7 @@ import dev.hindsight.ledger.protocol.Limits;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.Pacer;
+import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Network;
 import java.util.List;
@@ -31,13 +31,10 @@ public final class RemoteLedger implements LedgerClient {
 
   private static final long SUBMIT_LIMIT_MILLIS = 6_000;
   private static final long SYNC_QUESTION_MILLIS = 1_000;
-  private static final long DOSSIER_PATIENCE_MILLIS = 500;
+  private static final long KEYS_PATIENCE_MILLIS = 500;
   private static final long BUNCH_GAP_MICROS = 1_000;
 
   private final MemberCalls quickestFirst;
-
-  /** Mostly the leader alone has applied what a dossier is asked for. */
-  private final MemberCalls leaderFirst;
 
   private final CatalogCopy copy = new CatalogCopy();
   private final Snapshots snapshots;
@@ -62,7 +59,7 @@ public final class RemoteLedger implements LedgerClient {
 
   private RemoteLedger(Network network, List<String> members, List<String> relays) {
     quickestFirst = new MemberCalls(network, members);
-    leaderFirst = new MemberCalls(network, members);
+
     MemberCalls readers = new MemberCalls(network, members);
     this.relays = new Relays(network, new Scheduler.Loop(LoopTimers.current()), relays);
     snapshots = new Snapshots(readers, copy, this.relays, Pacer.newReaderId(false));
@@ -83,16 +80,6 @@ public final class RemoteLedger implements LedgerClient {
   @Override
   public @Nullable Catalog latest() {
     return snapshots.latest();
-  }
-
-  @Override
-  public CompletableFuture<Outcome> submit(Command command) {
-    return submit(command, false);
-  }
-
-  @Override
-  public CompletableFuture<Outcome> submitPatiently(Command command) {
-    return submit(command, true);
   }
 
   /** A node that has taken no snapshot has no use for the catalog that one brings. */
@@ -117,14 +104,14 @@ public final class RemoteLedger implements LedgerClient {
     AtomicInteger unable = new AtomicInteger();
     byte[] question = LedgerRequest.CAN_SYNC.begin().toBytes();
     CompletableFuture.allOf(
-            leaderFirst.names().stream()
-                .map(member -> leaderFirst.call(member, question, SYNC_QUESTION_MILLIS))
+            quickestFirst.names().stream()
+                .map(member -> quickestFirst.call(member, question, SYNC_QUESTION_MILLIS))
                 .map(
                     reply ->
                         reply.thenAccept(
                             bytes -> {
                               (new Decoder(bytes).bool() ? able : unable).incrementAndGet();
-                              if (able.get() >= leaderFirst.majority()) {
+                              if (able.get() >= quickestFirst.majority()) {
                                 verdict.complete(true);
                               }
                             }))
@@ -133,7 +120,8 @@ public final class RemoteLedger implements LedgerClient {
     return verdict;
   }
 
-  private CompletableFuture<Outcome> submit(Command command, boolean patient) {
+  @Override
+  public CompletableFuture<Outcome> submit(Command command) {
     byte[] encoded = Codec.command(new Encoder(), command).toBytes();
     if (encoded.length >= Limits.MAX_COMMAND_BYTES) {
       return CompletableFuture.failedFuture(
@@ -150,11 +138,11 @@ public final class RemoteLedger implements LedgerClient {
         .with(
             sender -> {
               sender.checkMajorityWith(this::checkMajority);
-              return sender.send(encoded, patient);
+              return sender.send(encoded);
             })
         .thenApply(
             outcome -> {
-              if (command instanceof Command.Abort && CommandSender.hasExpired(outcome)) {
+              if (command instanceof Command.Abort && CommandSender.isUndecided(outcome)) {
                 throw new HindsightException(
                     ErrorCode.WRITE_OUTCOME_UNKNOWN, ((Outcome.Refused) outcome).message());
               }
@@ -175,11 +163,6 @@ public final class RemoteLedger implements LedgerClient {
   }
 
   @Override
-  public CompletableFuture<Dossier> dossier(Dossier.Request request) {
-    return askMembers(request.encode(LedgerRequest.DOSSIER.begin()), Dossier::decode);
-  }
-
-  @Override
   public CompletableFuture<byte[]> keys(long version) {
     return askMembers(LedgerRequest.KEYS.begin().number(version), Decoder::bytes);
   }
@@ -188,11 +171,7 @@ public final class RemoteLedger implements LedgerClient {
     return closed
         ? stopping()
         : new AnyMemberRequest<>(
-                leaderFirst,
-                request.toBytes(),
-                DOSSIER_PATIENCE_MILLIS,
-                SUBMIT_LIMIT_MILLIS,
-                reader)
+                quickestFirst, request.toBytes(), KEYS_PATIENCE_MILLIS, SUBMIT_LIMIT_MILLIS, reader)
             .run();
   }
 

@@ -8,18 +8,17 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.ledger.leader.Announcer;
+import dev.hindsight.ledger.leader.Machine;
 import dev.hindsight.ledger.protocol.Feed;
 import dev.hindsight.ledger.protocol.Introduction;
 import dev.hindsight.ledger.protocol.Limits;
-import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Pacer;
+import dev.hindsight.ledger.protocol.Setup;
 import dev.hindsight.ledger.state.Codec;
-import dev.hindsight.ledger.state.LedgerState;
 import dev.hindsight.ledger.state.ShardHistory;
-import dev.hindsight.ledger.state.Standing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,8 +27,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -48,7 +45,8 @@ final class ReadService {
     }
   }
 
-  private final RaftMachine machine;
+  private final Setup setup;
+  private final Machine machine;
   private final Feed feed;
   private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
   private final Pacer directPacer = Pacer.ofMember();
@@ -56,7 +54,8 @@ final class ReadService {
   /** Counted apart, or gateways that had given up on relays would keep those slow. */
   private final Pacer relayPacer = Pacer.ofMember();
 
-  ReadService(RaftMachine machine) {
+  ReadService(Setup setup, Machine machine) {
+    this.setup = setup;
     this.machine = machine;
     feed = machine.feed();
     machine.onAdvance(() -> watches.forEach(this::check));
@@ -86,11 +85,12 @@ final class ReadService {
           Catalog whole = machine.catalog();
           whole.encode(feed.after(whole.version()).encode(reply).number(whole.version()));
           return reply.toBytes();
-        });
+        },
+        setup.aside());
   }
 
-  void learn(News news) {
-    feed.learn(news);
+  void learn(Decoder in) {
+    Announcer.hear(machine, in);
     watches.forEach(this::check);
   }
 
@@ -145,24 +145,10 @@ final class ReadService {
               applied.truncatedThrough(),
               applied.layoutEpoch(),
               applied.floor(),
-              applied.confirmed(),
-              applied.era(),
-              applied.gaps(),
+              Math.max(applied.held(), machine.held(state.catalog().layout().shard(shard).store())),
+              applied.history(),
               carried);
         });
-  }
-
-  /** A node is never given less than it has noted. */
-  CompletableFuture<byte[]> dossier(Dossier.Request request) {
-    // Its answer takes the place of all that the node has noted.
-    Standing applied = machine.read(LedgerState::standing);
-    if (applied.catalog().version() < request.leastVersion()
-        || applied.lacks(request.node(), request.testimony().mark())) {
-      throw new HindsightException(
-          ErrorCode.NOT_READY, "the member knows less than " + request.node());
-    }
-    return CompletableFuture.supplyAsync(
-        () -> machine.read(state -> state.dossier(request)).get().encode(new Encoder()).toBytes());
   }
 
   CompletableFuture<byte[]> keys(long version) {
@@ -171,8 +157,8 @@ final class ReadService {
           ErrorCode.NOT_READY, "the member has yet to reach version " + version);
     }
     return CompletableFuture.supplyAsync(
-        () ->
-            new Encoder().bytes(machine.read(state -> state.keysToSave()).upTo(version)).toBytes());
+        () -> new Encoder().bytes(machine.read(state -> state.keysToSave(version))).toBytes(),
+        setup.aside());
   }
 
   CompletableFuture<byte[]> layout(Decoder in) {
@@ -200,18 +186,11 @@ final class ReadService {
     }
     Watch watch = new Watch(awaited);
     watches.add(watch);
-    Future<?> timer =
-        LoopTimers.current()
-            .schedule(
-                () -> watch.complete(false),
-                Math.min(waitMillis, Limits.MAX_WAIT_MILLIS),
-                TimeUnit.MILLISECONDS);
+    setup
+        .home()
+        .after(1_000 * Math.min(waitMillis, Limits.MAX_WAIT_MILLIS), () -> watch.complete(false));
     check(watch);
-    return watch.whenComplete(
-        (_, _) -> {
-          watches.remove(watch);
-          timer.cancel(false);
-        });
+    return watch.whenComplete((_, _) -> watches.remove(watch));
   }
 
   private void check(Watch watch) {

@@ -1,43 +1,21 @@
 /**
- * One member of the Raft group. Start at {@link dev.hindsight.ledger.member.LedgerServer}. Ratis'
- * messages travel over the node's network, through a gate that keeps a suspect member from voting
- * or acknowledging.
+ * One member of the ledger, apart from Raft itself. Start at {@link
+ * dev.hindsight.ledger.member.Member}. It has no thread, clock or disk of its own, so a simulation
+ * can drive it. All but the answers to readers runs on the one thread of its {@code Setup}.
  *
- * <h2>The leader</h2>
- *
- * <ul>
- *   <li>The leader is dead, paused, cut off, or cannot write its log: The others elect a new one in
- *       about a second.
- *   <li>Its disk or network is slow, by 150 ms or more: It hands over to a quicker member, and logs
- *       a warning.
- *   <li>It dies while all disks are slow: Another is elected after a few syncs; see {@link
- *       dev.hindsight.ledger.member.SlowElection}.
- *   <li>Part of its log or its snapshot is damaged: A follower gets a new snapshot instead.
- *   <li>A node reaches only its followers: They pass that node's commands on.
- *   <li>All members are slow, or the leader is short of CPU: It stays, and writes wait.
- *   <li>Another member's disk stalls: That member goes on answering readers, and shows as {@code
- *       falling behind}.
- * </ul>
+ * <p>Stores keep the ledger's log. An entry is executed only once half of the stores hold it, and a
+ * cold start hears more than half. So what anybody has seen outlives every disk of the ledger.
  *
  * <h2>Starts</h2>
  *
  * <ul>
- *   <li>A majority without it is running: It catches up, from an empty or old folder too. A corrupt
- *       one is kept in {@code damaged/} until then.
- *   <li>No majority is running: The ledger waits for all of three members, or four of five, and
- *       resumes from the best log.
- *   <li>Its disk is full or failing: It stops voting and acknowledging, goes on answering readers,
- *       and returns once a sync succeeds.
+ *   <li>A majority without it is running: It joins their era and catches up, from any folder.
+ *   <li>No majority is running: Once all of three members answer, or four of five, one of them runs
+ *       a {@link dev.hindsight.ledger.start.ColdStart}, and they found a new era.
+ *   <li>Its disk is full or failing: It stops voting, goes on answering readers, and starts again
+ *       once a sync succeeds.
  *   <li>It was paused, for however long: It goes on. No answer depends on a clock.
- *   <li>Most members are empty or damaged: The ledger waits for an operator.
  * </ul>
- *
- * <h2>On disk</h2>
- *
- * <p>{@code raft-N/} holds Ratis' checksummed log and the last two snapshots; the number is the
- * format. A snapshot is taken every 15,000 log entries and at a clean stop, names its format and
- * ends in a CRC-32C. A member renames a folder of an older format, and leaves one of a newer
- * untouched. The log's folder is synced before an entry in a new file counts.
  */
 @NullMarked
 package dev.hindsight.ledger.member;

@@ -2,30 +2,28 @@ package dev.hindsight.ledger.protocol;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
-import dev.hindsight.ledger.Remains;
 
-/** The first byte of a message to a member or a relay. Ordinals are sent: only append. */
+/** The first byte of a message to a member, a relay or a keeper. Ordinals are sent: only append. */
 public enum LedgerRequest {
   /**
    * A reader's id, version and era, and {@link News} to write back. Gives a pace, eras and news.
    */
   READ,
-  /** {@link News} from the leader. */
+  /** The leader's era, its {@link News}, and the version that each store holds. */
   LEARN,
   /**
-   * Any number of commands, end to end. Gives a {@link Receipt} for each, or {@code NOT_READY} from
-   * all but the leader.
+   * Any number of commands, end to end. Gives an outcome for each, or {@code NOT_READY} from all
+   * but the leader.
    */
   SUBMIT,
   COMMITS,
   LAYOUT,
-  /** Whether to fence off the current term. Gives a {@link MemberStatus}. */
+  /** Gives a {@link MemberStatus}. */
   STATUS,
   /**
-   * The members to wait for, the log to keep and its new name, and a {@link Command.Resume} or
-   * {@link Command.Restore} with which to start again.
+   * An operator's {@link StartOrder}. Gives whether the start was forced, once its era is founded.
    */
-  OVERRIDE,
+  START,
   RAFT_VOTE,
   RAFT_APPEND,
   RAFT_SNAPSHOT,
@@ -33,18 +31,26 @@ public enum LedgerRequest {
   RAFT_STAND,
   /** Gives what a member tells the others about its disk and its lag. */
   HEALTH,
-  /** As {@link #SUBMIT}, for commands that may wait for others. */
-  SUBMIT_PATIENTLY,
-  /** A {@link Dossier.Request}. */
-  DOSSIER,
+  /** An era. Its leader commits an entry, and gives the index. */
+  BARRIER,
+  /** An era to which the member is sealed, and the member that has its first log. */
+  FOUND,
   /** A version. Gives the idempotency keys up to it. */
   KEYS,
-  /** A whole {@link #SUBMIT} or {@link #SUBMIT_PATIENTLY}, which any member hands to its leader. */
+  /** To a member, a whole {@link #SUBMIT} for its leader. To a keeper, commits for other nodes. */
   PASS_ON,
   /** Gives false if the member's log has failed, or its disk has not answered for seconds. */
   CAN_SYNC,
-  /** Gives the {@link Remains} of the member's log, whether or not the ledger works. */
-  REMAINS;
+  /** To a member or a keeper: an era to be sealed to, if any. Gives a report of its log. */
+  SURVEY,
+  /** To a member or a keeper. Gives a {@link LogPage}. */
+  READ_LOG,
+  /** To a keeper: entries. */
+  KEEP,
+  /** To a keeper: commits for the node's own shards. */
+  DELIVER,
+  /** To a keeper. Gives the shards that the node serves, without waiting for its disk. */
+  PING;
 
   private static final LedgerRequest[] ALL = values();
 

@@ -1,6 +1,5 @@
 package dev.hindsight.ledger.protocol;
 
-import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Fiber;
@@ -83,23 +82,16 @@ public final class MemberCalls {
     return network.call(member, Service.LEDGER, request, timeoutMillis);
   }
 
-  /** Gives null if the member does not answer. */
-  CompletableFuture<@Nullable MemberStatus> status(
-      String member, boolean fence, long timeoutMillis) {
-    return call(member, LedgerRequest.STATUS.begin().bool(fence).toBytes(), timeoutMillis)
-        .<@Nullable MemberStatus>handle(
-            (reply, failure) -> failure == null ? MemberStatus.decode(new Decoder(reply)) : null);
-  }
-
   /** Asks at once and waits. Those that do not answer are left out. */
-  public List<MemberStatus> statuses(List<String> asked, boolean fence, long timeoutMillis) {
-    List<MemberStatus> answers = new ArrayList<>();
-    for (var pending : asked.stream().map(name -> status(name, fence, timeoutMillis)).toList()) {
-      MemberStatus status = Fiber.<@Nullable MemberStatus>await(pending);
-      if (status != null) {
-        answers.add(status);
-      }
-    }
-    return answers;
+  public List<MemberStatus> statuses(List<String> asked, long timeoutMillis) {
+    return List.copyOf(
+        Fiber.await(
+                LogOwner.askAll(
+                    network,
+                    asked.stream().map(LogOwner::member),
+                    LedgerRequest.STATUS.begin(),
+                    timeoutMillis,
+                    MemberStatus::decode))
+            .values());
   }
 }

@@ -2,90 +2,76 @@ package dev.hindsight.ledger.protocol;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * What a ledger member says of itself.
  *
- * @param life random, and new at each start or repair
- * @param trusted whether it has caught up since then, and so votes
- * @param confirmed whether the replicas bear it out, so that it takes reads and writes
- * @param damaged whether it set its folder aside and has not caught up since
+ * @param life random, and new each time that it enters an era
+ * @param era the one that it is in, or 0
+ * @param votes whether it founded that era, or has caught up since it joined
+ * @param serves whether it also takes reads and writes
+ * @param able whether its disk could take a new log
  * @param leader whom it takes for the leader, or the empty string
- * @param logName the Raft history that its log belongs to
- * @param era the {@linkplain Eras era} in which its log ends
- * @param version the last that it has applied
+ * @param index of the last entry that it knows to be committed
+ * @param version the last that it has executed
  * @param state in words, for an operator
+ * @param awaitsStores whether it is only replica nodes that a cold start is waiting for
  */
 public record MemberStatus(
     String name,
     long life,
-    boolean trusted,
-    boolean confirmed,
-    boolean damaged,
+    long era,
+    boolean votes,
+    boolean serves,
+    boolean able,
     String leader,
     long term,
-    LogEnd log,
-    long logName,
-    long era,
+    long index,
     long version,
-    String state) {
-  /** How a state begins if the ledger has refused an operator's command. */
-  public static final String NOT_RESTORED = "not restored: ";
-
-  /** The last entry of a Raft log. The greater is the better log. */
-  public record LogEnd(long term, long index) implements Comparable<LogEnd> {
-    public static final LogEnd EMPTY = new LogEnd(0, -1);
-
-    @Override
-    public int compareTo(LogEnd other) {
-      return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
-    }
-  }
-
-  /** Whether it has caught up, and needs only the answers of some store's replicas. */
-  public boolean awaitsStores() {
-    return trusted && state.startsWith("waiting for store ");
-  }
-
-  /** To a member of another Raft history, this one has lost its log. */
-  public MemberStatus seenFrom(long otherLogName) {
-    return otherLogName == logName
-        ? this
-        : new MemberStatus(
-            name, life, false, false, true, "", 0, LogEnd.EMPTY, logName, 0, 0, state);
+    String state,
+    boolean awaitsStores) {
+  /** The era in which so many of them vote, or 0. */
+  public static long eraOf(Collection<MemberStatus> members, int majority) {
+    List<Long> eras = members.stream().filter(MemberStatus::votes).map(MemberStatus::era).toList();
+    return eras.stream()
+        .filter(era -> Collections.frequency(eras, era) >= majority)
+        .findAny()
+        .orElse(0L);
   }
 
   public byte[] toBytes() {
     return new Encoder()
         .string(name)
         .fixed(life)
-        .bool(trusted)
-        .bool(confirmed)
-        .bool(damaged)
+        .number(era)
+        .bool(votes)
+        .bool(serves)
+        .bool(able)
         .string(leader)
         .number(term)
-        .number(log.term)
-        .signed(log.index)
-        .fixed(logName)
-        .fixed(era)
+        .number(index)
         .number(version)
         .string(state)
+        .bool(awaitsStores)
         .toBytes();
   }
 
-  static MemberStatus decode(Decoder in) {
+  public static MemberStatus decode(Decoder in) {
     return new MemberStatus(
         in.string(),
         in.fixed(),
+        in.number(),
         in.bool(),
         in.bool(),
         in.bool(),
         in.string(),
         in.number(),
-        new LogEnd(in.number(), in.signed()),
-        in.fixed(),
-        in.fixed(),
         in.number(),
-        in.string());
+        in.number(),
+        in.string(),
+        in.bool());
   }
 }

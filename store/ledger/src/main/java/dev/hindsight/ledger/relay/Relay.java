@@ -3,11 +3,9 @@ package dev.hindsight.ledger.relay;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
-import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.client.CatalogCopy;
 import dev.hindsight.ledger.client.LookUp;
 import dev.hindsight.ledger.client.Relays;
-import dev.hindsight.ledger.client.Scheduler;
 import dev.hindsight.ledger.client.Snapshots;
 import dev.hindsight.ledger.protocol.Introduction;
 import dev.hindsight.ledger.protocol.LedgerRequest;
@@ -15,6 +13,7 @@ import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Pacer;
+import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -36,7 +35,7 @@ public final class Relay {
   private final Map<Long, Long> sentThrough = new ConcurrentHashMap<>();
 
   private final CatalogCopy copy = new CatalogCopy();
-  private final RecentLinks links = new RecentLinks();
+
   private final Pacer pacer = Pacer.ofRelay();
   private final Map<LookUp, CompletableFuture<byte[]>> passedOn = new ConcurrentHashMap<>();
   private final MemberCalls quickestFirst;
@@ -47,7 +46,6 @@ public final class Relay {
     this.above = above;
     quickestFirst = new MemberCalls(network, readers.names());
     snapshots = new Snapshots(readers, copy, above, Pacer.newReaderId(true));
-    copy.listen(links);
   }
 
   /** Serves until the network is closed. It sends nothing until it is asked. */
@@ -66,7 +64,9 @@ public final class Relay {
     return switch (kind) {
       case READ -> read(in.fixed(), in.signed(), in.bool(), in.fixed());
       case COMMITS ->
-          commits(new LookUp.OfCommits(in.natural(), in.signed(), in.signed(), in.number()));
+          passOn(
+              new LookUp.OfCommits(in.natural(), in.signed(), in.signed(), in.number()),
+              Relay::commits);
       case LAYOUT -> passOn(new LookUp.OfLayout(in.signed(), in.number()), Relay::layout);
       case STATUS -> CompletableFuture.completedFuture(new byte[0]);
       default -> throw Decoder.malformed("a relay takes no request of kind " + kind);
@@ -108,25 +108,6 @@ public final class Relay {
   }
 
   /**
-   * A replica that would wait has missed a commit, which a fresh round must hold. One that would
-   * not is polling, for what only members know.
-   */
-  private CompletableFuture<byte[]> commits(LookUp.OfCommits lookUp) {
-    Function<Decoder, byte[]> reader = reply -> bytesOf(Codec.commits(reply));
-    if (lookUp.waitMillis() == 0) {
-      return passOn(lookUp, reader);
-    }
-    return snapshots
-        .take()
-        .thenCompose(
-            _ ->
-                links
-                    .after(lookUp.shard(), lookUp.after())
-                    .map(commits -> CompletableFuture.completedFuture(bytesOf(commits)))
-                    .orElseGet(() -> passOn(lookUp, reader)));
-  }
-
-  /**
    * Equal look-ups share one request, so all nodes that wait for a new layout cost the same as one.
    */
   private CompletableFuture<byte[]> passOn(LookUp lookUp, Function<Decoder, byte[]> reader) {
@@ -149,8 +130,8 @@ public final class Relay {
     return own;
   }
 
-  private static byte[] bytesOf(ShardCommits commits) {
-    return Codec.commits(new Encoder(), commits).toBytes();
+  private static byte[] commits(Decoder reply) {
+    return Codec.commits(new Encoder(), Codec.commits(reply)).toBytes();
   }
 
   private static byte[] layout(Decoder reply) {

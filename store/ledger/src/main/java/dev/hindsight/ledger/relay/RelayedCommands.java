@@ -11,7 +11,6 @@ import dev.hindsight.ledger.client.CommandSenders;
 import dev.hindsight.ledger.client.Relays;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.MemberCalls;
-import dev.hindsight.ledger.protocol.Receipt;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Network;
 import java.util.List;
@@ -48,37 +47,34 @@ public final class RelayedCommands implements Network.Handler {
             above.used().isEmpty() ? LIMIT_MILLIS : LOWER_LIMIT_MILLIS);
   }
 
-  /**
-   * Takes and answers a {@link LedgerRequest#SUBMIT} as the leader does, but names no log entry.
-   */
+  /** Takes and answers a {@link LedgerRequest#SUBMIT} as the leader does. */
   @Override
   public CompletableFuture<byte[]> handle(byte[] request) {
     Decoder in = new Decoder(request);
     LedgerRequest kind = LedgerRequest.of(in);
-    if (kind != LedgerRequest.SUBMIT && kind != LedgerRequest.SUBMIT_PATIENTLY) {
+    if (kind != LedgerRequest.SUBMIT) {
       throw Decoder.malformed("a relay passes on only commands");
     }
     List<Command> commands = Codec.commands(in);
-    return senders.with(
-        sender -> passOn(self, sender, commands, kind == LedgerRequest.SUBMIT_PATIENTLY));
+    return senders.with(sender -> passOn(self, sender, commands));
   }
 
   public static CompletableFuture<byte[]> passOn(
-      String self, CommandSender sender, List<Command> commands, boolean patient) {
+      String self, CommandSender sender, List<Command> commands) {
     if (sender.isLost()) {
       throw new HindsightException(ErrorCode.NOT_READY, self + " finds no leader of the ledger");
     }
     List<CompletableFuture<Outcome>> sent =
         commands.stream()
-            .map(command -> sender.send(Codec.command(new Encoder(), command).toBytes(), patient))
+            .map(command -> sender.send(Codec.command(new Encoder(), command).toBytes()))
             .toList();
-    return CompletableFuture.allOf(sent.toArray(CompletableFuture<?>[]::new))
+    return Codec.outcomes(sent)
         .handle(
-            (_, failure) -> {
+            (reply, failure) -> {
               if (failure != null) {
                 throw refusal(sent, HindsightException.of(failure));
               }
-              return Receipt.toBytes(0, sent);
+              return reply;
             });
   }
 

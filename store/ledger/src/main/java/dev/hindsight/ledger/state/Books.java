@@ -1,81 +1,77 @@
 package dev.hindsight.ledger.state;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.Change;
-import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Outages;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.ledger.Hold;
-import dev.hindsight.ledger.Waivers;
+import dev.hindsight.ledger.Outcome;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 
-/** What the ledger knows, which {@link WriteRules} and {@link Recovery} change. */
+/** What the ledger knows, which its rules change. */
 final class Books {
-
   final ShardHistories shards;
   final SettledWrites settled;
   final RecentWrites recent;
   Catalog catalog;
-  Facts facts;
+  Keeping keeping;
 
-  /** The mask of {@link Waivers#in}. */
-  long waived;
+  /** Of the entry that is being executed. */
+  long index;
 
-  /** Those that are in force. */
-  List<Hold> holds;
-
-  /**
-   * No key has gained a store since this version. Such a key keeps its own version, so whoever has
-   * the keys only up to an earlier one needs them all again. It is in no snapshot.
-   */
-  long keysWidenedAt;
-
-  Books(Catalog catalog, ShardHistories shards, SettledWrites settled, RecentWrites recent) {
+  Books(
+      Catalog catalog,
+      ShardHistories shards,
+      SettledWrites settled,
+      RecentWrites recent,
+      Keeping keeping) {
     this.catalog = catalog;
     this.shards = shards;
     this.settled = settled;
     this.recent = recent;
-    facts = new Facts(catalog.version());
-    keysWidenedAt = catalog.version();
-    waived = Waivers.in(catalog);
-    holds = Hold.inForce(catalog);
-  }
-
-  void followWaivers() {
-    waived = Waivers.in(catalog);
-    holds = Hold.inForce(catalog);
-  }
-
-  Stream<Hold> holdsOn(int shard) {
-    return holds.stream().filter(hold -> hold.shard() == shard);
+    this.keeping = keeping;
   }
 
   void followLayout() {
-    followWaivers();
     shards.follow(catalog.layout());
   }
 
-  /** Keeps only the version and the settings. */
-  void forgetWrites(Layout layout) {
-    Catalog fresh =
-        Catalog.of(layout)
-            .withOnly(
-                catalog.settings().entrySet().stream()
-                    .map(setting -> new Change.Setting(setting.getKey(), setting.getValue()))
-                    .toList());
-    catalog = fresh.skippedTo(catalog.version(), Map.of());
-    shards.all.clear();
-    shards.unstaged = new UnstagedWrites();
-    settled.forgetKeys();
-    followLayout();
+  /**
+   * Changes who keeps the log. While a store is out of service, the catalog gives its shards a last
+   * commit that no replica, copy or cache can have. So a change of that needs a version of its own.
+   */
+  void keep(Consumer<Keeping.Draft> change) {
+    keeping = keeping.with(change);
+    Outages now = keeping.outages();
+    if (!now.equals(catalog.outages())) {
+      Map<Integer, Long> lastCommits = new HashMap<>();
+      for (Shard shard : catalog.layout().shards()) {
+        if (!shard.isDropped()) {
+          lastCommits.put(
+              shard.id(),
+              now.covers(shard.store()) ? catalog.version() : shards.get(shard.id()).lastCommit());
+        }
+        if (now.covers(shard.store())) {
+          shards.get(shard.id()).keepOnly(List.of());
+        }
+      }
+      catalog = catalog.with(now).skippedTo(catalog.version(), lastCommits);
+      recent.changeEverything(catalog.version());
+    }
   }
 
-  boolean isWaived(Shard shard) {
-    return !shard.isDropped() && (waived >>> shard.store() & 1) != 0;
+  long takeVersion() {
+    catalog = catalog.skippedTo(catalog.version() + 1, Map.of());
+    return catalog.version();
   }
 
-  Standing standing() {
-    return new Standing(catalog, shards.lastCommits(), waived);
+  boolean isSalvaging(int store) {
+    return keeping.fenced().get(store) == Keeping.Fencing.SALVAGING
+        && !keeping.waived().containsKey(store);
+  }
+
+  Outcome.Refused outage(Outcome.Reason reason, int store) {
+    return new Outcome.Refused(reason, catalog.outages().explain(catalog.layout().store(store)));
   }
 }

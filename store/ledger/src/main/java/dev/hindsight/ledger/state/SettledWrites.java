@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.LongUnaryOperator;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -150,41 +149,24 @@ final class SettledWrites {
     used(hash, new KeyUse(version, fingerprint(key), stores | (known == null ? 0 : known.stores)));
   }
 
-  /** Those that were used after a version, as a {@link KeyTable} has them. */
-  byte[] keysAfter(long version) {
-    return table(
-        Stream.of(restored, own)
-            .flatMap(
-                keys ->
-                    keys.reversed().entrySet().stream()
-                        .takeWhile(key -> key.getValue().version() > version)
-                        .toList()
-                        .reversed()
-                        .stream()),
-        KeyUse::marked);
-  }
-
   /** As many as a restore can keep, with no marks. Restored ones count as the older. */
-  byte[] keysToSave() {
-    int surplus = Math.max(0, restored.size() + own.size() - REMEMBERED_KEYS);
-    return table(all().skip(surplus), KeyUse::version);
+  byte[] keysToSave(long version) {
+    Encoder out = new Encoder();
+    all()
+        .skip(Math.max(0, restored.size() + own.size() - REMEMBERED_KEYS))
+        .filter(key -> key.getValue().version() <= version)
+        .forEach(
+            key ->
+                out.fixed(key.getKey().high)
+                    .fixed(key.getKey().low)
+                    .fixed(key.getValue().version())
+                    .fixed(key.getValue().fingerprint)
+                    .fixed(key.getValue().stores));
+    return out.toBytes();
   }
 
   private Stream<Map.Entry<KeyHash, KeyUse>> all() {
     return Stream.concat(restored.entrySet().stream(), own.entrySet().stream());
-  }
-
-  private static byte[] table(
-      Stream<Map.Entry<KeyHash, KeyUse>> keys, ToLongFunction<KeyUse> version) {
-    Encoder out = new Encoder();
-    keys.forEach(
-        key ->
-            out.fixed(key.getKey().high)
-                .fixed(key.getKey().low)
-                .fixed(version.applyAsLong(key.getValue()))
-                .fixed(key.getValue().fingerprint)
-                .fixed(key.getValue().stores));
-    return out.toBytes();
   }
 
   /** Adds the keys of a {@link KeyTable} that are not known, each under a version of its own. */
@@ -214,11 +196,6 @@ final class SettledWrites {
     }
   }
 
-  void forgetKeys() {
-    own.clear();
-    restored.clear();
-  }
-
   private SequencedMap<KeyHash, KeyUse> tableOf(KeyUse use) {
     return use.marked < 0 ? restored : own;
   }
@@ -237,11 +214,6 @@ final class SettledWrites {
     if (versionsAtTicks.size() > FLOOR_TICKS) {
       raiseFloor(versionsAtTicks.removeFirst());
     }
-  }
-
-  /** Raises the floor, and remembers the ids below it until it rises again. */
-  void closeBelow(long version) {
-    floor = Math.max(floor, version);
   }
 
   void raiseFloor(long version) {

@@ -5,19 +5,14 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.Eras;
-import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.ShardCommits.Link;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.LongPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One shard's untruncated commits, and which of its replicas hold them. */
@@ -28,7 +23,6 @@ public final class ShardHistory {
   static final int KEPT_FOR_STRAGGLERS = 4096;
 
   private static final int REMEMBERED_NONCES = 8;
-  private static final int REMEMBERED_GAPS = 8;
 
   /** {@code holders} are the incarnations that had staged it. */
   private record Commit(Link link, long[] holders) {
@@ -49,8 +43,7 @@ public final class ShardHistory {
 
   private final ArrayDeque<Commit> commits = new ArrayDeque<>();
   private final Map<String, Life> lives = new TreeMap<>();
-  private final Set<String> ahead = new TreeSet<>();
-  private final List<ShardCommits.Gap> gaps = new ArrayList<>();
+
   private long truncatedThrough;
   private long confirmed;
 
@@ -92,10 +85,6 @@ public final class ShardHistory {
         newestFirst.reversed().subList(0, Math.min(LINKS_PER_REPLY, newestFirst.size())));
   }
 
-  boolean includes(WriteId id) {
-    return commits.stream().anyMatch(commit -> commit.link.id().equals(id));
-  }
-
   boolean isCurrent(Command.Holder holder) {
     return holder.incarnation() != 0 && life(holder.node()).incarnation == holder.incarnation();
   }
@@ -120,13 +109,12 @@ public final class ShardHistory {
 
   void keepOnly(List<String> nodes) {
     lives.keySet().retainAll(nodes);
-    ahead.retainAll(nodes);
   }
 
   void applied(Shard shard, String node, long version) {
     Life old = life(node);
     lives.put(node, new Life(old.incarnation, Math.max(old.applied, version), old.nonces));
-    ahead.remove(node);
+
     long byMajority = appliedByMajority(shard);
     confirm(byMajority);
     long byAll = shard.nodes().stream().mapToLong(any -> life(any).applied).min().orElseThrow();
@@ -140,19 +128,6 @@ public final class ShardHistory {
   /** The last commit that a majority is known to have synced. Restarts do not lower it. */
   long confirmed() {
     return confirmed;
-  }
-
-  List<ShardCommits.Gap> gaps() {
-    return gaps;
-  }
-
-  /** Notes that the versions from the last commit through this one hold none of this shard's. */
-  void skipThrough(long version) {
-    gaps.removeIf(gap -> gap.through() >= lastCommit());
-    gaps.add(new ShardCommits.Gap(lastCommit(), version));
-    if (gaps.size() > REMEMBERED_GAPS) {
-      gaps.removeFirst();
-    }
   }
 
   void confirm(long commit) {
@@ -182,24 +157,6 @@ public final class ShardHistory {
   }
 
   /**
-   * Whether one of these versions may be a commit that only a minority has. A rebuild takes the
-   * furthest replica's word, and has no record of the commits up to it.
-   */
-  boolean mayLack(long from, long through) {
-    return Math.max(from, confirmed + 1) <= Math.min(through, truncatedThrough);
-  }
-
-  /** The replicas that last reported a commit which the ledger lacks. */
-  Set<String> ahead() {
-    return ahead;
-  }
-
-  /** Whether a majority is ahead, so that it is the ledger that is wrong and not one folder. */
-  boolean isBehind(Shard shard) {
-    return shard.voters().stream().filter(ahead::contains).count() >= shard.majority();
-  }
-
-  /**
    * Whether every commit would outlive the loss of any minority of these voters.
    *
    * @param unstaged the commits that the ledger holds, and that a majority of the shard's present
@@ -214,35 +171,6 @@ public final class ShardHistory {
         && commits.stream()
             .filter(commit -> !(majoritiesOverlap && unstaged.test(commit.link.version())))
             .allMatch(commit -> candidates.stream().filter(commit::isHeldBy).count() > minority);
-  }
-
-  /**
-   * Adds what replicas know beyond this history. That may rest on the word of a replica that was
-   * not asked this time, and so include a write that the others have yet to apply.
-   */
-  void extend(Command.Tail tail) {
-    if (tail.base() > lastCommit()) {
-      commits.clear();
-      // They may be of a history that went on without what the replicas have.
-      gaps.clear();
-      truncatedThrough = tail.base();
-    }
-    Set<WriteId> known =
-        commits.stream().map(commit -> commit.link.id()).collect(Collectors.toSet());
-    for (Link link : tail.links()) {
-      boolean included =
-          known.contains(link.id())
-              || (tail.base() < truncatedThrough
-                  && Eras.follows(truncatedThrough, link.firstVersion()));
-      if (link.version() > lastCommit() && !included) {
-        gaps.removeIf(gap -> gap.holds(link.version()));
-        if (link.isRenumbered() && !Eras.follows(link.version(), lastCommit())) {
-          // A replica that was left out may have it under its first version.
-          skipThrough(link.version() - 1);
-        }
-        append(link.version(), link.id(), List.of());
-      }
-    }
   }
 
   private Life life(String node) {

@@ -7,7 +7,6 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -72,28 +71,14 @@ final class UnstagedWrites {
     return write != null && write.shardEpoch == shard.epoch();
   }
 
-  /** Whether all of a shard's writes after a version are among these. It changes nothing. */
-  boolean isAmong(int shard, long version, Set<WriteId> ids) {
-    return shards
-        .getOrDefault(shard, new OfShard())
-        .byVersion
-        .tailMap(version, false)
-        .values()
-        .stream()
-        .allMatch(write -> ids.contains(write.id));
-  }
-
   /** The data of a shard's first writes after a version. It changes nothing. */
   Map<WriteId, byte[]> after(int shard, long version) {
-    return after(shard, version, BYTES_PER_REPLY);
-  }
 
-  Map<WriteId, byte[]> after(int shard, long version, long mostBytes) {
     Map<WriteId, byte[]> found = new HashMap<>();
     long weight = 0;
     for (Write write :
         shards.getOrDefault(shard, new OfShard()).byVersion.tailMap(version, false).values()) {
-      if (weight >= mostBytes) {
+      if (weight >= BYTES_PER_REPLY) {
         break;
       }
       found.put(write.id, write.carried);

@@ -8,26 +8,19 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.Dossier;
-import dev.hindsight.ledger.Hold;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Outcome.Reason;
 import dev.hindsight.ledger.Outcome.Refused;
-import dev.hindsight.ledger.Waivers;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Decides which writes, and which changes of the layout and the settings, get a version. Where a
- * method takes a format, it judges as the release of that format did.
- */
+/** Decides which writes, and which changes of the layout and the settings, get a version. */
 final class WriteRules {
 
   static final int MAX_SETTINGS = 32_768;
@@ -36,7 +29,10 @@ final class WriteRules {
 
   private final Books books;
 
-  WriteRules(Books books) {
+  private final Handovers handovers;
+
+  WriteRules(Books books, Handovers handovers) {
+    this.handovers = handovers;
     this.books = books;
   }
 
@@ -79,8 +75,9 @@ final class WriteRules {
       if (shard.retired() || shard.epoch() > commit.epoch()) {
         return new Refused(Reason.STALE_EPOCH, describe(shard) + " has moved");
       }
-      if (books.isWaived(shard)) {
-        return abort(record.id(), waiver(Reason.NOT_SETTLED, shard));
+      if (books.catalog.outages().covers(shard.store())
+          && !(books.isSalvaging(shard.store()) && record.empties(shard.store()))) {
+        return books.outage(Reason.NOT_SETTLED, shard.store());
       }
       holders.add(currentHolders(shard, commit.holders()));
       if (!commit.isUnstaged() && holders.getLast().size() < shard.majority()) {
@@ -120,14 +117,15 @@ final class WriteRules {
                   + (mostContentBytes >> 20)
                   + " MiB"));
     }
-    if (books.waived != 0
+    long out = books.catalog.outages().stores();
+    long stores = commit.stores(books.catalog.layout());
+    boolean salvages = out != 0 && stores != 0 && Store.idsIn(stores).allMatch(books::isSalvaging);
+    if (out != 0
+        && !salvages
         && (next.homes() != books.catalog.homes() || !commit.homeless().isEmpty())) {
-      // It may be the home of a graph that seems to have none.
-      return new Refused(
-          Reason.NOT_SETTLED,
-          Waivers.explain(books.catalog.layout().store(Long.numberOfTrailingZeros(books.waived))));
+      // That store may be the home of a graph that seems to have none.
+      return books.outage(Reason.NOT_SETTLED, Long.numberOfTrailingZeros(out));
     }
-    books.facts.weigh(record, books.catalog, next);
     advanceTo(next);
     long version = books.catalog.version();
     List<Long> previous = new ArrayList<>();
@@ -140,16 +138,11 @@ final class WriteRules {
       }
     }
     books.recent.add(version, record);
-    if (record.shards().length == 0 && !commit.idempotencyKey().isEmpty()) {
-      books.facts.keyed(version);
+    long written = next.layout().storesOf(record.shards());
+    books.settled.committed(record.id(), commit.idempotencyKey(), version, written);
+    if (salvages) {
+      books.keep(draft -> Store.idsIn(written).forEach(draft.fenced::remove));
     }
-    books.settled.committed(
-        record.id(),
-        commit.idempotencyKey(),
-        version,
-        Arrays.stream(record.shards())
-            .mapToLong(shard -> 1L << next.layout().shard(shard).store())
-            .reduce(0, (a, b) -> a | b));
     return new Outcome.Committed(version, previous);
   }
 
@@ -157,10 +150,8 @@ final class WriteRules {
    * A refused write's batches are discarded, so no late copy of it may commit, even if the reason
    * has passed. Stale holders never become current, and the id may come again with others.
    */
-  Outcome settle(Command.Commit commit, Outcome outcome, int format) {
-    return format >= 4
-            && outcome instanceof Refused refused
-            && refused.reason() != Reason.STALE_HOLDERS
+  Outcome settle(Command.Commit commit, Outcome outcome) {
+    return outcome instanceof Refused refused && refused.reason() != Reason.STALE_HOLDERS
         ? abort(commit.record().id(), refused)
         : outcome;
   }
@@ -197,11 +188,8 @@ final class WriteRules {
     return refusal;
   }
 
-  Outcome amend(WriteId id, Change change, int format) {
-    if (change.equals(Dossier.PROVE)
-        && !books.shards.areAllIn(books.shards.proofs(books.catalog), books.catalog.layout())) {
-      return abort(id, new Refused(Reason.NOT_SETTLED, "too many commits are unconfirmed"));
-    }
+  Outcome amend(WriteId id, Change change) {
+
     if (change instanceof CommitRecord) {
       return Refused.invalid("a write needs holders");
     }
@@ -215,20 +203,14 @@ final class WriteRules {
     } catch (HindsightException impossible) {
       return abort(id, Refused.invalid(impossible.getMessage()));
     }
-    int mostSettings = format >= 4 ? MAX_SETTINGS : format > 1 ? 16_384 : 1_024;
-    if (next.settings().size() > mostSettings) {
-      return abort(id, Refused.invalid("a cluster has at most " + mostSettings + " settings"));
+
+    if (next.settings().size() > MAX_SETTINGS) {
+      return abort(id, Refused.invalid("a cluster has at most " + MAX_SETTINGS + " settings"));
     }
     for (Shard old : books.catalog.layout().shards()) {
       Shard moved = next.layout().shard(old.id());
-      if (moved.epoch() != old.epoch() && books.isWaived(old)) {
-        return abort(id, waiver(Reason.INVALID, old));
-      }
-      Hold hold =
-          moved.epoch() == old.epoch() ? null : books.holdsOn(old.id()).findAny().orElse(null);
-      if (hold != null && (moved.retired() || !moved.voters().containsAll(old.voters()))) {
-        // Only its present voters have the write.
-        return abort(id, Refused.invalid(hold.refusal(books.catalog, -1).getMessage()));
+      if (moved.epoch() != old.epoch() && books.catalog.outages().covers(old.store())) {
+        return abort(id, books.outage(Reason.INVALID, old.store()));
       }
       if (moved.epoch() != old.epoch()
           && !books
@@ -245,12 +227,19 @@ final class WriteRules {
                 "too few of " + moved.voters() + " hold all of " + describe(old) + " yet"));
       }
     }
+    Refused wait = change instanceof LayoutChange ? handovers.objectTo(next.layout()) : null;
+    if (wait != null) {
+      return abort(id, wait);
+    }
     if (change instanceof LayoutChange.DropStore) {
       books.recent.changeEverything(next.version());
     }
-    books.facts.weigh(change, books.catalog, next);
+    Layout before = books.catalog.layout();
     advanceTo(next);
-    books.followLayout();
+    if (change instanceof LayoutChange) {
+      books.followLayout();
+      handovers.begin(before);
+    }
     books.settled.committed(id, "", books.catalog.version(), 0);
     return new Outcome.Committed(books.catalog.version(), List.of());
   }
@@ -263,17 +252,11 @@ final class WriteRules {
   }
 
   Outcome remember(byte[] keys) {
-    long version = books.catalog.version() + 1;
-    books.catalog = books.catalog.skippedTo(version, Map.of());
+    long version = books.takeVersion();
     // Earlier releases logged keys without the mark, and those still count as the cluster's own.
     books.settled.remember(keys, given -> given < 0 ? ~version : version);
-    books.keysWidenedAt = version;
-    books.facts.keyed(version);
-    return new Outcome.Committed(version, List.of());
-  }
 
-  private Refused waiver(Reason reason, Shard shard) {
-    return new Refused(reason, Waivers.explain(books.catalog.layout().store(shard.store())));
+    return new Outcome.Committed(version, List.of());
   }
 
   private String describe(Shard shard) {

@@ -1,0 +1,201 @@
+package dev.hindsight.core;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file of checksummed records that only grows, for one thread.
+ *
+ * <pre>
+ * file   = record* zero*      the first record holds the format's name and version
+ * record = length:int32 checksum:int32 payload      big-endian; CRC-32C of the payload
+ * </pre>
+ *
+ * <p>A file is only appended to by the run that made it. Zeros are written ahead of the records, so
+ * that most syncs change no file size and need not wait for the file system's journal.
+ */
+public final class RecordFile implements AutoCloseable {
+  /** What a file's first record says. Versions from 1 up to this one are read. */
+  public record Format(String name, int version) {
+    private byte[] header() {
+      return new Encoder().string(name).number(version).toBytes();
+    }
+  }
+
+  private static final int FRAME_BYTES = 2 * Integer.BYTES;
+  private static final int ZERO_AHEAD_BYTES = 256 << 10;
+  private static final int READ_AHEAD_BYTES = 64 << 10;
+
+  /** Receives records in order. */
+  public interface Visitor {
+    /** Returns whether to go on. */
+    boolean visit(int offset, byte[] payload);
+  }
+
+  private final Format format;
+  private final Path path;
+  private final FileChannel channel;
+  private final @Nullable Object identity;
+  private int length;
+  private int zeroedTo;
+
+  private RecordFile(Format format, Path path, FileChannel channel) throws IOException {
+    this.format = format;
+    this.path = path;
+    identity = identityOf(path);
+    this.channel = channel;
+  }
+
+  public static RecordFile create(Format format, Path path) throws IOException {
+    RecordFile file =
+        new RecordFile(
+            format,
+            path,
+            FileChannel.open(
+                path,
+                StandardOpenOption.CREATE_NEW,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE));
+    try {
+      file.append(List.of(format.header()));
+      Folders.sync(requireNonNull(path.getParent()));
+      return file;
+    } catch (IOException failure) {
+      file.delete();
+      throw failure;
+    }
+  }
+
+  /** Opens an earlier run's file, which ends before its first torn or damaged record. */
+  public static RecordFile replay(Format format, Path path, Visitor visitor) throws IOException {
+    RecordFile file = new RecordFile(format, path, FileChannel.open(path));
+    try {
+      // What a killed process wrote but never synced is about to be counted as durable.
+      file.channel.force(false);
+      file.length = file.read(0, (int) file.channel.size(), visitor);
+      return file;
+    } catch (IOException | RuntimeException failure) {
+      file.close();
+      throw failure;
+    }
+  }
+
+  public static int framedLength(byte[] payload) {
+    return FRAME_BYTES + payload.length;
+  }
+
+  /** Whether it holds no more than its header. */
+  public boolean isEmpty() {
+    return length <= framedLength(format.header());
+  }
+
+  /** The offset of the next record. */
+  public int length() {
+    return length;
+  }
+
+  /** Writes and syncs records. After a failure the file must not be appended to again. */
+  public void append(List<byte[]> payloads) throws IOException {
+    int end = length + payloads.stream().mapToInt(RecordFile::framedLength).sum();
+    int writeTo = end <= zeroedTo ? end : end + Math.min(ZERO_AHEAD_BYTES, 4096 + end);
+    ByteBuffer buffer = ByteBuffer.allocate(writeTo - length);
+    for (byte[] payload : payloads) {
+      buffer.putInt(payload.length).putInt(Checksums.of(payload, payload.length)).put(payload);
+    }
+    Folders.write(channel, buffer.array(), length);
+    channel.force(false);
+    length = end;
+    zeroedTo = Math.max(zeroedTo, writeTo);
+  }
+
+  /**
+   * Visits the records from an offset on. Fails as {@code CORRUPT} if one has been damaged.
+   *
+   * @return false if the visitor stopped it
+   */
+  public boolean scan(int from, Visitor visitor) throws IOException {
+    int end = read(from, length, visitor);
+    if (end >= 0 && end < length) {
+      throw new HindsightException(ErrorCode.CORRUPT, path + " is damaged at byte " + end);
+    }
+    return end >= 0;
+  }
+
+  /** Fails as {@code CORRUPT} if the file's name no longer leads to the file that is open. */
+  public void verifyInPlace() throws IOException {
+    if (!Files.exists(path) || !Objects.equals(identity, identityOf(path))) {
+      throw new HindsightException(ErrorCode.CORRUPT, path + " was removed or replaced");
+    }
+  }
+
+  private static @Nullable Object identityOf(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+  }
+
+  public void delete() throws IOException {
+    close();
+    Files.deleteIfExists(path);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  /** Returns where the valid records end, or -1 if the visitor stopped early. */
+  private int read(int from, int limit, Visitor visitor) throws IOException {
+    DataInputStream input =
+        new DataInputStream(
+            new BufferedInputStream(
+                Channels.newInputStream(channel.position(from)), READ_AHEAD_BYTES));
+    int offset = from;
+    try {
+      while (limit - offset > FRAME_BYTES) {
+        int size = input.readInt();
+        int expected = input.readInt();
+        if (size <= 0 || size > limit - offset - FRAME_BYTES) {
+          break;
+        }
+        byte[] payload = new byte[size];
+        input.readFully(payload);
+        if (Checksums.of(payload, payload.length) != expected) {
+          break;
+        }
+        if (offset == 0) {
+          checkFormat(new Decoder(payload));
+        } else if (!visitor.visit(offset, payload)) {
+          return -1;
+        }
+        offset += framedLength(payload);
+      }
+    } catch (EOFException cutShort) {
+      return offset;
+    }
+    return offset;
+  }
+
+  private void checkFormat(Decoder header) {
+    String name = header.string();
+    long version = header.number();
+    if (!name.equals(format.name) || version < 1 || version > format.version) {
+      throw new HindsightException(
+          ErrorCode.UNSUPPORTED,
+          "%s has format '%s' %d, but this program reads versions 1 to %d"
+              .formatted(path, name, version, format.version));
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package dev.hindsight.ledger;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import java.util.stream.Stream;
+
+/**
+ * The settings that outlive a forced start. Any other may have been tightened by an entry that is
+ * lost, and is reset.
+ */
+public final class LastingSettings {
+  /** Of the settings that say which store mirrors which. */
+  public static final String MIRROR_PREFIX = "mirror/v1/";
+
+  static final String REVOKED_PREFIX = "revoked-root/";
+
+  private LastingSettings() {}
+
+  public static Stream<Change.Setting> of(Catalog catalog) {
+    return catalog.settings().entrySet().stream()
+        .map(setting -> new Change.Setting(setting.getKey(), setting.getValue()))
+        .map(RootHashes::afterForcedStart)
+        .filter(
+            setting ->
+                Catalog.describesData(setting.key())
+                    || Stream.of(MIRROR_PREFIX, REVOKED_PREFIX)
+                        .anyMatch(setting.key()::startsWith));
+  }
+}

@@ -1,0 +1,201 @@
+package dev.hindsight.ledger.keeper;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.SealedFile;
+import dev.hindsight.ledger.log.Entry;
+import dev.hindsight.ledger.log.LogRecord;
+import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.log.Position;
+import dev.hindsight.ledger.protocol.LogPage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a keeper has on disk. Methods block; for one thread.
+ *
+ * <pre>
+ * notes      see {@link Notes}
+ * log/N/     its log: see {@link LogFolder}. The highest number counts
+ * aside/N/   logs with entries that a later one lacks. Only an operator deletes them
+ * incoming/  a log that is being copied
+ * </pre>
+ */
+final class Journal implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
+  private static final SealedFile NOTES = new SealedFile("hindsight-keeper", 1);
+
+  /** A log gets a new image once it is so many times the size of its last. */
+  private static final int BYTES_PER_IMAGE_BYTE = 5;
+
+  private final Path folder;
+  private final Path logs;
+  private final Path aside;
+  private Notes notes = Notes.NONE;
+  private @Nullable LogFolder log;
+  private long number;
+
+  Journal(Path folder) throws IOException {
+    this.folder = Folders.create(folder);
+    logs = Folders.create(folder.resolve("log"));
+    aside = Folders.create(folder.resolve("aside"));
+    NavigableSet<Long> found = numbersIn(logs);
+    if (!found.isEmpty()) {
+      number = found.removeLast();
+      log = new LogFolder(pathOf(number));
+    }
+    for (long replaced : found) {
+      setAside(replaced);
+    }
+    if (Files.exists(folder.resolve("notes"))) {
+      try {
+        notes = Notes.decode(NOTES.read(folder.resolve("notes")));
+      } catch (IOException damaged) {
+        LOG.warn("The keeper counts as empty until it has caught up: {}", damaged.getMessage());
+      }
+    }
+    Outline outline = outline();
+    if (outline != null) {
+      notes = notes.with(outline.ancestry());
+    } else if (notes.standing() == Standing.RESTARTED) {
+      note(notes.with(Standing.EMPTY));
+    }
+  }
+
+  static NavigableSet<Long> numbersIn(Path folder) throws IOException {
+    return Folders.list(folder).stream()
+        .map(path -> String.valueOf(path.getFileName()))
+        .filter(name -> name.matches("\\d{1,18}"))
+        .map(Long::valueOf)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private Path pathOf(long numbered) {
+    return logs.resolve(Long.toString(numbered));
+  }
+
+  Notes notes() {
+    return notes;
+  }
+
+  /** Being current does not outlast the process. */
+  void note(Notes next) throws IOException {
+    if (!stored(next).equals(stored(notes))) {
+      NOTES.write(folder.resolve("notes"), stored(next)::encode);
+    }
+    notes = next;
+  }
+
+  private static Notes stored(Notes notes) {
+    return notes.standing() == Standing.CURRENT ? notes.with(Standing.RESTARTED) : notes;
+  }
+
+  @Nullable Outline outline() {
+    return log == null ? null : log.outline();
+  }
+
+  Position last() {
+    return requireNonNullElse(outline(), Outline.EMPTY).last();
+  }
+
+  void append(List<Entry> entries) throws IOException {
+    requireNonNull(log)
+        .append(entries.stream().map(entry -> new LogRecord.Logged(entry).toBytes()).toList());
+  }
+
+  /** The index that a new image should reach, or 0 if the log has not outgrown its present one. */
+  long wantedImage(long leastBytes) {
+    return log == null
+            || log.bytes() < Math.max(leastBytes, BYTES_PER_IMAGE_BYTE * log.imageBytes())
+        ? 0
+        : (log.imageIndex() + 3 * last().index()) / 4;
+  }
+
+  LogPage read(LogPage.Request request) throws IOException {
+    if (log == null
+        || last().index() < request.leastIndex()
+        || (request.cursor() != 0 && request.edition() != number)) {
+      throw LogPage.gone();
+    }
+    return log.read(number, request.cursor());
+  }
+
+  /** An empty log, to be filled and then installed or closed. There is one at a time. */
+  LogFolder receive() throws IOException {
+    Folders.delete(folder.resolve("incoming"));
+    return new LogFolder(folder.resolve("incoming"));
+  }
+
+  /** Takes another log in the place of its own, in one step, and fences what that leaves behind. */
+  void install(LogFolder incoming) throws IOException {
+    LogFolder old = log;
+    Outline own = outline();
+    if (old != null
+        && own != null
+        && own.lineage().contains(requireNonNull(incoming.outline()).last())) {
+      incoming.catchUpWith(old);
+    }
+    Outline next = requireNonNull(incoming.outline());
+    long replaced = number;
+    List<Fence> fences =
+        own == null
+            ? List.of()
+            : notes.keeps().stream()
+                .flatMap(
+                    store ->
+                        own
+                            .lostIn(next, store.id())
+                            .map(lost -> new Fence(store.name(), lost, replaced))
+                            .stream())
+                .toList();
+    note(notes.fencing(Stream.concat(notes.fences().stream(), fences.stream())));
+    long unused = 1 + numbersIn(aside).stream().reduce(number, Math::max);
+    incoming.moveTo(pathOf(unused));
+    Folders.sync(logs);
+    number = unused;
+    log = incoming;
+    notes = notes.with(next.ancestry());
+    if (old != null) {
+      old.close();
+      boolean forked =
+          own != null
+              && own.ancestry().name() != next.ancestry().name()
+              && !next.lineage().contains(own.last());
+      if (forked || !fences.isEmpty()) {
+        setAside(replaced);
+      } else {
+        Folders.delete(pathOf(replaced));
+      }
+    }
+  }
+
+  private void setAside(long replaced) throws IOException {
+    Path kept = Files.move(pathOf(replaced), aside.resolve(Long.toString(replaced)));
+    LOG.warn("A log that the ledger has gone on without is kept in {}", kept);
+  }
+
+  void retire() throws IOException {
+    note(notes.with(Standing.RETIRED).keeping(List.of()));
+    close();
+    log = null;
+    Folders.delete(pathOf(number));
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (log != null) {
+      log.close();
+    }
+  }
+}

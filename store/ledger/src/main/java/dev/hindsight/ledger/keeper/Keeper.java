@@ -1,0 +1,357 @@
+package dev.hindsight.ledger.keeper;
+
+import dev.hindsight.catalog.Ancestry;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.log.Entry;
+import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.log.Position;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.LogOwner;
+import dev.hindsight.ledger.protocol.LogPage;
+import dev.hindsight.ledger.protocol.MemberStatus;
+import dev.hindsight.wire.Network;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A replica node's answers to the ledger. Its methods are for any thread. */
+public final class Keeper implements Network.Handler {
+  /** A shorter log is not worth a new image. */
+  public static final long USUAL_LOG_BYTES = 32 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+  private static final long NAMING_MILLIS = 1_000;
+
+  /** After a failure to get a new image, so many entries pass before the next try. */
+  private static final int ENTRIES_PER_TRY = 256;
+
+  private interface Work<T> {
+    T on(Journal journal) throws IOException;
+  }
+
+  private final Path folder;
+  private final Network network;
+  private final List<String> members;
+  private final Replicas replicas;
+  private final Executor disk;
+  private final RandomGenerator random;
+  private final long logBytes;
+
+  // These belong to the disk's thread.
+  private @Nullable Journal open;
+  private CompletableFuture<?> copying = CompletableFuture.completedFuture(null);
+  private long life;
+  private long restsUntilIndex;
+  private long newestWord;
+  private boolean closed;
+
+  /** Whether a majority of members have named an era since the journal was opened. */
+  private volatile boolean unmuted;
+
+  private volatile @Nullable Notes notes;
+
+  /**
+   * It opens its folder when it is first asked.
+   *
+   * @param disk runs one task at a time, which may block
+   * @param logBytes see {@link #USUAL_LOG_BYTES}
+   */
+  public Keeper(
+      Path folder,
+      Network network,
+      List<String> members,
+      Replicas replicas,
+      Executor disk,
+      RandomGenerator random,
+      long logBytes) {
+    this.folder = folder;
+    this.network = network;
+    this.members = members;
+    this.replicas = replicas;
+    this.disk = disk;
+    this.random = random;
+    this.logBytes = logBytes;
+  }
+
+  /**
+   * Null until the ledger has first called. The node's replicas serve only the history that these
+   * name, and leave the files of a fenced store untouched.
+   */
+  public @Nullable Notes notes() {
+    return notes;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> handle(byte[] request) {
+    Decoder in = new Decoder(request);
+    LedgerRequest kind = LedgerRequest.of(in);
+    return switch (kind) {
+      case KEEP -> keep(Keep.decode(in));
+      case DELIVER -> replicas.deliver(Delivery.decode(in)).thenApply(Keeper::encode);
+      case PASS_ON -> Fanout.decode(in).run(network).thenApply(Fanout::encodeAnswer);
+      case PING -> {
+        if (!replicas.diskTakesWrites()) {
+          throw notReady("cannot write to its disk");
+        }
+        yield CompletableFuture.completedFuture(encode(replicas.serving()));
+      }
+      case SURVEY -> survey(Survey.decode(in));
+      case READ_LOG -> {
+        LogPage.Request page = LogPage.Request.decode(in);
+        yield onDisk(journal -> journal.read(page).toBytes());
+      }
+      default -> throw Decoder.malformed("a keeper takes no request of kind " + kind);
+    };
+  }
+
+  private static byte[] encode(int[] shards) {
+    return new Encoder().ints(shards).toBytes();
+  }
+
+  private CompletableFuture<byte[]> survey(Survey survey) {
+    Ancestry running = survey.running();
+    return (running == null ? CompletableFuture.completedFuture(true) : awaitNaming(survey.era()))
+        .thenCompose(_ -> replicas.applied())
+        .thenCompose(
+            applied ->
+                onDisk(
+                    journal -> {
+                      if (running == null || running.covers(journal.notes().ancestry())) {
+                        journal.note(journal.notes().promising(survey.era()));
+                      }
+                      return new Report(journal.notes(), journal.outline(), applied).toBytes();
+                    }));
+  }
+
+  /** Its disk may have lost a promise, so a deposed ledger's word for its own era is not enough. */
+  private CompletableFuture<Boolean> awaitNaming(long era) {
+    if (unmuted) {
+      return CompletableFuture.completedFuture(true);
+    }
+    CompletableFuture<Boolean> named = new CompletableFuture<>();
+    AtomicInteger missing = new AtomicInteger(members.size() / 2 + 1);
+    LogOwner.askAll(
+            network,
+            members.stream().map(LogOwner::member),
+            LedgerRequest.STATUS.begin(),
+            NAMING_MILLIS,
+            status ->
+                MemberStatus.decode(status).era() == era
+                    && missing.decrementAndGet() == 0
+                    && named.complete(true))
+        .thenRun(
+            () ->
+                named.completeExceptionally(notReady("finds no majority of members in that era")));
+    return named.thenCompose(
+        _ ->
+            onDisk(
+                journal -> {
+                  journal.note(journal.notes().promising(era));
+                  unmuted = true;
+                  return true;
+                }));
+  }
+
+  private CompletableFuture<byte[]> keep(Keep keep) {
+    CompletableFuture<?> prepared = awaitNaming(keep.era());
+    if (keep.step() instanceof Keep.Refill) {
+      prepared =
+          prepared
+              .thenCompose(
+                  _ ->
+                      onDisk(
+                          journal ->
+                              obeys(journal, keep)
+                                  ? copy(journal, keep, keep.leader(), keep.committed())
+                                  : copying))
+              .thenCompose(copied -> copied);
+    }
+    return prepared.thenCompose(
+        _ ->
+            onDisk(
+                journal -> {
+                  if (obeys(journal, keep)) {
+                    obey(journal, keep);
+                  }
+                  return new Kept(life, journal.notes(), journal.last(), replicas.serving())
+                      .toBytes();
+                }));
+  }
+
+  private boolean obeys(Journal journal, Keep keep) {
+    return unmuted
+        && keep.era() >= journal.notes().promise()
+        && keep.ancestry().covers(journal.notes().ancestry());
+  }
+
+  private void obey(Journal journal, Keep keep) throws IOException {
+    Notes promised = journal.notes().promising(keep.era());
+    journal.note(journal.outline() == null ? promised.with(keep.ancestry()) : promised);
+    if (journal.notes().ancestry().name() != keep.ancestry().name()) {
+      return;
+    }
+    if (!keep.lifted().isEmpty()) {
+      journal.note(
+          journal
+              .notes()
+              .fencing(
+                  journal.notes().fences().stream()
+                      .filter(fence -> !keep.lifted().contains(fence))));
+    }
+    if (journal.outline() == null || isStale(journal.last(), keep)) {
+      return;
+    }
+    if (keep.step() instanceof Keep.Retire) {
+      journal.retire();
+      return;
+    }
+    if (keep.step() instanceof Keep.Append(Position previous, List<Entry> entries)
+        && !entries.isEmpty()
+        && previous.equals(journal.last())) {
+      journal.append(entries);
+    }
+    if (journal.last().era() == keep.era()) {
+      newestWord = keep.committed();
+      boolean caughtUp =
+          keep.life() == life && keep.fresh() > 0 && journal.last().index() >= keep.fresh();
+      Notes told = journal.notes().keeping(keep.keeps());
+      journal.note(caughtUp ? told.with(Standing.CURRENT) : told);
+      renewImage(journal, keep);
+    }
+  }
+
+  /** Whether it is from a deposed leader, or was long on its way. */
+  private boolean isStale(Position last, Keep keep) {
+    return last.era() == keep.era() && keep.committed() < Math.max(newestWord, last.index());
+  }
+
+  private void renewImage(Journal journal, Keep keep) throws IOException {
+    long wanted = journal.wantedImage(logBytes);
+    if (wanted > 0 && journal.last().index() >= restsUntilIndex) {
+      restsUntilIndex = journal.last().index() + ENTRIES_PER_TRY;
+      copy(journal, keep, members.get(random.nextInt(members.size())), wanted);
+    }
+  }
+
+  /**
+   * Fetches a member's log and installs it, unless that is under way. Entries are taken meanwhile.
+   */
+  private CompletableFuture<?> copy(Journal target, Keep keep, String member, long leastIndex)
+      throws IOException {
+    if (copying.isDone()) {
+      LogFolder incoming = target.receive();
+      copying =
+          LogPage.fetch(
+                  network,
+                  LogOwner.member(member),
+                  new LogPage.Request(LogPage.COMMITTED, 0, leastIndex),
+                  records ->
+                      onDisk(
+                          _ -> {
+                            incoming.append(records);
+                            return true;
+                          }))
+              .handle((_, failure) -> failure == null)
+              .thenCompose(
+                  whole ->
+                      onDisk(
+                          journal -> {
+                            Outline next = incoming.outline();
+                            if (whole
+                                && next != null
+                                && next.last().era() == keep.era()
+                                && obeys(journal, keep)) {
+                              install(journal, incoming);
+                            } else {
+                              incoming.close();
+                            }
+                            return true;
+                          }));
+    }
+    return copying;
+  }
+
+  /** After a failure it is not known which of the two logs counts, so the disk is read again. */
+  private void install(Journal journal, LogFolder incoming) throws IOException {
+    try {
+      newestWord = journal.last().era() == journal.notes().promise() ? newestWord : 0;
+      journal.install(incoming);
+    } catch (IOException | RuntimeException failure) {
+      incoming.close();
+      forget();
+      throw failure;
+    }
+  }
+
+  private <T> CompletableFuture<T> onDisk(Work<T> work) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return run(work);
+          } catch (IOException failure) {
+            throw notReady("cannot write the ledger's log: " + failure);
+          }
+        },
+        disk);
+  }
+
+  private <T> T run(Work<T> work) throws IOException {
+    if (closed) {
+      throw notReady("is stopping");
+    }
+    if (open == null) {
+      open = new Journal(folder);
+      life = random.nextLong();
+    }
+    Journal journal = open;
+    try {
+      return work.on(journal);
+    } catch (HindsightException failure) {
+      if (failure.code() == ErrorCode.CORRUPT) {
+        LOG.warn("The keeper starts again: {}", failure.getMessage());
+        forget();
+      }
+      throw failure;
+    } finally {
+      notes = journal.notes();
+    }
+  }
+
+  /** A repair is a start. */
+  private void forget() throws IOException {
+    unmuted = false;
+    newestWord = 0;
+    try (Journal _ = open) {
+      open = null;
+    }
+  }
+
+  private HindsightException notReady(String why) {
+    return new HindsightException(ErrorCode.NOT_READY, network.self() + " " + why);
+  }
+
+  /** Completes once nothing more is written. */
+  public CompletableFuture<?> close() {
+    return CompletableFuture.runAsync(
+        () -> {
+          closed = true;
+          try {
+            forget();
+          } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+          }
+        },
+        disk);
+  }
+}

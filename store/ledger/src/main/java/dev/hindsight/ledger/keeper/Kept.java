@@ -1,0 +1,22 @@
+package dev.hindsight.ledger.keeper;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.log.Position;
+
+/**
+ * A keeper's answer to the leader.
+ *
+ * @param life random, and new at each start
+ * @param last all of its log is synced through here. None if it has no log
+ * @param serving the shards that the node serves
+ */
+public record Kept(long life, Notes notes, Position last, int[] serving) {
+  byte[] toBytes() {
+    return last.encode(notes.encode(new Encoder().fixed(life))).ints(serving).toBytes();
+  }
+
+  public static Kept decode(Decoder in) {
+    return new Kept(in.fixed(), Notes.decode(in), Position.decode(in), in.ints());
+  }
+}

@@ -1,0 +1,63 @@
+package dev.hindsight.ledger.keeper;
+
+import dev.hindsight.catalog.Ancestry;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What a keeper remembers beside its log.
+ *
+ * @param promise it refuses every lower era
+ * @param ancestry the history that the node's replicas may serve
+ * @param keeps the stores for which it keeps the log, with the ids that they have in that log
+ */
+public record Notes(
+    long promise, Standing standing, Ancestry ancestry, List<Store> keeps, List<Fence> fences) {
+  public static final Notes NONE =
+      new Notes(0, Standing.EMPTY, Ancestry.FIRST, List.of(), List.of());
+
+  public Notes promising(long era) {
+    return new Notes(Math.max(promise, era), standing, ancestry, keeps, fences);
+  }
+
+  Notes with(Standing other) {
+    return new Notes(promise, other, ancestry, keeps, fences);
+  }
+
+  public Notes with(Ancestry other) {
+    return new Notes(promise, standing, other, keeps, fences);
+  }
+
+  Notes keeping(List<Store> stores) {
+    return new Notes(promise, standing, ancestry, stores, fences);
+  }
+
+  Notes fencing(Stream<Fence> others) {
+    return new Notes(promise, standing, ancestry, keeps, others.distinct().toList());
+  }
+
+  Encoder encode(Encoder out) {
+    return Fence.encodeAll(
+        stores(ancestry.encode(out.number(promise).number(standing.ordinal())), keeps), fences);
+  }
+
+  static Notes decode(Decoder in) {
+    return new Notes(
+        in.number(),
+        in.oneOf(Standing.values()),
+        Ancestry.decode(in),
+        stores(in),
+        Fence.decodeAll(in));
+  }
+
+  static Encoder stores(Encoder out, List<Store> stores) {
+    return out.list(stores, (_, store) -> out.number(store.id()).string(store.name()));
+  }
+
+  static List<Store> stores(Decoder in) {
+    return in.list(_ -> new Store(in.below(Store.MAX_STORES), in.string()));
+  }
+}

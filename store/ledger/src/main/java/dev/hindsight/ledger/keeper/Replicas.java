@@ -1,0 +1,22 @@
+package dev.hindsight.ledger.keeper;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** A node's shards, as its {@link Keeper} sees them. No method blocks. */
+public interface Replicas {
+  /**
+   * Has the shards apply commits. Unless they are journalled, it gives the shards that have applied
+   * and synced all of theirs, well within {@link Fanout#PATIENCE_MILLIS}.
+   */
+  CompletableFuture<int[]> deliver(Delivery delivery);
+
+  /** Those that have caught up. */
+  int[] serving();
+
+  /** False while the disk is full, failing or frozen. */
+  boolean diskTakesWrites();
+
+  /** By shard, the last commit in each folder. It must not need the ledger. */
+  CompletableFuture<Map<Integer, Long>> applied();
+}

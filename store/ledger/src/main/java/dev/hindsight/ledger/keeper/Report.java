@@ -1,0 +1,45 @@
+package dev.hindsight.ledger.keeper;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.ById;
+import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.log.Position;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to a {@link Survey}.
+ *
+ * @param log null if it has none
+ * @param applied by shard, the last commit in each of the node's folders
+ */
+public record Report(Notes notes, @Nullable Outline log, Map<Integer, Long> applied) {
+  /** The entries of a store that it has and another log lacks, whether set aside already or not. */
+  public Stream<Position> lostIn(Outline other, String store) {
+    Outline own = log;
+    Stream<Position> aside =
+        notes.fences().stream()
+            .filter(fence -> fence.store().equals(store))
+            .map(Fence::lost)
+            .filter(lost -> !other.lineage().contains(lost));
+    return own == null
+        ? aside
+        : Stream.concat(
+            aside,
+            notes.keeps().stream()
+                .filter(kept -> kept.name().equals(store))
+                .flatMap(kept -> own.lostIn(other, kept.id()).stream()));
+  }
+
+  public byte[] toBytes() {
+    Encoder out = notes.encode(new Encoder()).bool(log != null);
+    return ById.encode(log == null ? out : log.encode(out), applied, Encoder::number).toBytes();
+  }
+
+  public static Report decode(Decoder in) {
+    return new Report(
+        Notes.decode(in), in.bool() ? Outline.decode(in) : null, ById.decode(in, Decoder::number));
+  }
+}

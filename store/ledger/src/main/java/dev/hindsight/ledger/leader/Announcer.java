@@ -1,0 +1,53 @@
+package dev.hindsight.ledger.leader;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.LogOwner;
+import dev.hindsight.ledger.protocol.News;
+import dev.hindsight.ledger.protocol.Setup;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Tells the other members what has been executed, sooner than Raft does. Readers ask a majority.
+ */
+public final class Announcer {
+  private static final long ANSWER_MILLIS = 2_000;
+
+  private Announcer() {}
+
+  /**
+   * Completes once a majority knows the machine's version. Even an entry with no new version needs
+   * this: it may answer a repeat of an earlier write.
+   */
+  static CompletableFuture<Boolean> announce(Setup setup, Machine machine, long afterVersion) {
+    Encoder request =
+        machine
+            .feed()
+            .after(afterVersion)
+            .encode(LedgerRequest.LEARN.begin().number(machine.view().outline().last().era()));
+    machine.catalog().layout().stores().forEach(store -> request.number(machine.held(store.id())));
+    CompletableFuture<Boolean> known = new CompletableFuture<>();
+    AtomicInteger missing = new AtomicInteger(setup.majority() - 1);
+    if (missing.get() == 0) {
+      known.complete(true);
+    }
+    LogOwner.askAll(
+            setup.network(),
+            setup.others().stream().map(LogOwner::member),
+            request,
+            ANSWER_MILLIS,
+            _ -> missing.decrementAndGet() == 0 && known.complete(true))
+        .thenRun(() -> known.complete(false));
+    return setup.atHome(known);
+  }
+
+  /** The other end. It reads what follows the era. */
+  public static void hear(Machine machine, Decoder in) {
+    machine.feed().learn(News.decode(in));
+    for (int store = 0; in.hasMore(); store++) {
+      machine.noteHeld(store, in.number());
+    }
+  }
+}

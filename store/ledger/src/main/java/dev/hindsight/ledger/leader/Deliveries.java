@@ -1,0 +1,184 @@
+package dev.hindsight.ledger.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.Roster;
+import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.ledger.keeper.Delivery;
+import dev.hindsight.ledger.keeper.Fanout;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.LogOwner;
+import dev.hindsight.ledger.protocol.Setup;
+import dev.hindsight.wire.Service;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Streams executed commits to their replicas, in order, with one message for each node. A store's
+ * own replicas get a commit once the store holds it, and its mirrors at once. Nothing is sent
+ * twice: a replica that misses a commit finds that out from the next, and fetches it.
+ */
+final class Deliveries {
+  /** For one store that does not hold them yet. */
+  private static final int MOST_WAITING = 4_096;
+
+  private record Due(long index, Delivery.Item item) {}
+
+  /** The messages of one turn. */
+  private final class Mail {
+    final Map<String, Delivery> direct = new LinkedHashMap<>();
+    final Map<Integer, Fanout> byStore = new TreeMap<>();
+
+    void add(Shard shard, Delivery.Item item, boolean toMirrors, long history) {
+      List<String> passedOn = new ArrayList<>(0);
+      for (String node : shard.followers().isEmpty() ? shard.voters() : shard.nodes()) {
+        if (shard.isMirror(node) != toMirrors || presence.isSilent(node)) {
+          continue;
+        }
+        if (shipping.keeps(node)) {
+          direct
+              .computeIfAbsent(node, _ -> new Delivery(history, true, new ArrayList<>()))
+              .items()
+              .add(item);
+        } else {
+          passedOn.add(node);
+        }
+      }
+      if (!passedOn.isEmpty()) {
+        Fanout fanout =
+            byStore.computeIfAbsent(
+                shard.store(),
+                _ -> new Fanout(new Delivery(history, false, new ArrayList<>()), new TreeMap<>()));
+        fanout.commits().items().add(item);
+        fanout.routes().computeIfAbsent(shard.id(), _ -> route(shard, passedOn));
+      }
+    }
+  }
+
+  private final Map<Integer, Deque<Due>> unheld = new TreeMap<>();
+  private final Setup setup;
+  private final Presence presence;
+  private final Shipping shipping;
+  private final Acknowledgements acknowledgements;
+  private final Runnable onNews;
+
+  Deliveries(
+      Setup setup,
+      Presence presence,
+      Shipping shipping,
+      Acknowledgements acknowledgements,
+      Runnable onNews) {
+    this.setup = setup;
+    this.presence = presence;
+    this.shipping = shipping;
+    this.acknowledgements = acknowledgements;
+    this.onNews = onNews;
+  }
+
+  void add(Machine.Execution execution, View view) {
+    Mail toMirrors = new Mail();
+    for (int i = 0; i < execution.commands().size(); i++) {
+      if (execution.commands().get(i) instanceof Command.Commit write
+          && execution.outcomes().get(i)
+              instanceof Outcome.Committed(long version, List<Long> previous)) {
+        CommitRecord record = write.record();
+        for (int part = 0; part < previous.size(); part++) {
+          Shard shard = view.layout().shard(record.shards()[part]);
+          Delivery.Item item =
+              new Delivery.Item(
+                  shard.id(),
+                  new ShardCommits.Link(version, previous.get(part), record.id()),
+                  record.carried());
+          Deque<Due> waiting = unheld.computeIfAbsent(shard.store(), _ -> new ArrayDeque<>());
+          if (waiting.size() < MOST_WAITING) {
+            waiting.add(new Due(execution.entry().index(), item));
+          }
+          toMirrors.add(shard, item, true, view.catalog().history().name());
+        }
+      }
+    }
+    send(toMirrors, view.layout());
+  }
+
+  void advance(View view) {
+    if (unheld.isEmpty()) {
+      return;
+    }
+    Mail mail = new Mail();
+    unheld.forEach(
+        (store, waiting) -> {
+          while (!waiting.isEmpty() && waiting.element().index <= shipping.held(store)) {
+            Delivery.Item item = waiting.remove().item;
+            mail.add(
+                view.layout().shard(item.shard()), item, false, view.catalog().history().name());
+          }
+        });
+    unheld.values().removeIf(Deque::isEmpty);
+    send(mail, view.layout());
+  }
+
+  private Fanout.Route route(Shard shard, List<String> nodes) {
+    long journalled =
+        shard.voters().stream()
+            .filter(
+                voter ->
+                    shipping.reached(voter) >= shipping.held(shard.store())
+                        && presence.serves(voter, shard.id()))
+            .count();
+    List<String> voters = nodes.stream().filter(shard.voters()::contains).toList();
+    return new Fanout.Route(
+        nodes, voters, Math.clamp(shard.majority() - journalled, 0, voters.size()));
+  }
+
+  private void send(Mail mail, Layout layout) {
+    mail.direct.forEach(
+        (node, delivery) -> {
+          delivery.items().sort(Comparator.comparingLong(item -> item.link().version()));
+          setup
+              .network()
+              .tell(node, Service.KEEPER, delivery.encode(LedgerRequest.DELIVER.begin()).toBytes());
+        });
+    mail.byStore.forEach(
+        (store, fanout) ->
+            presence
+                .liveliest(Roster.keepersOf(layout, store).stream())
+                .or(() -> presence.liveliest(shipping.keepers()))
+                .ifPresent(carrier -> passOn(carrier, fanout)));
+  }
+
+  private void passOn(String carrier, Fanout fanout) {
+    Map<Integer, Long> last = new HashMap<>();
+    fanout.commits().items().forEach(item -> last.put(item.shard(), item.link().version()));
+    setup
+        .atHome(
+            LogOwner.keeper(carrier)
+                .call(
+                    setup.network(),
+                    fanout.encode(),
+                    2 * Fanout.PATIENCE_MILLIS,
+                    Fanout::decodeAnswer))
+        .thenAccept(
+            synced -> {
+              synced.forEach(
+                  (shard, nodes) ->
+                      nodes.forEach(
+                          node -> {
+                            presence.synced(node, shard);
+                            acknowledgements.synced(node, shard, requireNonNull(last.get(shard)));
+                          }));
+              onNews.run();
+            });
+  }
+}

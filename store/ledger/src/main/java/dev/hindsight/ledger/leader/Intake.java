@@ -1,0 +1,135 @@
+package dev.hindsight.ledger.leader;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Roster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Holds each command back until the nodes that it needs are known to be up, or down. */
+final class Intake {
+  private record Held(
+      Command command, long sinceMicros, CompletableFuture<Optional<String>> obstacle) {}
+
+  /** The worst verdict so far, and what it is about. */
+  private static final class Finding {
+    Presence.Verdict verdict = Presence.Verdict.YES;
+    Supplier<String> why = () -> "";
+
+    void add(Presence.Verdict other, Supplier<String> reason) {
+      if (other.compareTo(verdict) < 0) {
+        verdict = other;
+        why = reason;
+      }
+    }
+  }
+
+  private final Presence presence;
+  private List<Held> held = new ArrayList<>();
+
+  /** Half of the stores were up at this time. */
+  private long settlingMicros = Long.MIN_VALUE;
+
+  Intake(Presence presence) {
+    this.presence = presence;
+  }
+
+  /** Gives why the command should not be proposed, or nothing. */
+  CompletableFuture<Optional<String>> admit(Command command, long nowMicros, View view) {
+    Held one = new Held(command, nowMicros, new CompletableFuture<>());
+    weigh(one, view);
+    return one.obstacle;
+  }
+
+  void advance(View view) {
+    if (!held.isEmpty()) {
+      List<Held> waiting = held;
+      held = new ArrayList<>();
+      waiting.forEach(one -> weigh(one, view));
+    }
+  }
+
+  private void weigh(Held one, View view) {
+    Layout layout = view.layout();
+    Finding finding = new Finding();
+    if (one.command instanceof Command.Commit || one.command instanceof Command.Barrier) {
+      // The ledger's own refusal says more of a store that is out of service.
+      long stores = one.command.stores(layout) & ~view.catalog().outages().stores();
+      Store.idsIn(stores)
+          .filter(view.roster().keepers()::containsKey)
+          .forEach(
+              store ->
+                  finding.add(
+                      presence.ofMajority(Roster.keepersOf(layout, store), -1, one.sinceMicros),
+                      () -> unreachable(layout, layout.shardsOf(store).getFirst())));
+      for (int id :
+          one.command instanceof Command.Commit commit ? commit.record().shards() : new int[0]) {
+        if ((layout.storesOf(id) & stores) != 0 && !layout.shard(id).retired()) {
+          finding.add(
+              presence.ofMajority(layout.shard(id).voters(), id, one.sinceMicros),
+              () -> unreachable(layout, layout.shard(id)));
+        }
+      }
+    }
+    if (finding.verdict == Presence.Verdict.YES && one.sinceMicros > settlingMicros) {
+      weighSettling(one, view, finding);
+    }
+    switch (finding.verdict) {
+      case YES -> one.obstacle.complete(Optional.empty());
+      case NO -> one.obstacle.complete(Optional.of(finding.why.get()));
+      case UNKNOWN -> held.add(one);
+    }
+  }
+
+  private void weighSettling(Held one, View view, Finding finding) {
+    Map<Presence.Verdict, List<String>> stores = new TreeMap<>();
+    view.roster()
+        .keepers()
+        .forEach(
+            (store, keepers) ->
+                stores
+                    .computeIfAbsent(
+                        presence.ofMajority(keepers, -1, one.sinceMicros), _ -> new ArrayList<>())
+                    .add("store " + view.layout().store(store).name()));
+    List<String> down = stores.getOrDefault(Presence.Verdict.NO, List.of());
+    if (view.roster().isQuorum(down.size())) {
+      // A writer may have no right to know the other stores' names.
+      finding.add(
+          Presence.Verdict.NO,
+          () ->
+              "over half of the stores are unreachable%s, and nothing can be changed until they are back or waived"
+                  .formatted(
+                      one.command instanceof Command.Amend(_, LayoutChange _)
+                          ? " (" + String.join(", ", down) + ")"
+                          : ""));
+    } else if (view.roster()
+        .isQuorum(
+            down.size() + (long) stores.getOrDefault(Presence.Verdict.UNKNOWN, List.of()).size())) {
+      finding.add(Presence.Verdict.UNKNOWN, () -> "");
+    } else {
+      settlingMicros = one.sinceMicros;
+    }
+  }
+
+  static String unreachable(Layout layout, Shard shard) {
+    return "store %s is unreachable: fewer than %d of the %d replicas of shard %d take writes"
+        .formatted(
+            layout.store(shard.store()).name(),
+            shard.majority(),
+            shard.voters().size(),
+            shard.id());
+  }
+
+  void close(HindsightException cause) {
+    held.forEach(one -> one.obstacle.completeExceptionally(cause));
+  }
+}

@@ -1,0 +1,170 @@
+package dev.hindsight.ledger.leader;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.log.Entry;
+import dev.hindsight.ledger.log.Proposal;
+import dev.hindsight.ledger.protocol.Limits;
+import dev.hindsight.ledger.protocol.Setup;
+import dev.hindsight.ledger.state.Codec;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Puts all waiting commands, and the newest mark, into one Raft entry at a time. */
+final class Proposer {
+  /** What a command gave, and the index of its entry. */
+  record Result(long index, Outcome outcome) {}
+
+  private record Waiting(Command command, byte[] bytes, CompletableFuture<Result> result) {}
+
+  private final Deque<Waiting> queue = new ArrayDeque<>();
+
+  /** By the id of their proposal. */
+  private final Map<Long, List<Waiting>> unexecuted = new LinkedHashMap<>();
+
+  private final Setup setup;
+  private final Function<Proposal, CompletableFuture<?>> raft;
+  private final Runnable onDue;
+  private final Consumer<Throwable> onFailure;
+  private @Nullable CompletableFuture<Long> nextEntry;
+  private CompletableFuture<Long> lastEntry = CompletableFuture.completedFuture(0L);
+  private long lastId;
+  private long dueMicros = Long.MIN_VALUE;
+  private boolean timing;
+  private @Nullable HindsightException closed;
+
+  Proposer(
+      Setup setup,
+      Function<Proposal, CompletableFuture<?>> raft,
+      Runnable onDue,
+      Consumer<Throwable> onFailure) {
+    this.setup = setup;
+    this.raft = raft;
+    this.onDue = onDue;
+    this.onFailure = onFailure;
+  }
+
+  /** Completes once the command has been executed, and a majority of members knows that. */
+  CompletableFuture<Result> propose(Command command, byte[] bytes) {
+    if (closed != null) {
+      return CompletableFuture.failedFuture(closed);
+    }
+    Waiting waiting = new Waiting(command, bytes, new CompletableFuture<>());
+    queue.add(waiting);
+    onDue.run();
+    return waiting.result;
+  }
+
+  CompletableFuture<Result> propose(Command command) {
+    return propose(command, Codec.command(new Encoder(), command).toBytes());
+  }
+
+  /** Gives the index of an entry that is made after the call, once it is committed. */
+  CompletableFuture<Long> barrier() {
+    if (nextEntry == null) {
+      nextEntry = new CompletableFuture<>();
+      onDue.run();
+    }
+    return nextEntry;
+  }
+
+  void advance(View view, long settled, int keepers) {
+    if (!lastEntry.isDone()
+        || (queue.isEmpty() && nextEntry == null && settled < view.firstDue())) {
+      return;
+    }
+    long waitMicros = Math.max(dueMicros, setup.home().nowMicros()) - setup.home().nowMicros();
+    if (waitMicros <= 0) {
+      commit(view.layout(), settled, keepers);
+    } else if (!timing) {
+      timing = true;
+      setup
+          .home()
+          .after(
+              waitMicros,
+              () -> {
+                timing = false;
+                onDue.run();
+              });
+    }
+  }
+
+  private void commit(Layout layout, long settled, int keepers) {
+    List<Waiting> batch = new ArrayList<>();
+    Encoder commands = new Encoder();
+    long stores = 0;
+    boolean reconfigures = false;
+    // What follows a change of keepers must be held by the new ones, so it goes in the next entry.
+    while (!queue.isEmpty() && commands.size() < Limits.BATCH_BYTES && !reconfigures) {
+      Waiting next = queue.remove();
+      batch.add(next);
+      commands.raw(next.bytes, 0, next.bytes.length);
+      stores |= next.command.stores(layout);
+      reconfigures = next.command.reconfigures();
+    }
+    lastId = setup.random().nextLong();
+    lastEntry = nextEntry == null ? new CompletableFuture<>() : nextEntry;
+    nextEntry = null;
+    if (!batch.isEmpty()) {
+      unexecuted.put(lastId, batch);
+    }
+    dueMicros =
+        setup.home().nowMicros() + (queue.isEmpty() ? Tick.micros(batch.size(), keepers) : 0);
+    setup
+        .atHome(
+            raft.apply(
+                new Proposal(
+                    lastId,
+                    settled,
+                    setup.timeOfDay().getAsLong(),
+                    stores,
+                    reconfigures,
+                    commands.toBytes())))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                onFailure.accept(failure);
+              }
+            });
+  }
+
+  void committed(Entry entry) {
+    if (entry.content().id() == lastId) {
+      lastEntry.complete(entry.index());
+    }
+  }
+
+  /** Answers an entry's commands, if it is one of this leader's. */
+  void answer(Machine.Execution execution) {
+    List<Waiting> batch =
+        requireNonNullElse(unexecuted.remove(execution.entry().content().id()), List.of());
+    for (int i = 0; i < batch.size(); i++) {
+      batch
+          .get(i)
+          .result
+          .complete(new Result(execution.entry().index(), execution.outcomes().get(i)));
+    }
+  }
+
+  void close(HindsightException cause) {
+    closed = cause;
+    Stream.concat(unexecuted.values().stream().flatMap(List::stream), queue.stream())
+        .forEach(waiting -> waiting.result.completeExceptionally(cause));
+    lastEntry.completeExceptionally(cause);
+    barrier().completeExceptionally(cause);
+  }
+}

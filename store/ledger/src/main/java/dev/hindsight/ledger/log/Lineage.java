@@ -1,0 +1,61 @@
+package dev.hindsight.ledger.log;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Every position of a log, as the last one of each term.
+ *
+ * @param earlier those before the last term, oldest first
+ */
+public record Lineage(List<Position> earlier, Position last) {
+  public static final Lineage EMPTY = new Lineage(List.of(), Position.NONE);
+
+  public Lineage then(Position next) {
+    return new Lineage(inSameTerm(last, next) ? earlier : ends().toList(), next);
+  }
+
+  public boolean contains(Position position) {
+    return position.index() <= last.index() && position.equals(at(position.index()));
+  }
+
+  /** The position of an index that it has reached. */
+  public Position at(long index) {
+    Position end = last;
+    for (Position before : earlier.reversed()) {
+      if (before.index() < index) {
+        break;
+      }
+      end = before;
+    }
+    return new Position(end.era(), index, end.term());
+  }
+
+  /** The index of the entry that began its last era. */
+  public long eraStart() {
+    return 1
+        + earlier.reversed().stream()
+            .filter(end -> end.era() != last.era())
+            .mapToLong(Position::index)
+            .findFirst()
+            .orElse(0);
+  }
+
+  private Stream<Position> ends() {
+    return Stream.concat(earlier.stream(), Stream.of(last));
+  }
+
+  private static boolean inSameTerm(Position a, Position b) {
+    return a.era() == b.era() && a.term() == b.term();
+  }
+
+  public Encoder encode(Encoder out) {
+    return last.encode(out.list(earlier, (_, end) -> end.encode(out)));
+  }
+
+  public static Lineage decode(Decoder in) {
+    return new Lineage(in.list(Position::decode), Position.decode(in));
+  }
+}

@@ -1,0 +1,62 @@
+package dev.hindsight.ledger.log;
+
+import dev.hindsight.catalog.Ancestry;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * All that is needed to compare one log with another.
+ *
+ * @param settled the highest index that it marks
+ * @param namings by store, the index of the last entry that names it
+ */
+public record Outline(Ancestry ancestry, Lineage lineage, long settled, List<Long> namings) {
+  public static final Outline EMPTY =
+      new Outline(Ancestry.FIRST, Lineage.EMPTY, 0, Collections.nCopies(Store.MAX_STORES, 0L));
+
+  public Position last() {
+    return lineage.last();
+  }
+
+  public Outline then(Entry entry) {
+    if (entry.index() != last().index() + 1) {
+      throw Decoder.malformed("entry " + entry.position() + " does not follow " + last());
+    }
+    List<Long> named = new ArrayList<>(namings);
+    Store.idsIn(entry.content().stores()).forEach(store -> named.set(store, entry.index()));
+    return new Outline(
+        ancestry,
+        lineage.then(entry.position()),
+        Math.max(settled, entry.content().settled()),
+        named);
+  }
+
+  public Outline renamed(Ancestry other) {
+    return new Outline(other, lineage, settled, namings);
+  }
+
+  /**
+   * The entry for whose sake a store must be fenced if its keeper leaves this log for another. From
+   * one history to the next that is any which names it, since the keeper may not have heard that it
+   * settled. Within a history no settled entry is ever lost, unless too many disks were.
+   */
+  public Optional<Position> lostIn(Outline next, int store) {
+    long index = next.ancestry.name() == ancestry.name() ? settled : namings.get(store);
+    return Optional.of(lineage.at(index))
+        .filter(position -> position.era() != 0 && !next.lineage.contains(position));
+  }
+
+  public Encoder encode(Encoder out) {
+    return lineage.encode(ancestry.encode(out)).number(settled).list(namings, Encoder::number);
+  }
+
+  public static Outline decode(Decoder in) {
+    return new Outline(
+        Ancestry.decode(in), Lineage.decode(in), in.number(), in.list(Decoder::number));
+  }
+}

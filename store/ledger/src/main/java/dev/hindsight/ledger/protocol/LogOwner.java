@@ -1,0 +1,49 @@
+package dev.hindsight.ledger.protocol;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** A member or a keeper. One node may be both, with a log for each. */
+public record LogOwner(String node, Service service) {
+  public static LogOwner member(String node) {
+    return new LogOwner(node, Service.LEDGER);
+  }
+
+  public static LogOwner keeper(String node) {
+    return new LogOwner(node, Service.KEEPER);
+  }
+
+  public <T> CompletableFuture<T> call(
+      Network network, Encoder request, long millis, Function<Decoder, T> reader) {
+    return network
+        .call(node, service, request.toBytes(), millis)
+        .thenApply(reply -> reader.apply(new Decoder(reply)));
+  }
+
+  /** Asks all at once. Gives the answers by node, once each has answered or failed. */
+  public static <T> CompletableFuture<Map<String, T>> askAll(
+      Network network,
+      Stream<LogOwner> owners,
+      Encoder request,
+      long millis,
+      Function<Decoder, T> reader) {
+    Map<String, T> answers = new ConcurrentHashMap<>();
+    return CompletableFuture.allOf(
+            owners
+                .map(
+                    owner ->
+                        owner
+                            .call(network, request, millis, reader)
+                            .thenAccept(answer -> answers.put(owner.node, answer)))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> new TreeMap<>(answers));
+  }
+}

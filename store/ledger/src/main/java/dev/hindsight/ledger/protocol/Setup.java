@@ -1,0 +1,61 @@
+package dev.hindsight.ledger.protocol;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.wire.Network;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * A member's surroundings.
+ *
+ * @param members the names of all, this node among them; the same list on each
+ * @param replicaNodes those of the configuration. A layout that has been lost may have used any
+ * @param firstLayout used only by a cluster that has never run
+ * @param locator hears of layouts at a cold start, so that the network can reach their nodes
+ * @param home the member's thread, which never blocks
+ * @param aside for long computations
+ * @param timeOfDay in milliseconds
+ * @param random used only at home
+ */
+public record Setup(
+    Network network,
+    List<String> members,
+    List<String> replicaNodes,
+    Layout firstLayout,
+    Consumer<Layout> locator,
+    Scheduler home,
+    Executor aside,
+    LongSupplier timeOfDay,
+    RandomGenerator random) {
+  public String self() {
+    return network.self();
+  }
+
+  public List<String> others() {
+    return members.stream().filter(name -> !name.equals(self())).toList();
+  }
+
+  public int majority() {
+    return members.size() / 2 + 1;
+  }
+
+  /** The same future, but what depends on it runs at home. */
+  public <T> CompletableFuture<T> atHome(CompletableFuture<T> future) {
+    return future.whenCompleteAsync((_, _) -> {}, this::post);
+  }
+
+  /** Runs a task at home, after the one that is running there. */
+  public void post(Runnable task) {
+    home.after(0, task);
+  }
+
+  public HindsightException notReady(String why) {
+    return new HindsightException(ErrorCode.NOT_READY, self() + " " + why);
+  }
+}

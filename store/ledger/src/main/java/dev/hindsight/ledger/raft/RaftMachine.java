@@ -1,0 +1,271 @@
+package dev.hindsight.ledger.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Folders;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Eras;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.protocol.Feed;
+import dev.hindsight.ledger.protocol.News;
+import dev.hindsight.ledger.state.Codec;
+import dev.hindsight.ledger.state.LedgerState;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * {@link LedgerState} as Ratis drives it. An entry is a list of commands; its reply is the version
+ * before it and a list of outcomes. Only Ratis' applying thread changes the state, under a lock.
+ */
+final class RaftMachine extends BaseStateMachine implements AppliedState {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftMachine.class);
+
+  /** After a failed snapshot Ratis asks again with every entry, and each try holds up writes. */
+  private static final long SNAPSHOT_REST_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final SimpleStateMachineStorage storage =
+      new SimpleStateMachineStorage() {
+        @Override
+        public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) throws IOException {
+          RaftFiles.dropOldSnapshots(requireNonNull(getSnapshotFile(0, 0).toPath().getParent()));
+        }
+      };
+  private final Feed feed = new Feed();
+  private final Object lock = new Object();
+  private volatile LedgerState state = new LedgerState(Layout.EMPTY);
+  private volatile Catalog catalog = state.catalog();
+  private volatile @Nullable SnapshotInfo latestSnapshot;
+  private volatile String objector = "";
+  private volatile Runnable onAdvance = () -> {};
+
+  private final MemberFolder folder;
+  private final Runnable onLogFailure;
+  private final LongSupplier logName;
+  private long restUntilNanos = System.nanoTime();
+
+  RaftMachine(MemberFolder folder, LongSupplier logName, Runnable onLogFailure) {
+    this.folder = folder;
+    this.logName = logName;
+    this.onLogFailure = onLogFailure;
+  }
+
+  Feed feed() {
+    return feed;
+  }
+
+  Catalog catalog() {
+    return catalog;
+  }
+
+  /** See {@link LedgerState#objector}. */
+  String objector() {
+    return objector;
+  }
+
+  void onAdvance(Runnable task) {
+    onAdvance = task;
+  }
+
+  @Override
+  public long index() {
+    return getLastAppliedTermIndex().getIndex();
+  }
+
+  @Override
+  public <T> T read(Function<LedgerState, T> reader) {
+    synchronized (lock) {
+      return reader.apply(state);
+    }
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage raftStorage)
+      throws IOException {
+    super.initialize(server, group, raftStorage);
+    storage.init(raftStorage);
+    load();
+  }
+
+  /** It comes before the append fails. Ratis never writes this log again. */
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    onLogFailure.run();
+  }
+
+  /** Ratis pauses the machine before it puts a leader's snapshot in place. */
+  @Override
+  public synchronized void pause() {
+    if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+      getLifeCycle().transition(LifeCycle.State.PAUSED);
+    }
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    load();
+  }
+
+  private synchronized void load() throws IOException {
+    SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+    if (snapshot != null) {
+      Path file = snapshot.getFile().getPath();
+      state = MemberFolder.readSnapshot(file);
+      // Ratis does not sync a snapshot that it has received.
+      Folders.sync(file);
+      Folders.sync(requireNonNull(file.getParent()));
+      // With a digest from now, a follower refuses the file if it is damaged later.
+      latestSnapshot =
+          new SingleFileSnapshotInfo(
+              new FileInfo(file, MD5FileUtil.computeMd5ForFile(file.toFile())),
+              snapshot.getTermIndex());
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+      publish();
+    }
+    getLifeCycle().startAndTransition(() -> {});
+  }
+
+  @Override
+  public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    syncNamesIfLeading(transaction);
+    LogEntryProto entry = transaction.getLogEntry();
+    List<Command> commands = commandsOf(entry);
+    Encoder reply = new Encoder().number(catalog.version()).number(commands.size());
+    for (Command command : commands) {
+      reply.bytes(Codec.outcome(new Encoder(32), execute(command)).toBytes());
+    }
+    publish();
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(
+        Message.valueOf(UnsafeByteOperations.unsafeWrap(reply.toBytes())));
+  }
+
+  static List<Command> commandsOf(LogEntryProto entry) {
+    return new Decoder(entry.getStateMachineLogEntry().getLogData().toByteArray())
+        .list(Codec::command);
+  }
+
+  /** A leader counts its own log towards a commit. Followers sync before they acknowledge. */
+  private void syncNamesIfLeading(TransactionContext transaction) {
+    try {
+      if (transaction.getServerRole() == RaftPeerRole.LEADER) {
+        folder.syncNames();
+      }
+    } catch (IOException failure) {
+      onLogFailure.run();
+    }
+  }
+
+  private Outcome execute(Command command) {
+    long before = state.catalog().version();
+    Outcome outcome =
+        read(current -> current.replay(command, LogName.earlierFormat(logName.getAsLong())));
+    long after = state.catalog().version();
+    if (after > before) {
+      Change change =
+          switch (command) {
+            case Command.Commit commit -> commit.record();
+            case Command.EarlierCommit earlier -> earlier.commit().record();
+            case Command.Amend amend -> amend.change();
+            case Command.Begin _ -> Eras.of(state.catalog()).asSetting();
+            default -> null;
+          };
+      if (change == null) {
+        feed.skipTo(after);
+      } else {
+        feed.learn(new News(after, before, List.of(Codec.change(change))));
+      }
+    }
+    return outcome;
+  }
+
+  private void publish() {
+    objector = state.objector();
+    catalog = state.catalog();
+    feed.skipTo(catalog.version());
+    onAdvance.run();
+  }
+
+  /** Whether Ratis has put a leader's snapshot in place, and has yet to load it. */
+  boolean isPaused() {
+    return getLifeCycleState() != LifeCycle.State.RUNNING;
+  }
+
+  /** Ratis would offer a damaged snapshot for ever. */
+  void mendSnapshot() throws IOException {
+    SnapshotInfo snapshot = requireNonNull(latestSnapshot);
+    try {
+      MemberFolder.checkSnapshot(snapshot.getFiles().getFirst().getPath());
+    } catch (IOException damaged) {
+      LOG.warn("The ledger's snapshot is written anew: {}", damaged.toString());
+      takeSnapshot();
+    }
+  }
+
+  /** It holds up applying, and no reader. */
+  @Override
+  public synchronized long takeSnapshot() throws IOException {
+    if (System.nanoTime() - restUntilNanos < 0 || isPaused()) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    try {
+      return writeSnapshot();
+    } catch (IOException failure) {
+      restUntilNanos = System.nanoTime() + SNAPSHOT_REST_NANOS;
+      throw failure;
+    }
+  }
+
+  private long writeSnapshot() throws IOException {
+    TermIndex last = getLastAppliedTermIndex();
+    File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
+    MemberFolder.writeSnapshot(file.toPath(), state);
+    latestSnapshot =
+        new SingleFileSnapshotInfo(
+            new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file)), last);
+    return last.getIndex();
+  }
+
+  /** Ratis asks on every append, and its storage lists the folder each time that it has none. */
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    return latestSnapshot;
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return storage;
+  }
+}

@@ -1,0 +1,121 @@
+package dev.hindsight.ledger.start;
+
+import dev.hindsight.catalog.Ancestry;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.keeper.Report;
+import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.log.Position;
+import dev.hindsight.ledger.protocol.LogOwner;
+import dev.hindsight.ledger.protocol.StartOrder;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The logs that a cold start has heard of, and the choice among them. */
+record Candidates(Map<String, Report> members, Map<String, Report> nodes) {
+  private static final Comparator<Log> BY_INDEX =
+      Comparator.<Log>comparingLong(log -> log.last().era())
+          .thenComparingLong(log -> log.last().index());
+  private static final Comparator<Log> BY_TERM =
+      Comparator.<Log>comparingLong(log -> log.last().era())
+          .thenComparingLong(log -> log.last().term())
+          .thenComparing(BY_INDEX);
+
+  record Log(LogOwner owner, Outline outline) {
+    Position last() {
+      return outline.last();
+    }
+  }
+
+  Stream<Report> reports() {
+    return Stream.concat(members.values().stream(), nodes.values().stream());
+  }
+
+  List<Ancestry> histories() {
+    return reports().map(report -> report.notes().ancestry()).distinct().toList();
+  }
+
+  private boolean isReplaced(Ancestry history) {
+    return histories().stream().anyMatch(other -> other.replaced().contains(history.name()));
+  }
+
+  /** The log to go on from, or none for a new cluster. It throws if only an operator can choose. */
+  Optional<Log> best(StartOrder order) {
+    List<Ancestry> left = histories().stream().filter(history -> !isReplaced(history)).toList();
+    boolean named = order.history() != StartOrder.ANY_HISTORY;
+    if (!named && left.size() > 1) {
+      throw choice("forced starts have left several histories");
+    }
+    long chosen = named ? order.history() : left.getFirst().name();
+    Predicate<Log> ofChosen = log -> log.outline.ancestry().name() == chosen;
+    // Keepers have only committed entries. A member may have a deposed leader's in their place.
+    Optional<Log> kept = logs(nodes, LogOwner::keeper).filter(ofChosen).max(BY_INDEX);
+    Optional<Log> own =
+        logs(members, LogOwner::member)
+            .filter(ofChosen)
+            .filter(
+                log ->
+                    kept.isEmpty()
+                        || log.last().era() > kept.get().last().era()
+                        || log.outline.lineage().contains(kept.get().last()))
+            .max(Comparator.comparing(this::hasAllExecuted).thenComparing(BY_TERM));
+    Optional<Log> best = own.or(() -> kept);
+    if (best.isEmpty()
+        && (chosen != Ancestry.FIRST.name()
+            || reports().anyMatch(report -> report.log() != null))) {
+      throw choice("no node that answers has the log of history " + chosen);
+    }
+    if (!named && !best.map(this::hasAllExecuted).orElse(true)) {
+      throw choice("the ledger has run on in a history that a forced start has replaced");
+    }
+    return best;
+  }
+
+  /** A member that missed a forced start does not speak for the ledger. */
+  private boolean hasAllExecuted(Log candidate) {
+    return logs(members, LogOwner::member)
+        .map(Log::outline)
+        .max(
+            Comparator.<Outline, Boolean>comparing(log -> !isReplaced(log.ancestry()))
+                .thenComparingLong(log -> log.last().era())
+                .thenComparingLong(Outline::settled))
+        .map(log -> log.lineage().at(log.settled()))
+        .filter(executed -> executed.era() != 0 && !candidate.outline.lineage().contains(executed))
+        .isEmpty();
+  }
+
+  private static Stream<Log> logs(Map<String, Report> reports, Function<String, LogOwner> owner) {
+    return reports.entrySet().stream()
+        .flatMap(
+            each ->
+                Stream.ofNullable(each.getValue().log())
+                    .map(log -> new Log(owner.apply(each.getKey()), log)));
+  }
+
+  private HindsightException choice(String why) {
+    String options =
+        histories().stream()
+            .map(
+                history ->
+                    "history %d, on %s"
+                        .formatted(
+                            history.name(),
+                            Stream.concat(members.entrySet().stream(), nodes.entrySet().stream())
+                                .filter(each -> each.getValue().notes().ancestry().equals(history))
+                                .map(Map.Entry::getKey)
+                                .distinct()
+                                .limit(4)
+                                .collect(Collectors.joining(", "))))
+            .collect(Collectors.joining("; "));
+    return new HindsightException(
+        ErrorCode.NOT_READY,
+        "an operator: %s (%s); run 'cluster ledger-rebuild --history NUMBER'"
+            .formatted(why, options));
+  }
+}

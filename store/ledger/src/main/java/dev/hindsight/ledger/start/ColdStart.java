@@ -1,0 +1,199 @@
+package dev.hindsight.ledger.start;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.keeper.Report;
+import dev.hindsight.ledger.keeper.Survey;
+import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.log.Position;
+import dev.hindsight.ledger.protocol.LogOwner;
+import dev.hindsight.ledger.protocol.LogPage;
+import dev.hindsight.ledger.protocol.Setup;
+import dev.hindsight.ledger.protocol.StartOrder;
+import dev.hindsight.ledger.state.KeptLog;
+import dev.hindsight.ledger.state.LedgerState;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One try at beginning an era, on the member's thread.
+ *
+ * <ol>
+ *   <li>Look: ask all members and replica nodes about their logs. Stop if that is not enough.
+ *   <li>Seal: have them promise an era above all that they know, members first. From then on no
+ *       earlier ledger can answer a query or settle an entry.
+ *   <li>Hear them again, take the best log, and add the era's first entry.
+ * </ol>
+ */
+public final class ColdStart {
+  /** A member may first have to replay its log. */
+  private static final long MEMBER_MILLIS = 30_000;
+
+  private static final long LOOK_MILLIS = 1_500;
+  private static final long SEAL_MILLIS = 10_000;
+
+  /** An era is a count and then random bits, so that two members never choose the same. */
+  private static final int RANDOM_BITS = 32;
+
+  /** A forced start must pass the eras of stores that it cannot hear. */
+  private static final int FORCED_STEP = 4_096;
+
+  /** An era, and the log with which it begins. */
+  public record Seed(
+      long era, long index, boolean forced, List<String> members, List<byte[]> image) {}
+
+  private record Fetched(KeptLog log, List<Hearing.Stage> stages) {}
+
+  private final Setup setup;
+  private final Set<String> asked;
+  private @Nullable Fetched fetched;
+
+  /** It remembers the best log from one try to the next. */
+  public ColdStart(Setup setup) {
+    this.setup = setup;
+    asked = new TreeSet<>(setup.replicaNodes());
+  }
+
+  /** Fails with what must be waited for: as {@code STORE_UNREACHABLE} if that is replica nodes. */
+  public CompletableFuture<Seed> run(List<String> members, int leastMembers, StartOrder order) {
+    return look(members, leastMembers, order)
+        .thenCompose(
+            looked -> {
+              long era =
+                  eraAbove(
+                      looked.heard().reports().mapToLong(ColdStart::eraOf).max().orElse(0),
+                      looked.isForced() ? FORCED_STEP : 1,
+                      setup.random());
+              Candidates answering = looked.heard();
+              return survey(
+                      new Survey(era, null),
+                      answering.members().keySet(),
+                      leastMembers,
+                      answering.nodes().keySet())
+                  .thenCompose(promised -> hear(promised, order))
+                  .thenCompose(hearing -> seed(hearing, era));
+            });
+  }
+
+  public static long eraAbove(long era, int step, RandomGenerator random) {
+    return ((era >>> RANDOM_BITS) + step) << RANDOM_BITS | random.nextLong(1L << RANDOM_BITS);
+  }
+
+  private static long eraOf(Report report) {
+    return Math.max(
+        report.notes().promise(), requireNonNullElse(report.log(), Outline.EMPTY).last().era());
+  }
+
+  private CompletableFuture<Hearing> look(
+      List<String> members, int leastMembers, StartOrder order) {
+    return survey(Survey.LOOK, members, leastMembers, asked)
+        .thenCompose(heard -> hear(heard, order))
+        .thenCompose(
+            hearing -> {
+              if (asked.addAll(hearing.nodes())) {
+                return look(members, leastMembers, order);
+              }
+              hearing.requireEnough();
+              return CompletableFuture.completedFuture(hearing);
+            });
+  }
+
+  private CompletableFuture<Candidates> survey(
+      Survey survey, Collection<String> members, int leastMembers, Collection<String> nodes) {
+    return ask(survey, members.stream().map(LogOwner::member), MEMBER_MILLIS)
+        .thenCompose(
+            ofMembers -> {
+              if (ofMembers.size() < leastMembers) {
+                throw new HindsightException(
+                    ErrorCode.NOT_READY,
+                    "%d ledger members to read their logs; %d have"
+                        .formatted(leastMembers, ofMembers.size()));
+              }
+              return ask(
+                      survey,
+                      nodes.stream().map(LogOwner::keeper),
+                      survey.era() == 0 ? LOOK_MILLIS : SEAL_MILLIS)
+                  .thenApply(ofNodes -> new Candidates(ofMembers, ofNodes));
+            });
+  }
+
+  private CompletableFuture<Map<String, Report>> ask(
+      Survey survey, Stream<LogOwner> owners, long millis) {
+    return setup
+        .atHome(LogOwner.askAll(setup.network(), owners, survey.encode(), millis, Report::decode))
+        .thenApply(
+            reports -> {
+              if (survey.era() != 0
+                  && reports.values().stream().anyMatch(report -> eraOf(report) != survey.era())) {
+                throw new HindsightException(ErrorCode.NOT_READY, "another member's cold start");
+              }
+              return reports;
+            });
+  }
+
+  private CompletableFuture<Hearing> hear(Candidates heard, StartOrder order) {
+    return fetch(heard.best(order))
+        .thenApply(
+            best -> {
+              fetched = best;
+              best.stages.forEach(stage -> setup.locator().accept(stage.catalog().layout()));
+              return new Hearing(
+                  heard, setup.replicaNodes(), best.log.outline(), best.stages, order);
+            });
+  }
+
+  private CompletableFuture<Fetched> fetch(Optional<Candidates.Log> best) {
+    Position last = best.map(Candidates.Log::last).orElse(Position.NONE);
+    if (fetched != null && fetched.log.outline().last().equals(last)) {
+      return CompletableFuture.completedFuture(fetched);
+    }
+    fetched = null;
+    KeptLog.Reader reader = new KeptLog.Reader(KeptLog.Observer.NONE);
+    CompletableFuture<KeptLog> whole =
+        best.isEmpty()
+            ? CompletableFuture.completedFuture(
+                new KeptLog(Outline.EMPTY, new LedgerState(setup.firstLayout())))
+            : LogPage.fetch(
+                    setup.network(),
+                    best.get().owner(),
+                    new LogPage.Request(LogPage.ANY, 0, last.index()),
+                    records ->
+                        CompletableFuture.runAsync(
+                            () -> records.forEach(reader::add), setup.aside()))
+                .thenApply(_ -> reader.log());
+    return setup.atHome(
+        whole.thenApplyAsync(
+            log -> {
+              if (!log.outline().lineage().contains(last)) {
+                throw LogPage.gone();
+              }
+              return new Fetched(log, Hearing.stagesOf(log));
+            },
+            setup.aside()));
+  }
+
+  private CompletableFuture<Seed> seed(Hearing hearing, long era) {
+    hearing.requireEnough();
+    KeptLog log = requireNonNull(fetched).log;
+    fetched = null;
+    log.begin(hearing.begin(era, setup.random()), setup.timeOfDay().getAsLong());
+    List<String> sealed = List.copyOf(hearing.heard().members().keySet());
+    return setup.atHome(
+        CompletableFuture.supplyAsync(
+            () ->
+                new Seed(
+                    era, log.outline().last().index(), hearing.isForced(), sealed, log.image()),
+            setup.aside()));
+  }
+}

@@ -1,0 +1,293 @@
+package dev.hindsight.ledger.start;
+
+import dev.hindsight.catalog.Ancestry;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Roster;
+import dev.hindsight.ledger.keeper.Standing;
+import dev.hindsight.ledger.keeper.Witnesses;
+import dev.hindsight.ledger.log.Entry;
+import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.protocol.StartOrder;
+import dev.hindsight.ledger.state.Keeping;
+import dev.hindsight.ledger.state.KeptLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Decides whether enough stores have been heard to go on from the best log.
+ *
+ * @param stages what the log leads through, from its last settled entry to its end
+ */
+record Hearing(
+    Candidates heard,
+    List<String> replicaNodes,
+    Outline best,
+    List<Stage> stages,
+    StartOrder order) {
+  /** A forced start skips so many versions, up to a thousand times, past any that it cannot see. */
+  private static final long SKIP = 1_000_000_000;
+
+  record Stage(Catalog catalog, Keeping keeping) {
+    Roster roster() {
+      return Roster.of(catalog.layout(), catalog.outages().waived());
+    }
+  }
+
+  /** A forced start has answered for all that lies before it. It may take a while. */
+  static List<Stage> stagesOf(KeptLog log) {
+    KeptLog trial =
+        log.unsettled().stream().anyMatch(entry -> entry.content().reconfigures())
+            ? KeptLog.of(log.image())
+            : log;
+    List<Stage> stages =
+        new ArrayList<>(List.of(new Stage(trial.state().catalog(), trial.state().keeping())));
+    if (trial != log) {
+      trial.playOut(
+          new KeptLog.Observer() {
+            @Override
+            public void finished(Entry entry, Catalog after) {
+              if (KeptLog.forkIn(entry) != null) {
+                stages.clear();
+              }
+              if (entry.content().reconfigures()) {
+                stages.add(new Stage(after, trial.state().keeping()));
+              }
+            }
+          });
+    }
+    return stages;
+  }
+
+  /** The nodes that must be asked. */
+  Set<String> nodes() {
+    Set<String> nodes = new TreeSet<>(replicaNodes);
+    nodes.addAll(placed());
+    return nodes;
+  }
+
+  private Set<String> placed() {
+    return stages.stream()
+        .flatMap(stage -> stage.catalog.layout().shards().stream())
+        .filter(shard -> !shard.retired())
+        .flatMap(shard -> shard.nodes().stream())
+        .collect(Collectors.toSet());
+  }
+
+  private Layout layout() {
+    return stages.getLast().catalog.layout();
+  }
+
+  private Witnesses witnesses() {
+    return new Witnesses(
+        heard.nodes(), notes -> notes.standing() == Standing.CURRENT, order.without());
+  }
+
+  /** An order that excuses only nodes which are heard anyway forces nothing. */
+  boolean isForced() {
+    return !order.waived().isEmpty()
+        || order.history() != StartOrder.ANY_HISTORY
+        || !order.without().stream()
+            .allMatch(node -> witnesses().has(node, notes -> notes.standing() != Standing.EMPTY));
+  }
+
+  /** Throws what the start must wait for, or why the order cannot be followed. */
+  void requireEnough() {
+    requireNoLaterData();
+    if (isForced()) {
+      waived();
+    } else if (!(isYoung() && heard.nodes().keySet().containsAll(nodes()))) {
+      stages.forEach(this::requireQuorum);
+    }
+    Set<String> placed = placed();
+    List<String> strangers =
+        replicaNodes.stream()
+            .filter(
+                node -> !placed.contains(node) && !stages.getLast().keeping.known().contains(node))
+            .filter(node -> !heard.nodes().containsKey(node) && !order.without().contains(node))
+            .toList();
+    if (!strangers.isEmpty()) {
+      throw new HindsightException(
+          ErrorCode.STORE_UNREACHABLE,
+          "%s, where %s may have moved: start them, or name them in 'cluster ledger-rebuild --without'"
+              .formatted(
+                  String.join(", ", strangers), names(layout().liveStores().stream(), " or ")));
+    }
+  }
+
+  /**
+   * A new cluster's keepers are empty. So is one that has lost everything, but for a silent node.
+   */
+  private boolean isYoung() {
+    return stages.getFirst().keeping.young();
+  }
+
+  /** No keeper can vouch for a log from before there were any, so the shards' own data must. */
+  private void requireNoLaterData() {
+    Catalog catalog = stages.getLast().catalog;
+    List<String> ahead =
+        heard.nodes().entrySet().stream()
+            .filter(_ -> best.last().era() == 0)
+            .filter(
+                node ->
+                    node.getValue().applied().entrySet().stream()
+                        .anyMatch(
+                            folder ->
+                                folder.getValue()
+                                    > (folder.getKey() < layout().shards().size()
+                                        ? catalog.lastCommit(folder.getKey())
+                                        : 0)))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!ahead.isEmpty()) {
+      throw new HindsightException(
+          ErrorCode.NOT_READY,
+          "a log with the commits that %s hold: start the nodes that keep it, or after an upgrade, go back and run 'cluster ledger-rebuild' first"
+              .formatted(String.join(", ", ahead)));
+    }
+  }
+
+  private void requireQuorum(Stage stage) {
+    Roster roster = stage.roster();
+    List<Store> unheard =
+        roster.keepers().entrySet().stream()
+            .filter(store -> !witnesses().hears(store.getValue()))
+            .map(store -> stage.catalog.layout().store(store.getKey()))
+            .toList();
+    if (!roster.isQuorum(roster.keepers().size() - (long) unheard.size())) {
+      throw awaiting(
+          isYoung()
+              ? unheard.stream()
+                  .filter(store -> !heard.nodes().keySet().containsAll(nodesOf(store)))
+                  .toList()
+              : unheard);
+    }
+  }
+
+  private List<String> nodesOf(Store store) {
+    return layout().shardsOf(store.id()).stream().flatMap(shard -> shard.nodes().stream()).toList();
+  }
+
+  private HindsightException awaiting(List<Store> stores) {
+    List<String> silent =
+        (isYoung()
+                ? nodes().stream()
+                : stores.stream()
+                    .flatMap(store -> keeperSets(store).stream())
+                    .flatMap(List::stream))
+            .distinct()
+            .filter(node -> !heard.nodes().containsKey(node))
+            .limit(12)
+            .toList();
+    return new HindsightException(
+        ErrorCode.STORE_UNREACHABLE,
+        "%s to be heard: %s, or run 'cluster ledger-waive' for a store that is gone, or 'cluster ledger-rebuild --without' for nodes"
+            .formatted(
+                names((stores.isEmpty() ? layout().liveStores() : stores).stream(), " and "),
+                silent.isEmpty()
+                    ? "bring back the disks that most of its replicas have lost"
+                    : "start " + String.join(", ", silent)));
+  }
+
+  private static String names(Stream<Store> stores, String between) {
+    return stores.map(store -> "store " + store.name()).collect(Collectors.joining(between));
+  }
+
+  private List<List<String>> keeperSets(Store store) {
+    return stages.stream()
+        .map(stage -> Roster.keepersOf(stage.catalog.layout(), store.id()))
+        .filter(keepers -> !keepers.isEmpty())
+        .distinct()
+        .toList();
+  }
+
+  /** Every store must be heard or waived, and only one that is silent or fenced may be waived. */
+  private Map<Integer, List<List<String>>> waived() {
+    for (String name : order.waived()) {
+      if (layout().store(name) == null) {
+        throw new HindsightException(ErrorCode.UNKNOWN_STORE, "there is no store " + name);
+      }
+    }
+    List<Store> counted =
+        stages.getLast().roster().keepers().keySet().stream().map(layout()::store).toList();
+    if (counted.stream().allMatch(store -> order.waived().contains(store.name()))) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          "not every store can be waived: at least one must be heard, and keep the ledger's log");
+    }
+    Map<Integer, List<List<String>>> waived = new TreeMap<>();
+    List<Store> awaited = new ArrayList<>();
+    for (Store store : counted) {
+      boolean isHeard =
+          keeperSets(store).stream()
+              .allMatch(
+                  keepers ->
+                      witnesses().hears(keepers)
+                          || (isYoung() && witnesses().areAllPresent(keepers)));
+      boolean isWaived = order.waived().contains(store.name());
+      if (isHeard && isWaived != wouldBeFenced(store)) {
+        throw new HindsightException(
+            ErrorCode.BAD_REQUEST,
+            (isWaived
+                    ? "store %s answers, and only a silent store can be waived"
+                    : "store %s holds writes that this history lacks; waive it too, and salvage it afterwards")
+                .formatted(store.name()));
+      }
+      if (isWaived) {
+        waived.put(store.id(), keeperSets(store));
+      } else if (!isHeard) {
+        awaited.add(store);
+      }
+    }
+    if (!awaited.isEmpty()) {
+      throw awaiting(awaited);
+    }
+    return waived;
+  }
+
+  private boolean wouldBeFenced(Store store) {
+    Keeping keeping = stages.getLast().keeping;
+    Outline next = best.renamed(new Ancestry(Long.MAX_VALUE, 0, List.of()));
+    return !keeping.fenced().containsKey(store.id())
+        && heard.nodes().values().stream()
+            .flatMap(report -> report.lostIn(next, store.name()))
+            .anyMatch(lost -> !keeping.isSalvaged(store.id(), lost));
+  }
+
+  /** The first entry of the new era. */
+  Command.Begin begin(long era, RandomGenerator random) {
+    if (!isForced()) {
+      return new Command.Begin(era, null);
+    }
+    long furthest =
+        Stream.concat(
+                heard.histories().stream().map(Ancestry::firstVersion),
+                heard.reports().flatMap(report -> report.applied().values().stream()))
+            .reduce(stages.getLast().catalog.version(), Math::max);
+    List<Long> replaced =
+        heard.histories().stream()
+            .flatMap(
+                history -> Stream.concat(Stream.of(history.name()), history.replaced().stream()))
+            .distinct()
+            .sorted()
+            .toList();
+    Map<Integer, List<List<String>>> waived = waived();
+    Roster roster =
+        Roster.of(
+            layout(), stages.getLast().catalog.outages().waived() | Store.maskOf(waived.keySet()));
+    // A random skip keeps apart the versions of two branches that never heard of each other.
+    Ancestry ancestry = new Ancestry(era, furthest + random.nextLong(SKIP, 1_000 * SKIP), replaced);
+    return new Command.Begin(era, new Command.Fork(ancestry, roster, waived, order.settings()));
+  }
+}

@@ -1,0 +1,125 @@
+package dev.hindsight.ledger.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.Roster;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules for changing a store's keepers. A node has the log before it is made one, and a store
+ * has one change under way at a time. So whichever layout a cold start goes by, the majority that
+ * it hears meets the one that held each entry.
+ */
+final class Handovers {
+  private static final int CANDIDATE_TICKS = 30;
+
+  private final Books books;
+
+  Handovers(Books books) {
+    this.books = books;
+  }
+
+  /** Why a change of the layout must wait, or null. It makes candidates of the new keepers. */
+  Outcome.@Nullable Refused objectTo(Layout next) {
+    Layout now = books.catalog.layout();
+    if (Roster.of(next, books.catalog.outages().waived()).keepers().isEmpty()
+        && !next.liveStores().isEmpty()) {
+      return Outcome.Refused.invalid(
+          "every other store is waived, so none would keep the ledger's log");
+    }
+    Set<String> awaited = new TreeSet<>();
+    for (int store : changed(now, next)) {
+      List<String> heirs = Roster.keepersOf(next, store);
+      if (books.keeping.handovers().containsKey(store) && !heirs.isEmpty()) {
+        return new Outcome.Refused(
+            Outcome.Reason.KEEPERS_CHANGING,
+            "the last change of the replicas of store %s is not complete: it needs a majority of the old ones, and of the new"
+                .formatted(next.store(store).name()));
+      }
+      heirs.stream()
+          .filter(node -> !Roster.keepersOf(now, store).contains(node))
+          .forEach(awaited::add);
+    }
+    books.keep(
+        draft ->
+            awaited.forEach(
+                node ->
+                    draft.candidates.compute(
+                        node,
+                        (_, old) ->
+                            new Keeping.Candidate(
+                                old != null && old.caughtUp(), CANDIDATE_TICKS))));
+    awaited.removeIf(node -> requireNonNull(books.keeping.candidates().get(node)).caughtUp());
+    return awaited.isEmpty()
+        ? null
+        : new Outcome.Refused(
+            Outcome.Reason.KEEPERS_CHANGING,
+            "the ledger's log has yet to reach " + String.join(", ", awaited));
+  }
+
+  /** Notes that the catalog's layout has taken the place of another. */
+  void begin(Layout before) {
+    Layout now = books.catalog.layout();
+    books.keep(
+        draft -> {
+          now.shards().forEach(shard -> draft.known.addAll(shard.nodes()));
+          for (int store : changed(before, now)) {
+            // A store may be dropped amid a change, and those who were leaving it keep on till the
+            // end.
+            Set<String> former = new LinkedHashSet<>(Roster.keepersOf(before, store));
+            Optional.ofNullable(draft.handovers.get(store))
+                .ifPresent(open -> former.addAll(open.former()));
+            draft.handovers.put(store, new Keeping.Handover(List.copyOf(former), books.index));
+            Roster.keepersOf(now, store).forEach(draft.candidates::remove);
+            if (now.shardsOf(store).isEmpty()) {
+              draft.waived.remove(store);
+              draft.fenced.remove(store);
+            }
+          }
+        });
+  }
+
+  private static List<Integer> changed(Layout before, Layout after) {
+    return after.stores().stream()
+        .map(Store::id)
+        .filter(store -> !Roster.keepersOf(before, store).equals(Roster.keepersOf(after, store)))
+        .toList();
+  }
+
+  void caughtUp(String node) {
+    books.keep(
+        draft ->
+            draft.candidates.computeIfPresent(
+                node, (_, old) -> new Keeping.Candidate(true, old.ticksLeft())));
+  }
+
+  void complete(int store, long index) {
+    Keeping.Handover open = books.keeping.handovers().get(store);
+    if (open != null && open.index() == index) {
+      books.keep(
+          draft -> {
+            draft.handovers.remove(store);
+            draft.young &= !draft.handovers.isEmpty();
+          });
+    }
+  }
+
+  void tick() {
+    if (!books.keeping.candidates().isEmpty()) {
+      books.keep(
+          draft -> {
+            draft.candidates.values().removeIf(old -> old.ticksLeft() == 0);
+            draft.candidates.replaceAll(
+                (_, old) -> new Keeping.Candidate(old.caughtUp(), old.ticksLeft() - 1));
+          });
+    }
+  }
+}

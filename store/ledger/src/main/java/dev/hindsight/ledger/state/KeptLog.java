@@ -1,0 +1,174 @@
+package dev.hindsight.ledger.state;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.log.Entry;
+import dev.hindsight.ledger.log.LogRecord;
+import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.log.Position;
+import dev.hindsight.ledger.log.Proposal;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A whole log in memory: the state that its settled entries lead to, and the entries after them. An
+ * entry is executed only once a later one marks it as settled. For one thread at a time.
+ */
+public final class KeptLog {
+  private static final int STATE_RECORD_BYTES = 512 << 10;
+
+  /** Hears what is executed. */
+  public interface Observer {
+    Observer NONE = new Observer() {};
+
+    default void executed(
+        Entry entry, Command command, Outcome outcome, Catalog before, Catalog after) {}
+
+    /** It follows all of the entry's commands. */
+    default void finished(Entry entry, Catalog after) {}
+  }
+
+  /** Puts a log together from its {@linkplain LogRecord records}, as they arrive. */
+  public static final class Reader {
+    private final Observer observer;
+    private final List<Entry> unsettled = new ArrayList<>();
+    private Encoder state = new Encoder();
+    private @Nullable KeptLog log;
+
+    public Reader(Observer observer) {
+      this.observer = observer;
+    }
+
+    public void add(byte[] record) {
+      switch (LogRecord.of(record)) {
+        case LogRecord.State(byte[] bytes) -> state.raw(bytes, 0, bytes.length);
+        case LogRecord.Logged(Entry entry) when log != null -> log.append(entry, observer);
+        case LogRecord.Logged(Entry entry) -> unsettled.add(entry);
+        case LogRecord.Seam(Outline outline) -> {
+          log =
+              new KeptLog(outline, LedgerState.decode(new Decoder(state.array(), 0, state.size())));
+          log.unsettled.addAll(unsettled);
+          state = new Encoder();
+        }
+      }
+    }
+
+    public KeptLog log() {
+      if (log == null) {
+        throw Decoder.malformed("the kept log ends amid its image");
+      }
+      return log;
+    }
+  }
+
+  private final LedgerState state;
+  private final Deque<Entry> unsettled = new ArrayDeque<>();
+  private Outline outline;
+
+  /** A log that is settled to its end. */
+  public KeptLog(Outline outline, LedgerState state) {
+    this.outline = outline;
+    this.state = state;
+  }
+
+  /** Reads what {@link #image} gave. */
+  public static KeptLog of(List<byte[]> records) {
+    Reader reader = new Reader(Observer.NONE);
+    records.forEach(reader::add);
+    return reader.log();
+  }
+
+  public Outline outline() {
+    return outline;
+  }
+
+  public LedgerState state() {
+    return state;
+  }
+
+  /** Oldest first. */
+  public Collection<Entry> unsettled() {
+    return Collections.unmodifiableCollection(unsettled);
+  }
+
+  /** The entry that a proposal becomes if Raft puts it next, in this term. */
+  public Entry next(long term, Proposal content) {
+    return new Entry(new Position(outline.last().era(), outline.last().index() + 1, term), content);
+  }
+
+  /** Adds an entry, and executes those that it marks. */
+  public void append(Entry entry, Observer observer) {
+    outline = outline.then(entry);
+    unsettled.add(entry);
+    executeThrough(outline.settled(), observer);
+  }
+
+  /** Adds the first entry of an era. */
+  public void begin(Command.Begin begin, long millis) {
+    Command.Fork fork = begin.fork();
+    if (fork != null) {
+      outline = outline.renamed(fork.ancestry());
+    }
+    Proposal content =
+        new Proposal(
+            0, outline.settled(), millis, 0, true, Codec.command(new Encoder(), begin).toBytes());
+    append(
+        new Entry(new Position(begin.era(), outline.last().index() + 1, 0), content),
+        Observer.NONE);
+  }
+
+  /** Shows where the unsettled entries would lead. The log is of no other use afterwards. */
+  public void playOut(Observer observer) {
+    executeThrough(Long.MAX_VALUE, observer);
+  }
+
+  private void executeThrough(long index, Observer observer) {
+    while (!unsettled.isEmpty() && unsettled.element().index() <= index) {
+      Entry entry = unsettled.remove();
+      for (Command command : commandsOf(entry)) {
+        Catalog before = state.catalog();
+        Outcome outcome = state.execute(command, entry.index());
+        observer.executed(entry, command, outcome, before, state.catalog());
+      }
+      observer.finished(entry, state.catalog());
+    }
+  }
+
+  /** Null unless the entry is the first of a forced start. */
+  public static Command.@Nullable Fork forkIn(Entry entry) {
+    return entry.position().term() == 0
+            && commandsOf(entry).getFirst() instanceof Command.Begin begin
+        ? begin.fork()
+        : null;
+  }
+
+  public static List<Command> commandsOf(Entry entry) {
+    return Codec.commands(new Decoder(entry.content().commands()));
+  }
+
+  /** All of it as {@linkplain LogRecord records}. It takes a while. */
+  public List<byte[]> image() {
+    Encoder out = new Encoder();
+    state.encode(out);
+    List<byte[]> records = new ArrayList<>();
+    for (int from = 0; from < out.size(); from += STATE_RECORD_BYTES) {
+      records.add(
+          new LogRecord.State(
+                  Arrays.copyOfRange(
+                      out.array(), from, Math.min(out.size(), from + STATE_RECORD_BYTES)))
+              .toBytes());
+    }
+    unsettled.forEach(entry -> records.add(new LogRecord.Logged(entry).toBytes()));
+    records.add(new LogRecord.Seam(outline).toBytes());
+    return records;
+  }
+}
