@@ -96,7 +96,7 @@ Heap stayed 35 to 50 MB above its start, and the files within 4% of theirs. Cach
 and scans 60 to 120 ns an edge.
 
 ```sh
-mvn -q -pl storage -am test-compile
-java -Xmx3g -XX:+UseSerialGC -cp storage/target/classes:storage/target/test-classes:core/target/classes:HASH4J_JAR \
+mvn -q -pl store/storage -am test-compile
+java -Xmx3g -XX:+UseSerialGC -cp store/storage/target/classes:store/storage/target/test-classes:base/core/target/classes:HASH4J_JAR \
   dev.hindsight.storage.StorageMeasurement EMPTY_FOLDER 12000000    # or FILE.nt.gz...
 ```

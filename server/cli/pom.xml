@@ -41,7 +41,6 @@
     <dependency>
       <groupId>commons-codec</groupId>
       <artifactId>commons-codec</artifactId>
-      <version>1.22.0</version>
     </dependency>
   </dependencies>
 

@@ -39,7 +39,7 @@ class LauncherTest {
     Process java =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin/java").toString(),
-                "@src/main/resources/jvm.options",
+                "@../../server/cli/src/main/resources/jvm.options",
                 "-Xlog:gc+jni+nmt", // Matches nothing, which is warned of.
                 "-version")
             .redirectError(errors.toFile())

@@ -24,7 +24,8 @@ class ModuleOrderTest {
   }
 
   private static List<String> modules() throws IOException {
-    return matches("<module>\\w+/(\\w+)</module>", ROOT.resolve("pom.xml"));
+    // The suite has no code.
+    return matches("<module>\\w+/(?!suite<)(\\w+)</module>", ROOT.resolve("pom.xml"));
   }
 
   private static Path folderOf(String module) throws IOException {

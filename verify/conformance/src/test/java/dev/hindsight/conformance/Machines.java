@@ -25,11 +25,13 @@ import java.util.stream.Collectors;
 final class Machines implements AutoCloseable {
   private final Path folder;
   private final Path out;
+  private final NodeLogs logs;
   private final Map<String, Process> nodes = new ConcurrentHashMap<>();
 
   Machines(Path folder, Path out) {
     this.folder = folder;
     this.out = out;
+    logs = new NodeLogs(folder);
   }
 
   /** Starts every node, and returns when all are ready. */
@@ -80,6 +82,7 @@ final class Machines implements AutoCloseable {
 
   /** The {@code hindsight} command, as a process of its own. */
   static ProcessBuilder program(String... arguments) {
+    Tier.assumeFull();
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -118,5 +121,6 @@ final class Machines implements AutoCloseable {
   @Override
   public void close() {
     nodes.values().forEach(node -> node.destroyForcibly().onExit().join());
+    nodes.keySet().forEach(name -> logs.keep(name, folder.resolve(name).resolve("log")));
   }
 }

@@ -30,6 +30,7 @@ public final class Programs {
   }
 
   private static void need(boolean installed, String name) {
+    Tier.assumeFull();
     assumeTrue(installed || System.getenv("CI") != null, name + " is not installed");
     assertTrue(installed, name + " is not installed");
   }

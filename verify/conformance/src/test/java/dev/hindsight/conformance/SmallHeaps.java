@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.cli.local.NodeProcess;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -78,7 +79,8 @@ final class SmallHeaps implements AutoCloseable {
   public void close() {
     try (cluster) {
       for (String name : cluster.local().names()) {
-        assertTrue(cluster.local().process(name).find().isPresent(), name + " has died");
+        NodeProcess node = cluster.local().process(name);
+        assertTrue(node.find().isPresent(), () -> name + " has died:\n" + NodeLogs.end(node.log()));
       }
     }
   }

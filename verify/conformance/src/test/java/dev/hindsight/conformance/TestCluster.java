@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A real cluster of processes for a test. Closing it kills them and deletes its folder. */
+/** A real cluster of processes for a test. Closing it kills them, and leaves only their logs. */
 public final class TestCluster implements AutoCloseable {
   private static final int FIRST_PORT = 26_000;
   private static final int BLOCKS = 280;
@@ -27,16 +27,19 @@ public final class TestCluster implements AutoCloseable {
   private static final List<ServerSocket> RESERVED = new ArrayList<>();
 
   private final Path folder;
+  private final NodeLogs logs;
   private final Thread onExit = new Thread(this::destroy);
 
-  private TestCluster(Path folder) {
-    this.folder = folder;
+  private TestCluster() throws IOException {
+    Tier.assumeFull();
+    folder = Files.createTempDirectory("hindsight-test-");
+    logs = new NodeLogs(folder);
     Runtime.getRuntime().addShutdownHook(onExit);
   }
 
   /** Runs {@code cluster up} with these options, in a new folder and on free ports. */
   public static TestCluster up(String... options) throws IOException {
-    TestCluster cluster = new TestCluster(Files.createTempDirectory("hindsight-test-"));
+    TestCluster cluster = new TestCluster();
     List<String> arguments = new ArrayList<>(List.of("up", "--port", String.valueOf(freePorts())));
     arguments.addAll(List.of(options));
     cluster.command(arguments.toArray(String[]::new));
@@ -45,7 +48,7 @@ public final class TestCluster implements AutoCloseable {
 
   /** Starts a copy of a stopped cluster's folder, with one gateway, on addresses of its own. */
   public static TestCluster reopen(Path archive) throws IOException {
-    TestCluster cluster = new TestCluster(Files.createTempDirectory("hindsight-test-"));
+    TestCluster cluster = new TestCluster();
     TestFolders.unzip(archive, cluster.folder);
     Path config = cluster.folder.resolve(ClusterConfig.FILE_NAME);
     Files.writeString(
@@ -112,7 +115,9 @@ public final class TestCluster implements AutoCloseable {
   private void destroy() {
     try {
       if (LocalCluster.existsIn(folder)) {
-        local().destroy();
+        LocalCluster cluster = local();
+        cluster.names().forEach(name -> logs.keep(name, cluster.process(name).log()));
+        cluster.destroy();
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
