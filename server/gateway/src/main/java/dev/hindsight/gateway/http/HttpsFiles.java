@@ -8,6 +8,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,6 +35,7 @@ public record HttpsFiles(Path certificate, Path key) {
       SslContext context =
           SslContextBuilder.forServer(
                   new ByteArrayInputStream(chain), new ByteArrayInputStream(secret))
+              .sslProvider(providerFor(own))
               .build();
       shakeHands(context, own);
       return new Loaded(context, own.getNotAfter().toInstant());
@@ -44,10 +46,19 @@ public record HttpsFiles(Path certificate, Path key) {
     }
   }
 
+  /** The faster native library signs with RSA and EC keys alone. */
+  private static SslProvider providerFor(X509Certificate own) {
+    return List.of("RSA", "EC").contains(own.getPublicKey().getAlgorithm())
+        ? SslContext.defaultServerProvider()
+        : SslProvider.JDK;
+  }
+
   /** Nothing else notices a key that is not the certificate's, as in the middle of a renewal. */
   private static void shakeHands(SslContext context, X509Certificate own) throws IOException {
+    // The native client takes fewer kinds of signature than others do.
     SslContext trusting =
         SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
             .endpointIdentificationAlgorithm(null)
             .trustManager(own)
             .build();
