@@ -186,6 +186,7 @@ public final class Gateway implements AutoCloseable {
               all.putAll(results.metrics());
               all.put("hindsight_key_filter_bytes", engine.keyFilters().bytesHeld());
               all.put("hindsight_audit_lost_lines_total", audit.lost());
+              all.put("hindsight_sign_on_fetch_failures_total", callers.failedSignOnFetches());
               return all;
             });
     int place = Math.max(0, gateways.indexOf(network.self()));

@@ -63,6 +63,10 @@ public final class Callers {
     }
   }
 
+  public long failedSignOnFetches() {
+    return users.failedFetches();
+  }
+
   public Tokens tokens() {
     return tokens;
   }

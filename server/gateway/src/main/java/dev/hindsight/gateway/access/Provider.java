@@ -2,12 +2,9 @@ package dev.hindsight.gateway.access;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
-import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
-import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jwt.JWT;
 import com.nimbusds.jwt.JWTClaimsSet;
@@ -20,20 +17,17 @@ import dev.hindsight.ledger.LedgerClient;
 import java.text.ParseException;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.Collection;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.Collectors;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
 /** Checks the access tokens of one {@link SignOn} against the keys that its provider publishes. */
 final class Provider {
   /** What a good token says, and by which rules it was checked. */
-  record User(SignOn signOn, String subject, String name, Set<String> groups, Instant end) {}
+  record User(SignOn signOn, String subject, String name, Memberships groups, Instant end) {}
 
   private static final class NoKeyFits extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -46,9 +40,9 @@ final class Provider {
   private final SignOn signOn;
   private final ProviderKeys keys;
 
-  Provider(SignOn signOn, LedgerClient ledger) {
+  Provider(SignOn signOn, LedgerClient ledger, LongAdder failedFetches) {
     this.signOn = signOn;
-    keys = new ProviderKeys(signOn.issuer(), ledger, InstantSource.system());
+    keys = new ProviderKeys(signOn.issuer(), ledger, InstantSource.system(), failedFetches);
   }
 
   /** Begins to fetch the keys if they are due. If that fails, the next user is told. */
@@ -82,7 +76,9 @@ final class Provider {
 
   private User userOf(String token, JWKSet known) {
     try {
-      JWTClaimsSet claims = processor(known).process(parse(token), null);
+      JWT parsed = parse(token);
+      JWTClaimsSet claims = processor(known).process(parsed, null);
+      TokenKind.requireAccess(parsed.getHeader(), claims);
       if (Objects.requireNonNullElse(claims.getSubject(), "").isBlank()
           || claims.getExpirationTime() == null) {
         throw new BadJWTException("its sub or its exp has no value");
@@ -97,7 +93,7 @@ final class Provider {
           signOn,
           claims.getSubject(),
           (name + " <" + claims.getSubject() + ">").replaceAll("\\p{Cc}", " "),
-          groupsIn(claims),
+          Memberships.in(claims.getClaims(), signOn.groupsClaim()),
           claims.getExpirationTime().toInstant());
     } catch (ParseException | BadJWTException | JOSEException bad) {
       throw refusal(bad);
@@ -115,24 +111,9 @@ final class Provider {
     }
   }
 
-  private Set<String> groupsIn(JWTClaimsSet claims) {
-    Object value = claims.getClaim(signOn.groupsClaim());
-    if (value == null) {
-      value = claims.getClaims();
-      for (String step : signOn.groupsClaim().split("\\.", -1)) {
-        value = value instanceof Map<?, ?> members ? members.get(step) : null;
-      }
-    }
-    Collection<?> groups =
-        value instanceof List<?> list ? list : value == null ? List.of() : List.of(value);
-    return groups.stream().map(String::valueOf).collect(Collectors.toUnmodifiableSet());
-  }
-
   private DefaultJWTProcessor<SecurityContext> processor(JWKSet known) {
     var made = new DefaultJWTProcessor<SecurityContext>();
-    made.setJWSKeySelector(
-        new JWSVerificationKeySelector<>(
-            JWSAlgorithm.Family.SIGNATURE, new ImmutableJWKSet<>(known)));
+    made.setJWSKeySelector((header, _) -> SigningKeys.candidates(known, header));
     made.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
             JOSEObjectType.JWT,

@@ -2,7 +2,6 @@ package dev.hindsight.gateway.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jose.util.JSONObjectUtils;
@@ -24,14 +23,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The public keys of one provider. They are also kept in the catalog's settings, so that every
  * gateway has them while the provider is down. Nobody waits for a fetch who can do without it.
  */
 final class ProviderKeys {
+  private static final Logger LOG = LoggerFactory.getLogger(ProviderKeys.class);
   private static final ResourceRetriever WEB = new DefaultResourceRetriever(3000, 3000, 1 << 20);
   private static final String SETTING = "sign-on-keys/v1";
   private static final Duration FRESH = Duration.ofMinutes(5);
@@ -87,6 +90,7 @@ final class ProviderKeys {
   private final String issuer;
   private final LedgerClient ledger;
   private final InstantSource clock;
+  private final LongAdder failedFetches;
   private @Nullable Fetched own;
   private @Nullable String storedThen;
   private long triedNanos = System.nanoTime() - BETWEEN_RETRIES.toNanos();
@@ -97,8 +101,9 @@ final class ProviderKeys {
   /** Why the last fetch failed, if it did. */
   private @Nullable String problem;
 
-  ProviderKeys(String issuer, LedgerClient ledger, InstantSource clock) {
+  ProviderKeys(String issuer, LedgerClient ledger, InstantSource clock, LongAdder failedFetches) {
     this.clock = clock;
+    this.failedFetches = failedFetches;
     this.issuer = issuer;
     this.ledger = ledger;
   }
@@ -198,7 +203,12 @@ final class ProviderKeys {
 
   private synchronized CompletableFuture<Long> note(Throwable failure) {
     triedNanos = System.nanoTime();
-    problem = Objects.toString(failure.getMessage(), "it does not answer");
+    failedFetches.increment();
+    String reason = Objects.toString(failure.getMessage(), "it does not answer");
+    if (!reason.equals(problem)) {
+      LOG.warn("Cannot get the keys of {}: {}", issuer, reason);
+    }
+    problem = reason;
     return CompletableFuture.completedFuture(0L);
   }
 
@@ -225,19 +235,8 @@ final class ProviderKeys {
     if (!issuer.equals(found.get("issuer"))) {
       throw new IOException("it calls itself " + found.get("issuer"));
     }
-    JWKSet keys = JWKSet.parse(read(SignOn.requireSafe(String.valueOf(found.get("jwks_uri")))));
-    return new Fetched(
-        issuer,
-        clock.millis(),
-        keys.toPublicJWKSet().getKeys().stream().map(ProviderKeys::withoutChain).sorted().toList(),
-        List.of());
-  }
-
-  /** A chain of certificates is not checked, and could be too long for a setting. */
-  private static String withoutChain(JWK key) {
-    Map<String, Object> members = key.toJSONObject();
-    members.remove("x5c");
-    return JSONObjectUtils.toJSONString(members);
+    String keys = read(SignOn.requireSafe(String.valueOf(found.get("jwks_uri"))));
+    return new Fetched(issuer, clock.millis(), SigningKeys.read(keys), List.of());
   }
 
   private static String read(String address) throws IOException {

@@ -4,7 +4,6 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -44,12 +43,12 @@ public record SignOn(String issuer, String audience, String groupsClaim, List<Gr
         && groupsClaim.equals(other.groupsClaim);
   }
 
-  Rights rights(String name, Set<String> memberships, Layout layout) {
+  Rights rights(String name, Memberships memberships, Layout layout) {
     long read = 0;
     long write = 0;
     long admin = 0;
     for (Grant group : groups) {
-      if (memberships.contains(group.name())) {
+      if (memberships.groups().contains(group.name())) {
         Rights given = group.rights(layout);
         read |= given.read();
         write |= given.write();
@@ -59,7 +58,9 @@ public record SignOn(String issuer, String audience, String groupsClaim, List<Gr
     if (read == 0) {
       throw new HindsightException(
           ErrorCode.FORBIDDEN,
-          "no group in the '%s' of %s has a right to any store".formatted(groupsClaim, name));
+          memberships.absence() != null
+              ? name + " has no rights: " + memberships.absence()
+              : "no group in the '%s' of %s has a right to any store".formatted(groupsClaim, name));
     }
     return new Rights(name, read, write, admin);
   }

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Remembers the access tokens that were good, so that a signature is checked once a minute. */
@@ -37,6 +38,7 @@ final class Users {
             throw new HindsightException(ErrorCode.OVERLOADED, "too many sign-ins are waiting");
           });
   private final LedgerClient ledger;
+  private final LongAdder failedFetches = new LongAdder();
   private @Nullable Provider provider;
 
   Users(LedgerClient ledger) {
@@ -70,13 +72,17 @@ final class Users {
     providerOf(signOn).keepKeysFresh();
   }
 
+  long failedFetches() {
+    return failedFetches.sum();
+  }
+
   private static boolean hasEnded(Provider.User user) {
     return !Instant.now().isBefore(user.end());
   }
 
   private synchronized Provider providerOf(SignOn signOn) {
     if (provider == null || !provider.signOn().checksAs(signOn)) {
-      provider = new Provider(signOn, ledger);
+      provider = new Provider(signOn, ledger, failedFetches);
     }
     return provider;
   }

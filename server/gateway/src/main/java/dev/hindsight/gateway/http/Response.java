@@ -69,6 +69,11 @@ public final class Response {
     return this;
   }
 
+  /** One header for each value. */
+  public void headers(CharSequence name, Iterable<String> values) {
+    headers.set(name, values);
+  }
+
   public @Nullable String header(CharSequence name) {
     return headers.get(name);
   }

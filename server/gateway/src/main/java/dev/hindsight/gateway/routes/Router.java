@@ -2,6 +2,7 @@ package dev.hindsight.gateway.routes;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.access.Challenges;
 import dev.hindsight.gateway.access.Origins;
 import dev.hindsight.gateway.access.Policies;
 import dev.hindsight.gateway.access.Rights;
@@ -84,11 +85,11 @@ public final class Router implements Consumer<Exchange> {
     } catch (RuntimeException | Error thrown) {
       HindsightException failure = HindsightException.of(thrown);
       if (failure.code() == ErrorCode.UNAUTHENTICATED) {
-        // Libraries send a password only when challenged for it; a browser would open a dialog.
-        String scheme = exchange.header(Origins.FETCH_SITE) == null ? "Basic" : "Bearer";
         exchange
             .response()
-            .header(HttpHeaderNames.WWW_AUTHENTICATE, scheme + " realm=\"Hindsight\"");
+            .headers(
+                HttpHeaderNames.WWW_AUTHENTICATE,
+                Challenges.offeredTo(exchange, policies.latest().policy()));
       }
       exchange.fail(failure);
     }

@@ -25,6 +25,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -38,6 +39,7 @@ class ProviderKeysTest {
   private final String issuer = "http://127.0.0.1:" + provider.getAddress().getPort();
   private final JWK key = new ECKeyGenerator(Curve.P_256).generate().toPublicJWK();
   private volatile Catalog catalog = Catalog.of(Layout.EMPTY);
+  private volatile String published = "[" + key + "]";
   private volatile boolean down;
   private final LedgerClient ledger =
       (LedgerClient)
@@ -48,12 +50,13 @@ class ProviderKeysTest {
                   method.getName().equals("amend") ? amend((Change) arguments[0]) : catalog);
 
   ProviderKeysTest() throws IOException, JOSEException {
-    byte[] both =
-        Json.write(
-            Map.of("issuer", issuer, "jwks_uri", issuer, "keys", List.of(key.toJSONObject())));
     provider.createContext(
         "/",
         exchange -> {
+          byte[] both =
+              "{\"issuer\": \"%s\", \"jwks_uri\": \"%<s\", \"keys\": %s}"
+                  .formatted(issuer, published)
+                  .getBytes(UTF_8);
           exchange.sendResponseHeaders(down ? 503 : 200, both.length);
           try (OutputStream body = exchange.getResponseBody()) {
             body.write(both);
@@ -75,7 +78,8 @@ class ProviderKeysTest {
   private List<JWK> keysOfNewGateway(int minutesAhead) {
     InstantSource clock =
         InstantSource.offset(InstantSource.system(), Duration.ofMinutes(minutesAhead));
-    return Fiber.await(new ProviderKeys(issuer, ledger, clock).current()).getKeys();
+    return Fiber.await(new ProviderKeys(issuer, ledger, clock, new LongAdder()).current())
+        .getKeys();
   }
 
   @ParameterizedTest
@@ -87,6 +91,40 @@ class ProviderKeysTest {
     }
     down = true;
     assertEquals(List.of(key), keysOfNewGateway(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'kty': 'EC', 'crv': 'BP-256', 'use': 'enc', 'x': 'AQ', 'y': 'AQ'}",
+        "{'kty': 'EC', 'crv': 'P-256', 'x': 'AQ', 'y': 'AQ'}",
+        "{'kty': 'RSA', 'x5c': ['AQ==']}",
+        "{'kty': 'RSA', 'n': 1, 'e': []}",
+        "{'kty': 'oct', 'k': 'AQ'}",
+        "{}",
+        "null",
+        "'text'"
+      })
+  void aKeyThatCannotBeUsedKeepsNoWithdrawnOneAndHidesNoNewOne(String odd) throws JOSEException {
+    keysOfNewGateway(0);
+    JWK next = new ECKeyGenerator(Curve.P_256).generate().toPublicJWK();
+    published = "[%s, %s]".formatted(odd.replace('\'', '"'), next);
+    assertEquals(List.of(next), keysOfNewGateway(6));
+    published = "[%s]".formatted(odd.replace('\'', '"'));
+    assertEquals(List.of(), keysOfNewGateway(12));
+  }
+
+  @Test
+  void aKeyIsUsedWhateverItsOtherMembersHold() {
+    published = published.replace("{", "{\"x5c\": [\"AQ==\"], \"exp\": \"never\", ");
+    assertEquals(List.of(key), keysOfNewGateway(0));
+  }
+
+  @Test
+  void anAnswerThatIsNoSetOfKeysCountsAsAnOutage() {
+    keysOfNewGateway(0);
+    published = "null";
+    assertEquals(List.of(key), keysOfNewGateway(6));
   }
 
   @Test

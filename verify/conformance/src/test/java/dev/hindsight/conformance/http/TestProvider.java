@@ -3,11 +3,11 @@ package dev.hindsight.conformance.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.nimbusds.jose.JOSEException;
-import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.ECDSASigner;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
@@ -22,6 +22,9 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** The two documents of an OpenID Connect provider, and tokens with any claims. */
 final class TestProvider implements AutoCloseable {
@@ -29,6 +32,7 @@ final class TestProvider implements AutoCloseable {
 
   private final HttpServer server;
   private volatile ECKey key = newKey();
+  private final List<JWK> otherKeys = new CopyOnWriteArrayList<>();
   private volatile boolean hanging;
   private final CompletableFuture<Void> hung = new CompletableFuture<>();
 
@@ -55,7 +59,7 @@ final class TestProvider implements AutoCloseable {
     }
     String body =
         exchange.getRequestURI().getPath().equals("/keys")
-            ? new JWKSet(key).toString()
+            ? new JWKSet(Stream.concat(otherKeys.stream(), Stream.of(key)).toList()).toString()
             : "{\"issuer\": \"%s\", \"jwks_uri\": \"%<s/keys\"}".formatted(issuer());
     exchange.sendResponseHeaders(200, 0);
     exchange.getResponseBody().write(body.getBytes(UTF_8));
@@ -70,6 +74,14 @@ final class TestProvider implements AutoCloseable {
   CompletableFuture<Void> hang() {
     hanging = true;
     return hung;
+  }
+
+  void publishToo(JWK other) {
+    otherKeys.add(other);
+  }
+
+  void useKey(ECKey next) {
+    key = next;
   }
 
   void rotateKey() throws JOSEException {
@@ -91,9 +103,17 @@ final class TestProvider implements AutoCloseable {
   }
 
   String sign(JWTClaimsSet.Builder claims) throws JOSEException {
-    JWSHeader header = new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(key.getKeyID()).build();
+    return sign(claims, header -> header);
+  }
+
+  String sign(JWTClaimsSet.Builder claims, UnaryOperator<JWSHeader.Builder> more)
+      throws JOSEException {
+    ECDSASigner signer = new ECDSASigner(key);
+    JWSHeader header =
+        more.apply(new JWSHeader.Builder(signer.supportedECDSAAlgorithm()).keyID(key.getKeyID()))
+            .build();
     SignedJWT token = new SignedJWT(header, claims.build());
-    token.sign(new ECDSASigner(key));
+    token.sign(signer);
     return token.serialize();
   }
 
