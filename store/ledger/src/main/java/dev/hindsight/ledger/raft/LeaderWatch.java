@@ -1,6 +1,5 @@
 package dev.hindsight.ledger.raft;
 
-import dev.hindsight.core.Decoder;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.wire.Fiber;
@@ -50,6 +49,7 @@ final class LeaderWatch implements RaftSender.Advice, AutoCloseable {
   }
 
   private final RaftServer.Division raft;
+  private final Peers peers;
   private final MemberCalls members;
   private final StartGate gate;
   private final RaftReceiver receiver;
@@ -69,13 +69,14 @@ final class LeaderWatch implements RaftSender.Advice, AutoCloseable {
 
   LeaderWatch(
       RaftServer.Division raft,
-      MemberCalls members,
+      Peers peers,
       StartGate gate,
       RaftReceiver receiver,
       SlowElection election) {
     this.election = election;
     this.raft = raft;
-    this.members = members;
+    this.peers = peers;
+    members = peers.members();
     this.gate = gate;
     this.receiver = receiver;
     succession = new Succession(members.self(), members.names());
@@ -89,8 +90,8 @@ final class LeaderWatch implements RaftSender.Advice, AutoCloseable {
   Health health() {
     DivisionInfo info = raft.getInfo();
     return new Health(
-        info.isLeader() && gate.takesAppends() && !isHandingOver() ? info.getCurrentTerm() : 0,
-        gate.stage() == StartGate.Stage.TRUSTED,
+        info.isLeader() && !gate.hasFailed() && !isHandingOver() ? info.getCurrentTerm() : 0,
+        gate.isTrusted(),
         receiver.answered() < receiver.received(),
         raft.getRaftLog().getFlushIndex(),
         succession.lagMillis(),
@@ -100,11 +101,6 @@ final class LeaderWatch implements RaftSender.Advice, AutoCloseable {
 
   private boolean isBeingElected() {
     return raft.getInfo().isCandidate() && election.awaitsDisks(raft.getInfo().getCurrentTerm());
-  }
-
-  /** Whether it has been waiting for its disk for a tick or more. */
-  boolean isStalled() {
-    return diskWaitMillis > 0;
   }
 
   long diskWaitMillis() {
@@ -139,7 +135,6 @@ final class LeaderWatch implements RaftSender.Advice, AutoCloseable {
   }
 
   private void run() {
-    byte[] question = LedgerRequest.HEALTH.begin().toBytes();
     while (!closed) {
       try {
         tick(nowMillis());
@@ -148,9 +143,8 @@ final class LeaderWatch implements RaftSender.Advice, AutoCloseable {
       }
       for (String member : members.names()) {
         if (succession.ask(member, nowMillis())) {
-          members
-              .call(member, question, ANSWER_TIMEOUT_MILLIS)
-              .thenApply(reply -> Health.decode(new Decoder(reply)))
+          peers
+              .health(member, ANSWER_TIMEOUT_MILLIS)
               .whenComplete((health, _) -> succession.hear(member, health, nowMillis()));
         }
       }
@@ -222,10 +216,7 @@ final class LeaderWatch implements RaftSender.Advice, AutoCloseable {
                       raft.getMemberId(), RaftPeerId.valueOf(successor)))
               .setLeaderLastEntry(last.toProto())
               .build();
-      members.call(
-          successor,
-          LedgerRequest.RAFT_STAND.begin().bytes(word.toByteArray()).toBytes(),
-          HAND_OVER_TIMEOUT_MILLIS);
+      peers.send(successor, LedgerRequest.RAFT_STAND, word, HAND_OVER_TIMEOUT_MILLIS);
     }
   }
 

@@ -2,11 +2,14 @@ package dev.hindsight.ledger.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.SealedFile;
-import dev.hindsight.ledger.state.LedgerState;
+import dev.hindsight.ledger.log.Proposal;
+import dev.hindsight.ledger.state.KeptLog;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -20,27 +23,33 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
 
 /**
  * What a member keeps on disk.
  *
  * <pre>
- * raft-6/    Ratis' log and snapshots. The number is the format of the commands in the log
- * damaged/   a folder that would not open, kept until the member has caught up without it
- * log-name   see {@link LogName}
- * lock       held while a process uses the folder
+ * raft-7/GROUP/  Ratis' log and snapshots of one era. The number is the format
+ * scratch/       a group's folder while it is made or deleted
+ * damaged/       a folder that would not open, kept until the member has caught up without it
+ * lock           held while a process uses the folder
  * </pre>
  *
- * <p>A snapshot is a {@link SealedFile}. Each format only adds to the commands and to the end of a
- * snapshot, so a folder of an earlier one is renamed. An earlier program then refuses it, and does
- * not take it for damaged.
+ * <p>A group's folder comes and goes by one rename. If a crash leaves two, the later era counts.
  */
 final class MemberFolder implements AutoCloseable {
-  private static final int FORMAT = LedgerState.FORMAT;
-  private static final SealedFile SNAPSHOT = new SealedFile("hindsight-ledger", 1);
+  private static final int FORMAT = 7;
+  private static final SealedFile SNAPSHOT = new SealedFile("hindsight-ledger", FORMAT);
+
+  /** With a seed of term 0 Ratis elects nobody, and it takes index 0 for no snapshot. */
+  private static final TermIndex SEED = TermIndex.valueOf(1, 1);
 
   /** Ratis takes 1 MiB of its log at a time, and rewrites some small files as it starts. */
   private static final long LEAST_ROOM_BYTES = 2 << 20;
@@ -54,8 +63,10 @@ final class MemberFolder implements AutoCloseable {
 
   private final Path raft;
   private final Path damaged;
+  private final Path scratch;
   private final FileChannel lock;
   private final Room room;
+  private volatile boolean writable = true;
   private List<Path> logFolders = List.of();
   private List<Path> syncedNames = List.of();
 
@@ -63,6 +74,7 @@ final class MemberFolder implements AutoCloseable {
     this.room = room;
     raft = folder.resolve("raft-" + FORMAT);
     damaged = folder.resolve("damaged");
+    scratch = folder.resolve("scratch");
     Folders.create(folder);
     List<Path> readable =
         IntStream.rangeClosed(1, FORMAT)
@@ -72,11 +84,10 @@ final class MemberFolder implements AutoCloseable {
         Folders.list(folder).stream()
             .filter(entry -> entry.getFileName().toString().matches("raft-\\d+"))
             .toList();
-    if (found.size() > 1 || !readable.containsAll(found)) {
+    if (!readable.containsAll(found)) {
       throw new HindsightException(
           ErrorCode.UNSUPPORTED,
-          "found %s, but this program reads one ledger, of format 1 to %d"
-              .formatted(found, FORMAT));
+          "found %s, but this program reads ledgers of format 1 to %d".formatted(found, FORMAT));
     }
     lock =
         FileChannel.open(
@@ -85,13 +96,6 @@ final class MemberFolder implements AutoCloseable {
       lock.close();
       throw new HindsightException(
           ErrorCode.CONFLICT, folder + " is in use by another ledger member");
-    }
-    if (!found.isEmpty() && !found.contains(raft)) {
-      if (found.getFirst().endsWith("raft-1")) {
-        logName().write(LogName.OF_FIRST_FORMAT);
-      }
-      Files.move(found.getFirst(), raft, StandardCopyOption.ATOMIC_MOVE);
-      Folders.sync(folder);
     }
   }
 
@@ -103,14 +107,79 @@ final class MemberFolder implements AutoCloseable {
     }
   }
 
+  static RaftGroupId groupOf(long era) {
+    return RaftGroupId.valueOf(new UUID(era, FORMAT));
+  }
+
+  private Path folderOf(long era) {
+    return raft.resolve(groupOf(era).getUuid().toString());
+  }
+
+  /** In the order of their eras. */
+  private static List<Path> groupsIn(Path folder) throws IOException {
+    return Files.notExists(folder)
+        ? List.of()
+        : Folders.list(folder).stream()
+            .filter(group -> group.getFileName().toString().matches("[0-9a-f-]{36}"))
+            .toList();
+  }
+
   /**
-   * The folder for Ratis, without the files that it can do without but trusts blindly: its list of
-   * members, and its digests of snapshots, which have checksums of their own. Ratis does not delete
-   * a snapshot that lacks a digest, nor one that was half written, so that is done here.
+   * The log, with entries that may not have been committed. It changes no file. What follows damage
+   * is left out, as a start allows for.
    */
-  synchronized Path raft() throws IOException {
+  Optional<KeptLog> read() throws IOException {
+    List<Path> groups = groupsIn(raft);
+    if (groups.isEmpty()) {
+      return Optional.empty();
+    }
+    StoredLog stored = new StoredLog(groups.getLast());
+    Path snapshot = stored.snapshot();
+    if (snapshot == null) {
+      return Optional.empty();
+    }
+    KeptLog log = KeptLog.of(readSnapshot(snapshot));
+    stored.replay(
+        (term, content) ->
+            log.append(log.next(term, Proposal.decode(content)), KeptLog.Observer.NONE));
+    return Optional.of(log);
+  }
+
+  /** Makes an era's folder, with its first log as a snapshot. */
+  void seed(long era, List<byte[]> image) throws IOException {
+    Folders.delete(scratch);
+    String name = SimpleStateMachineStorage.getSnapshotFileName(SEED.getTerm(), SEED.getIndex());
+    writeSnapshot(Folders.create(scratch.resolve("sm")).resolve(name), image);
+    // Without this file Ratis formats the folder, which deletes the snapshot.
+    Path current = Folders.create(scratch.resolve("current"));
+    RaftFiles.writeTerm(current.resolve("raft-meta"), SEED.getTerm());
+    Folders.sync(current);
+    Folders.create(raft);
+    Files.move(scratch, folderOf(era), StandardCopyOption.ATOMIC_MOVE);
+    Folders.sync(raft);
+  }
+
+  private void discard(Path folder) throws IOException {
+    Folders.delete(scratch);
+    Files.move(folder, scratch, StandardCopyOption.ATOMIC_MOVE);
+    Folders.sync(requireNonNull(folder.getParent()));
+    Folders.delete(scratch);
+  }
+
+  /**
+   * The folder for Ratis, with no other era's group, since it would start them all, and without the
+   * files that it can do without but trusts blindly: its list of members, and its digests of
+   * snapshots, which have checksums of their own. Ratis does not delete a snapshot that lacks a
+   * digest, nor one that was half written, so that is done here.
+   */
+  synchronized Path prepare(long era) throws IOException {
     logFolders = List.of();
     syncedNames = List.of();
+    for (Path group : groupsIn(raft)) {
+      if (!group.equals(folderOf(era))) {
+        discard(group);
+      }
+    }
     RaftFiles.requireAccess(Files.createDirectories(raft));
     rewriteOpenLog();
     for (Path file : find("raft-meta\\.conf|.*\\.md5|snapshot\\..*\\.tmp")) {
@@ -126,7 +195,7 @@ final class MemberFolder implements AutoCloseable {
 
   /** Ratis gives each transfer of a snapshot a new folder, and leaves it if the transfer fails. */
   void dropTransfers() throws IOException {
-    for (Path group : Folders.list(raft)) {
+    for (Path group : groupsIn(raft)) {
       FileUtils.deleteFully(group.resolve("tmp"));
     }
   }
@@ -139,6 +208,17 @@ final class MemberFolder implements AutoCloseable {
 
   /** Whether the disk has room, and takes a write and a sync just now. */
   boolean isWritable() {
+    boolean now = takesWrite();
+    writable = now;
+    return now;
+  }
+
+  /** What {@link #isWritable} last gave. */
+  boolean wasWritable() {
+    return writable;
+  }
+
+  private boolean takesWrite() {
     try {
       if (room.bytes(requireNonNull(raft.getParent())) < LEAST_ROOM_BYTES) {
         return false;
@@ -201,41 +281,28 @@ final class MemberFolder implements AutoCloseable {
     }
   }
 
-  LogName logName() {
-    return new LogName(raft.resolveSibling("log-name"));
-  }
-
-  boolean isDamaged() {
-    return Files.exists(damaged);
-  }
-
   /** A second failure before catching up discards the partial copy and keeps the original. */
   void setAside() throws IOException {
-    if (isDamaged()) {
-      FileUtils.deleteFully(raft);
+    if (Files.exists(damaged)) {
+      discard(Files.createDirectories(raft));
     } else {
       Files.move(Files.createDirectories(raft), damaged);
       Folders.sync(requireNonNull(raft.getParent()));
     }
   }
 
-  void repaired() throws IOException {
-    if (isDamaged()) {
-      FileUtils.deleteFully(damaged);
-    }
+  /** For a member that has caught up in an era that the stores hold. */
+  void dropReplaced() throws IOException {
+    Folders.delete(damaged);
   }
 
-  static void writeSnapshot(Path file, LedgerState state) throws IOException {
+  static void writeSnapshot(Path file, List<byte[]> image) throws IOException {
     // Ratis' own atomic stream would put the file in place even after a failed write.
-    SNAPSHOT.write(file, state::encode);
+    SNAPSHOT.write(file, out -> out.list(image, Encoder::bytes));
   }
 
-  static void checkSnapshot(Path file) throws IOException {
-    SNAPSHOT.read(file);
-  }
-
-  static LedgerState readSnapshot(Path file) throws IOException {
-    return LedgerState.decode(SNAPSHOT.read(file));
+  static List<byte[]> readSnapshot(Path file) throws IOException {
+    return SNAPSHOT.read(file).list(Decoder::bytes);
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -50,7 +51,7 @@ final class RaftFiles {
     long lastTerm;
     boolean whole;
 
-    SoundPart(LogSegmentPath log) throws IOException {
+    SoundPart(LogSegmentPath log, Consumer<LogEntryProto> reader) throws IOException {
       file = log.getPath();
       try {
         LogSegment.readSegmentFile(
@@ -59,7 +60,7 @@ final class RaftFiles {
             SizeInBytes.valueOf(RaftSettings.MAX_ENTRY_BYTES),
             CorruptionPolicy.EXCEPTION,
             null,
-            this::add);
+            reader.andThen(this::add));
         whole = namedEnd() < 0 || namedEnd() == lastIndex;
       } catch (IOException | IllegalStateException failure) {
         if (MemberFolder.isOfTheSystem(failure)) {
@@ -115,19 +116,32 @@ final class RaftFiles {
             .map(RaftFiles::endOf)
             .reduce(TermIndex.valueOf(0, -1), (_, later) -> later);
     List<SoundPart> logs = new ArrayList<>();
-    for (LogSegmentPath log :
-        Folders.list(current).stream()
-            .filter(Files::isRegularFile)
-            .map(LogSegmentPath::matchLogSegment)
-            .filter(Objects::nonNull)
-            .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
-            .toList()) {
-      logs.add(new SoundPart(log));
+    for (LogSegmentPath log : logFiles(current)) {
+      logs.add(new SoundPart(log, _ -> {}));
     }
     mendLog(logs, snapshot.getIndex());
     mendTerm(
         current.resolve("raft-meta"),
         logs.stream().mapToLong(log -> log.lastTerm).reduce(snapshot.getTerm(), Math::max));
+  }
+
+  /** Oldest first. */
+  static List<LogSegmentPath> logFiles(Path current) throws IOException {
+    return Files.notExists(current)
+        ? List.of()
+        : Folders.list(current).stream()
+            .filter(Files::isRegularFile)
+            .map(LogSegmentPath::matchLogSegment)
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
+            .toList();
+  }
+
+  /** Those before any damage. */
+  static List<LogEntryProto> entries(LogSegmentPath log) throws IOException {
+    List<LogEntryProto> entries = new ArrayList<>();
+    SoundPart _ = new SoundPart(log, entries::add);
+    return entries;
   }
 
   /** Other damage leaves a gap, for which the folder is set aside. */
@@ -157,7 +171,11 @@ final class RaftFiles {
       return;
     }
     LOG.warn("{} has lost the member's term, and gets a higher one", file);
-    Files.writeString(file, "term=" + (lastTerm + SKIPPED_TERMS) + "\nvotedFor=\n");
+    writeTerm(file, lastTerm + SKIPPED_TERMS);
+  }
+
+  static void writeTerm(Path file, long term) throws IOException {
+    Files.writeString(file, "term=" + term + "\nvotedFor=\n");
     Folders.sync(file);
   }
 
@@ -172,7 +190,7 @@ final class RaftFiles {
   }
 
   /** Oldest first. */
-  private static List<Path> snapshots(Path folder) throws IOException {
+  static List<Path> snapshots(Path folder) throws IOException {
     return Files.notExists(folder)
         ? List.of()
         : Folders.list(folder).stream()
@@ -183,7 +201,7 @@ final class RaftFiles {
             .toList();
   }
 
-  private static TermIndex endOf(Path snapshot) {
+  static TermIndex endOf(Path snapshot) {
     return SimpleStateMachineStorage.getTermIndexFromSnapshotFile(snapshot.toFile());
   }
 }

@@ -2,27 +2,14 @@ package dev.hindsight.ledger.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.Change;
-import dev.hindsight.catalog.Layout;
-import dev.hindsight.core.Decoder;
-import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Folders;
-import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.Eras;
-import dev.hindsight.ledger.Outcome;
-import dev.hindsight.ledger.protocol.Feed;
-import dev.hindsight.ledger.protocol.News;
-import dev.hindsight.ledger.state.Codec;
-import dev.hindsight.ledger.state.LedgerState;
+import dev.hindsight.ledger.leader.Machine;
+import dev.hindsight.ledger.log.Proposal;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.Message;
@@ -39,18 +26,14 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * {@link LedgerState} as Ratis drives it. An entry is a list of commands; its reply is the version
- * before it and a list of outcomes. Only Ratis' applying thread changes the state, under a lock.
- */
-final class RaftMachine extends BaseStateMachine implements AppliedState {
+/** Feeds a {@link Machine} from Ratis. An entry is a proposal, and a snapshot is an image. */
+final class RaftMachine extends BaseStateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(RaftMachine.class);
 
   /** After a failed snapshot Ratis asks again with every entry, and each try holds up writes. */
@@ -63,52 +46,16 @@ final class RaftMachine extends BaseStateMachine implements AppliedState {
           RaftFiles.dropOldSnapshots(requireNonNull(getSnapshotFile(0, 0).toPath().getParent()));
         }
       };
-  private final Feed feed = new Feed();
-  private final Object lock = new Object();
-  private volatile LedgerState state = new LedgerState(Layout.EMPTY);
-  private volatile Catalog catalog = state.catalog();
-  private volatile @Nullable SnapshotInfo latestSnapshot;
-  private volatile String objector = "";
-  private volatile Runnable onAdvance = () -> {};
-
   private final MemberFolder folder;
+  private final Machine machine;
   private final Runnable onLogFailure;
-  private final LongSupplier logName;
+  private volatile @Nullable SnapshotInfo latestSnapshot;
   private long restUntilNanos = System.nanoTime();
 
-  RaftMachine(MemberFolder folder, LongSupplier logName, Runnable onLogFailure) {
+  RaftMachine(MemberFolder folder, Machine machine, Runnable onLogFailure) {
     this.folder = folder;
-    this.logName = logName;
+    this.machine = machine;
     this.onLogFailure = onLogFailure;
-  }
-
-  Feed feed() {
-    return feed;
-  }
-
-  Catalog catalog() {
-    return catalog;
-  }
-
-  /** See {@link LedgerState#objector}. */
-  String objector() {
-    return objector;
-  }
-
-  void onAdvance(Runnable task) {
-    onAdvance = task;
-  }
-
-  @Override
-  public long index() {
-    return getLastAppliedTermIndex().getIndex();
-  }
-
-  @Override
-  public <T> T read(Function<LedgerState, T> reader) {
-    synchronized (lock) {
-      return reader.apply(state);
-    }
   }
 
   @Override
@@ -142,7 +89,7 @@ final class RaftMachine extends BaseStateMachine implements AppliedState {
     SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
     if (snapshot != null) {
       Path file = snapshot.getFile().getPath();
-      state = MemberFolder.readSnapshot(file);
+      machine.restore(MemberFolder.readSnapshot(file));
       // Ratis does not sync a snapshot that it has received.
       Folders.sync(file);
       Folders.sync(requireNonNull(file.getParent()));
@@ -152,7 +99,6 @@ final class RaftMachine extends BaseStateMachine implements AppliedState {
               new FileInfo(file, MD5FileUtil.computeMd5ForFile(file.toFile())),
               snapshot.getTermIndex());
       setLastAppliedTermIndex(snapshot.getTermIndex());
-      publish();
     }
     getLifeCycle().startAndTransition(() -> {});
   }
@@ -161,20 +107,9 @@ final class RaftMachine extends BaseStateMachine implements AppliedState {
   public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     syncNamesIfLeading(transaction);
     LogEntryProto entry = transaction.getLogEntry();
-    List<Command> commands = commandsOf(entry);
-    Encoder reply = new Encoder().number(catalog.version()).number(commands.size());
-    for (Command command : commands) {
-      reply.bytes(Codec.outcome(new Encoder(32), execute(command)).toBytes());
-    }
-    publish();
+    machine.commit(entry.getTerm(), Proposal.decode(StoredLog.contentOf(entry)));
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-    return CompletableFuture.completedFuture(
-        Message.valueOf(UnsafeByteOperations.unsafeWrap(reply.toBytes())));
-  }
-
-  static List<Command> commandsOf(LogEntryProto entry) {
-    return new Decoder(entry.getStateMachineLogEntry().getLogData().toByteArray())
-        .list(Codec::command);
+    return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
   /** A leader counts its own log towards a commit. Followers sync before they acknowledge. */
@@ -188,36 +123,6 @@ final class RaftMachine extends BaseStateMachine implements AppliedState {
     }
   }
 
-  private Outcome execute(Command command) {
-    long before = state.catalog().version();
-    Outcome outcome =
-        read(current -> current.replay(command, LogName.earlierFormat(logName.getAsLong())));
-    long after = state.catalog().version();
-    if (after > before) {
-      Change change =
-          switch (command) {
-            case Command.Commit commit -> commit.record();
-            case Command.EarlierCommit earlier -> earlier.commit().record();
-            case Command.Amend amend -> amend.change();
-            case Command.Begin _ -> Eras.of(state.catalog()).asSetting();
-            default -> null;
-          };
-      if (change == null) {
-        feed.skipTo(after);
-      } else {
-        feed.learn(new News(after, before, List.of(Codec.change(change))));
-      }
-    }
-    return outcome;
-  }
-
-  private void publish() {
-    objector = state.objector();
-    catalog = state.catalog();
-    feed.skipTo(catalog.version());
-    onAdvance.run();
-  }
-
   /** Whether Ratis has put a leader's snapshot in place, and has yet to load it. */
   boolean isPaused() {
     return getLifeCycleState() != LifeCycle.State.RUNNING;
@@ -227,7 +132,7 @@ final class RaftMachine extends BaseStateMachine implements AppliedState {
   void mendSnapshot() throws IOException {
     SnapshotInfo snapshot = requireNonNull(latestSnapshot);
     try {
-      MemberFolder.checkSnapshot(snapshot.getFiles().getFirst().getPath());
+      MemberFolder.readSnapshot(snapshot.getFiles().getFirst().getPath());
     } catch (IOException damaged) {
       LOG.warn("The ledger's snapshot is written anew: {}", damaged.toString());
       takeSnapshot();
@@ -251,7 +156,7 @@ final class RaftMachine extends BaseStateMachine implements AppliedState {
   private long writeSnapshot() throws IOException {
     TermIndex last = getLastAppliedTermIndex();
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
-    MemberFolder.writeSnapshot(file.toPath(), state);
+    MemberFolder.writeSnapshot(file.toPath(), machine.image());
     latestSnapshot =
         new SingleFileSnapshotInfo(
             new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file)), last);

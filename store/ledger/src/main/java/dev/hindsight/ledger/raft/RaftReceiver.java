@@ -5,8 +5,6 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.protocol.LedgerRequest;
-import dev.hindsight.ledger.protocol.MemberStatus;
-import dev.hindsight.ledger.protocol.MemberStatus.LogEnd;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -16,7 +14,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
+import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -24,13 +22,9 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.server.RaftServer;
 
-/**
- * Passes other members' requests through the gate to Ratis. One thread handles them all, so a
- * status reflects every append that was acknowledged before it, and a fence stops every later one.
- */
+/** Passes other members' requests through the gate to Ratis, on one thread. */
 final class RaftReceiver implements AutoCloseable {
   private static final long POLL_MILLIS = 100;
 
@@ -40,7 +34,8 @@ final class RaftReceiver implements AutoCloseable {
   private final RaftMachine machine;
   private final MemberFolder folder;
   private final StartGate gate;
-  private final Supplier<MemberStatus> status;
+  private final long life;
+  private final LongSupplier term;
   private final AtomicLong received = new AtomicLong();
   private final AtomicLong answered = new AtomicLong();
   private volatile long appendedMillis = LeaderWatch.nowMillis();
@@ -50,20 +45,14 @@ final class RaftReceiver implements AutoCloseable {
       RaftMachine machine,
       MemberFolder folder,
       StartGate gate,
-      Supplier<MemberStatus> status) {
+      long life,
+      LongSupplier term) {
     this.machine = machine;
     this.raft = raft;
     this.folder = folder;
     this.gate = gate;
-    this.status = status;
-  }
-
-  static boolean passes(StartGate gate, RequestVoteRequestProto vote) {
-    TermIndexProto last = vote.getCandidateLastEntry();
-    return gate.mayVote(
-        vote.getCandidateTerm(),
-        vote.getPreVote(),
-        last.getTerm() == 0 ? LogEnd.EMPTY : new LogEnd(last.getTerm(), last.getIndex()));
+    this.life = life;
+    this.term = term;
   }
 
   long received() {
@@ -90,15 +79,19 @@ final class RaftReceiver implements AutoCloseable {
 
   private byte[] answer(LedgerRequest kind, Decoder in) {
     try {
-      return switch (kind) {
-        case STATUS -> status(in.bool());
-        case RAFT_VOTE -> vote(RequestVoteRequestProto.parseFrom(message(in)));
-        case RAFT_APPEND -> append(AppendEntriesRequestProto.parseFrom(message(in))).toByteArray();
-        case RAFT_SNAPSHOT ->
-            install(InstallSnapshotRequestProto.parseFrom(message(in))).toByteArray();
-        case RAFT_STAND -> stand(StartLeaderElectionRequestProto.parseFrom(message(in)));
-        default -> throw Decoder.malformed(kind + " is not for Raft");
-      };
+      requireOpenGate();
+      byte[] reply =
+          switch (kind) {
+            case RAFT_VOTE -> vote(RequestVoteRequestProto.parseFrom(in.bytes()));
+            case RAFT_APPEND ->
+                append(AppendEntriesRequestProto.parseFrom(in.bytes())).toByteArray();
+            case RAFT_SNAPSHOT ->
+                install(InstallSnapshotRequestProto.parseFrom(in.bytes())).toByteArray();
+            case RAFT_STAND -> stand(StartLeaderElectionRequestProto.parseFrom(in.bytes()));
+            default -> throw Decoder.malformed(kind + " is not for Raft");
+          };
+      requireOpenGate();
+      return reply;
     } catch (IOException | IllegalStateException failure) {
       // Ratis throws the second kind while it is closing.
       throw notReady(failure.toString());
@@ -107,42 +100,23 @@ final class RaftReceiver implements AutoCloseable {
     }
   }
 
-  private byte[] message(Decoder in) {
-    byte[] message = in.bytes();
-    if (in.fixed() != gate.logName()) {
-      throw notReady("its log is of another history");
-    }
-    return message;
-  }
-
-  private byte[] status(boolean fence) {
-    MemberStatus now = status.get();
-    if (fence) {
-      gate.fence(now.term());
-    }
-    return now.toBytes();
-  }
-
   private byte[] vote(RequestVoteRequestProto request) throws IOException {
-    if (!passes(gate, request)) {
+    if (!gate.mayVote(request.getCandidateTerm(), request.getPreVote())) {
       throw notReady("it may not vote yet");
     }
-    return new Encoder()
-        .fixed(status.get().life())
-        .bytes(raft.requestVote(request).toByteArray())
-        .toBytes();
+    return new Encoder().fixed(life).bytes(raft.requestVote(request).toByteArray()).toBytes();
   }
 
   /** The election is a plain one, less the trial vote, and its votes pass the gate as any do. */
   private byte[] stand(StartLeaderElectionRequestProto request) throws IOException {
-    if (gate.stage() != StartGate.Stage.TRUSTED) {
+    if (!gate.isTrusted()) {
       throw notReady("it may not stand yet");
     }
     return raft.startLeaderElection(request).toByteArray();
   }
 
   private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
-    long lowest = lowestLeaderTerm();
+    long lowest = gate.lowestLeaderTerm();
     appendedMillis = LeaderWatch.nowMillis();
     if (request.getLeaderTerm() < lowest) {
       return AppendEntriesReplyProto.newBuilder()
@@ -168,7 +142,7 @@ final class RaftReceiver implements AutoCloseable {
       try {
         return reply.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException notYet) {
-        if (gate.stage() == StartGate.Stage.FAILED || thread.isShutdown()) {
+        if (gate.hasFailed() || thread.isShutdown()) {
           throw new IOException("its log has failed or is closed", notYet);
         }
       } catch (ExecutionException | InterruptedException failure) {
@@ -179,13 +153,13 @@ final class RaftReceiver implements AutoCloseable {
 
   private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
       throws IOException {
-    long lowest = lowestLeaderTerm();
+    long lowest = gate.lowestLeaderTerm();
     if (machine.isPaused()) {
       // Ratis would take the end of that for the end of loading this one too.
       throw notReady("it is loading another snapshot");
     }
     if (request.getSnapshotChunk().getRequestIndex() == 0
-        && request.getLeaderTerm() >= Math.max(lowest, status.get().term())) {
+        && request.getLeaderTerm() >= Math.max(lowest, term.getAsLong())) {
       folder.dropTransfers();
     }
     return request.getLeaderTerm() >= lowest
@@ -196,11 +170,10 @@ final class RaftReceiver implements AutoCloseable {
             .build();
   }
 
-  private long lowestLeaderTerm() {
-    if (!gate.takesAppends()) {
-      throw notReady("it is waiting for " + gate.waitingFor());
+  private void requireOpenGate() {
+    if (gate.hasFailed()) {
+      throw notReady("its log has failed or is closed");
     }
-    return gate.lowestLeaderTerm();
   }
 
   private HindsightException notReady(String why) {

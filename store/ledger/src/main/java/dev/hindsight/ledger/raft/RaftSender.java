@@ -78,6 +78,7 @@ final class RaftSender implements RaftServerRpc {
 
   static final long SNAPSHOT_RETRY_MILLIS = 250;
 
+  private final Peers peers;
   private final MemberCalls members;
   private final StartGate gate;
   private final Map<String, Follower> followers = new ConcurrentHashMap<>();
@@ -86,8 +87,9 @@ final class RaftSender implements RaftServerRpc {
   private volatile Advice advice = new Advice() {};
   private long electionTerm;
 
-  RaftSender(MemberCalls members, StartGate gate) {
-    this.members = members;
+  RaftSender(Peers peers, StartGate gate) {
+    this.peers = peers;
+    members = peers.members();
     this.gate = gate;
   }
 
@@ -107,7 +109,7 @@ final class RaftSender implements RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    if (!RaftReceiver.passes(gate, request)) {
+    if (!gate.mayVote(request.getCandidateTerm(), request.getPreVote())) {
       throw new IOException("this member may not stand yet");
     }
     String voter = addressee(request.getServerRequest());
@@ -147,7 +149,7 @@ final class RaftSender implements RaftServerRpc {
               voter,
               term,
               reply,
-              () -> send(voter, LedgerRequest.RAFT_VOTE, early, APPEND_TIMEOUT_MILLIS));
+              () -> peers.send(voter, LedgerRequest.RAFT_VOTE, early, APPEND_TIMEOUT_MILLIS));
     }
     RequestVoteReplyProto reply = await(voter, granted, endIfOver);
     election.passedTrial(term);
@@ -180,7 +182,7 @@ final class RaftSender implements RaftServerRpc {
     if (reply.getServerReply().getSuccess() && !request.getPreVote() && members.majority() > 2) {
       checkThatVotersLive(request.getCandidateTerm(), voter, life);
     }
-    // Ratis discards votes from empty logs. The gate has the stricter rule, and an override.
+    // Ratis discards votes from empty logs. The gate has the stricter rule.
     return reply.toBuilder().clearLastEntry().build();
   }
 
@@ -203,7 +205,7 @@ final class RaftSender implements RaftServerRpc {
     }
     if (lives.size() > 1
         && !lives.equals(
-            members.statuses(List.copyOf(lives.keySet()), false, VOTE_TIMEOUT_MILLIS).stream()
+            members.statuses(List.copyOf(lives.keySet()), VOTE_TIMEOUT_MILLIS).stream()
                 .collect(Collectors.toMap(MemberStatus::name, MemberStatus::life)))) {
       throw new IOException("a voter has stopped since it voted");
     }
@@ -212,7 +214,7 @@ final class RaftSender implements RaftServerRpc {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
-    if (gate.stage() == StartGate.Stage.FAILED) {
+    if (gate.hasFailed()) {
       throw new IOException("a leader that cannot write its log falls silent");
     }
     String name = addressee(request.getServerRequest());
@@ -288,15 +290,7 @@ final class RaftSender implements RaftServerRpc {
       long timeoutMillis,
       Meanwhile meanwhile)
       throws IOException {
-    return await(member, send(member, kind, message, timeoutMillis), meanwhile);
-  }
-
-  private CompletableFuture<byte[]> send(
-      String member, LedgerRequest kind, MessageLite message, long timeoutMillis) {
-    return members.call(
-        member,
-        kind.begin().bytes(message.toByteArray()).fixed(gate.logName()).toBytes(),
-        timeoutMillis);
+    return await(member, peers.send(member, kind, message, timeoutMillis), meanwhile);
   }
 
   private static <T> T await(String member, Future<T> reply, Meanwhile meanwhile)

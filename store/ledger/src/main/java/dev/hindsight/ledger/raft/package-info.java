@@ -1,7 +1,7 @@
 /**
- * One member of the Raft group. Start at {@link dev.hindsight.ledger.raft.LedgerServer}. Ratis'
- * messages travel over the node's network, through a gate that keeps a suspect member from voting
- * or acknowledging.
+ * A member's {@link dev.hindsight.ledger.member.Consensus} on Ratis, with a Raft group for each
+ * era. Start at {@link dev.hindsight.ledger.raft.LedgerServer}. Ratis' messages travel over the
+ * node's network, through a gate that keeps a suspect member from voting or acknowledging.
  *
  * <h2>The leader</h2>
  *
@@ -24,20 +24,19 @@
  * <ul>
  *   <li>A majority without it is running: It catches up, from an empty or old folder too. A corrupt
  *       one is kept in {@code damaged/} until then.
- *   <li>No majority is running: The ledger waits for all of three members, or four of five, and
- *       resumes from the best log.
+ *   <li>No majority is running: A cold start reads its files, and gives it the first log of a new
+ *       era.
  *   <li>Its disk is full or failing: It stops voting and acknowledging, goes on answering readers,
  *       and returns once a sync succeeds.
  *   <li>It was paused, for however long: It goes on. No answer depends on a clock.
- *   <li>Most members are empty or damaged: The ledger waits for an operator.
  * </ul>
  *
  * <h2>On disk</h2>
  *
  * <p>{@code raft-N/} holds Ratis' checksummed log and the last two snapshots; the number is the
  * format. A snapshot is taken every 15,000 log entries and at a clean stop, names its format and
- * ends in a CRC-32C. A member renames a folder of an older format, and leaves one of a newer
- * untouched. The log's folder is synced before an entry in a new file counts.
+ * ends in a CRC-32C. A member leaves a folder of a newer format untouched. The log's folder is
+ * synced before an entry in a new file counts.
  */
 @NullMarked
 package dev.hindsight.ledger.raft;
