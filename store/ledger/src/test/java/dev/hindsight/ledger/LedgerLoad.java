@@ -2,10 +2,9 @@ package dev.hindsight.ledger;
 
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.ledger.client.RemoteLedger;
-import dev.hindsight.ledger.member.Courier;
-import dev.hindsight.ledger.member.LedgerServer;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.MemberStatus;
+import dev.hindsight.ledger.raft.LedgerServer;
 import dev.hindsight.ledger.relay.Relay;
 import dev.hindsight.ledger.relay.RelayTree;
 import dev.hindsight.wire.Address;
@@ -59,7 +58,8 @@ final class LedgerLoad {
           .gather(Gatherers.windowFixed(Integer.getInteger("relaysInProcess", 1)))
           .map(names -> String.join(",", names))
           .toList();
-  private static final List<String> NODES = Stream.concat(NAMES.stream(), RELAYS.stream()).toList();
+  private static final List<String> NODES =
+      Stream.of(NAMES, RELAYS, Writes.REPLICAS).flatMap(List::stream).toList();
 
   private final Histogram writeMicros = new ConcurrentHistogram(3);
   private final Histogram readMicros = new ConcurrentHistogram(3);
@@ -85,14 +85,17 @@ final class LedgerLoad {
         network.listen(load.address(name));
         if (RELAYS.contains(name)) {
           Relay.start(network, NAMES, new RelayTree(RELAYS));
+        } else if (Writes.REPLICAS.contains(name)) {
+          BareKeeper _ = new BareKeeper(Path.of(arguments[0], name), network, NAMES);
         } else {
           LedgerServer.start(
               Path.of(arguments[0], name),
-              NAMES,
               network,
+              network.loops().next(),
+              NAMES,
+              Writes.REPLICAS,
               Writes.LAYOUT,
-              Writes.EMPTY_REPLICAS,
-              Courier.NONE);
+              _ -> {});
         }
       }
       // Ends with its parent, which holds the other end.
@@ -164,6 +167,7 @@ final class LedgerLoad {
     for (String name : NAMES) {
       launch(name);
     }
+    launch(String.join(",", Writes.REPLICAS));
     for (String names : RELAY_PROCESSES) {
       launch(names);
     }
@@ -184,10 +188,7 @@ final class LedgerLoad {
     fresh.set(writer.latest().version());
     List<Command.Holder> holders = Writes.incarnateAll(command -> writer.submit(command).join(), 0);
     repeat(
-        1,
-        _ ->
-            holders.forEach(
-                holder -> writer.submitPatiently(new Command.Applied(holder, fresh.get()))));
+        1, _ -> holders.forEach(holder -> writer.submit(new Command.Applied(holder, fresh.get()))));
     MemberCalls members = new MemberCalls(own, NAMES);
     long termBefore = term(members);
     AtomicInteger turn = new AtomicInteger();
@@ -257,7 +258,7 @@ final class LedgerLoad {
           int number = turn.incrementAndGet();
           LedgerClient replica = replicas.get(number % replicas.size());
           long waitMillis = ThreadLocalRandom.current().nextInt(4) == 0 ? 0 : 100;
-          replica.submitPatiently(new Command.Applied(holders.getFirst(), fresh.get()));
+          replica.submit(new Command.Applied(holders.getFirst(), fresh.get()));
           replica.commits(0, Math.max(0, fresh.get() - 1), Long.MAX_VALUE, waitMillis);
         });
   }
@@ -280,20 +281,15 @@ final class LedgerLoad {
   }
 
   private static long term(MemberCalls members) {
-    return members.statuses(NAMES, false, 10_000).stream()
-        .mapToLong(MemberStatus::term)
-        .max()
-        .orElse(-1);
+    return members.statuses(NAMES, 10_000).stream().mapToLong(MemberStatus::term).max().orElse(-1);
   }
 
   private void disturb(MemberCalls members, String signal, boolean leader) throws Exception {
     List<MemberStatus> statuses = List.of();
-    while (statuses.stream()
-            .filter(status -> status.trusted() && !status.leader().isEmpty())
-            .count()
+    while (statuses.stream().filter(status -> status.votes() && !status.leader().isEmpty()).count()
         < NAMES.size()) {
       Thread.sleep(100);
-      statuses = members.statuses(NAMES, false, 1_000);
+      statuses = members.statuses(NAMES, 1_000);
     }
     String leading = statuses.getFirst().leader();
     String victim =
@@ -318,7 +314,7 @@ final class LedgerLoad {
     CommitRecord record =
         Writes.insert(fresh.get(), "s" + dueNanos, "p" + Math.floorMod(dueNanos, 17), "o");
     client
-        .submitPatiently(Writes.commit(record.carrying(new byte[CARRIED_BYTES]), holders))
+        .submit(Writes.commit(record.carrying(new byte[CARRIED_BYTES]), holders))
         .whenComplete(
             (outcome, _) -> {
               if (outcome instanceof Outcome.Committed committed) {

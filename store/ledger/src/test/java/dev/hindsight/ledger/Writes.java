@@ -6,12 +6,8 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
-import dev.hindsight.ledger.member.Witnesses;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
@@ -23,41 +19,10 @@ public final class Writes {
           .with(new LayoutChange.AddStore("drugs", List.of(REPLICAS)))
           .with(new LayoutChange.AddStore("genes", List.of(REPLICAS)));
 
-  public static final Witnesses EMPTY_REPLICAS =
-      witnesses(
-          _ ->
-              CompletableFuture.completedFuture(
-                  new Testimony(0, Mark.NONE, Map.of(0, 0L, 1, 0L), Set.of())));
-
   private static final long ORIGIN = new Random().nextLong();
   private static final AtomicLong SEQUENCE = new AtomicLong();
 
   private Writes() {}
-
-  /** Nodes that testify so, and have nothing staged. */
-  public static Witnesses witnesses(Function<String, CompletableFuture<Testimony>> testimony) {
-    return new Witnesses() {
-      @Override
-      public CompletableFuture<Testimony> ask(String node, long leastFact) {
-        return testimony.apply(node);
-      }
-
-      @Override
-      public CompletableFuture<Testimony> call(String node) {
-        return testimony.apply(node);
-      }
-
-      @Override
-      public CompletableFuture<?> note(String node, Mark mark) {
-        return testimony.apply(node);
-      }
-
-      @Override
-      public CompletableFuture<Logs> search(String node, List<WriteId> writes) {
-        return CompletableFuture.completedFuture(new Logs(Set.of(0, 1), List.of(), List.of()));
-      }
-    };
-  }
 
   public static WriteId id(long begin) {
     return new WriteId(begin, ORIGIN, SEQUENCE.incrementAndGet());

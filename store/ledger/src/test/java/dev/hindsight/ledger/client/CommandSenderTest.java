@@ -38,7 +38,7 @@ final class CommandSenderTest {
           CompletableFuture<Outcome> outcome =
               gateways
                   .get(sent.size() % gateways.size())
-                  .send(CommandSimulation.command(sent.size()), false);
+                  .send(CommandSimulation.command(sent.size()));
           outcome.thenRun(
               () -> slowestMillis = Math.max(slowestMillis, world.nowMillis() - beganMillis));
           sent.add(outcome);

@@ -7,7 +7,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.protocol.LedgerRequest;
-import dev.hindsight.ledger.protocol.Receipt;
+import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.ledger.relay.RelayedCommands;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Network;
@@ -127,7 +127,7 @@ final class CommandSimulation {
     List<Command> commands = Codec.commands(new Decoder(request, 1, request.length - 1));
     CommandSender relay = relays.get(node);
     if (relay != null) {
-      return RelayedCommands.passOn(node, relay, commands, false);
+      return RelayedCommands.passOn(node, relay, commands);
     }
     if (!leaders.contains(node)) {
       throw new HindsightException(ErrorCode.NOT_READY, node + " does not lead");
@@ -150,7 +150,7 @@ final class CommandSimulation {
       reply.completeExceptionally(
           new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN, "deposed"));
     } else {
-      reply.complete(Receipt.toBytes(0, outcomes));
+      reply.complete(Codec.outcomes(outcomes).join());
     }
   }
 

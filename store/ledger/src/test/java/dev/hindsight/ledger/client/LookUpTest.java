@@ -21,7 +21,7 @@ final class LookUpTest {
   @Test
   @Timeout(12)
   void aPausedMemberIsPassedOverHoweverLongTheCallerWouldWaitForACommit() {
-    ShardCommits commits = new ShardCommits(List.of(), 7, 7, 1, 0, 0, 0, List.of(), Map.of());
+    ShardCommits commits = new ShardCommits(List.of(), 7, 7, 1, 0, 0, 0, Map.of());
     AtomicInteger asked = new AtomicInteger();
     Network firstIsPaused =
         new Network() {

@@ -10,12 +10,13 @@ import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Writes;
-import dev.hindsight.ledger.member.TestLedger;
 import dev.hindsight.ledger.protocol.Introduction;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.News;
+import dev.hindsight.ledger.protocol.Scheduler;
+import dev.hindsight.ledger.raft.TestLedger;
 import dev.hindsight.ledger.relay.Relay;
 import dev.hindsight.ledger.relay.RelayTree;
 import dev.hindsight.ledger.relay.RelayedCommands;
@@ -214,6 +215,6 @@ final class RelayTest {
     byte[] request = LedgerRequest.READ.begin().fixed(2).signed(-1).bool(false).fixed(0).toBytes();
     Decoder reply = new Decoder(Fiber.await(relays.call("r0", request, 60_000)));
     reply.number();
-    return Introduction.read(reply).eras().current();
+    return Introduction.read(reply).history().era();
   }
 }

@@ -9,6 +9,7 @@ import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.News;
+import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;

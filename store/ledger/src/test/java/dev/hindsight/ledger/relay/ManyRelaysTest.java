@@ -1,7 +1,6 @@
 package dev.hindsight.ledger.relay;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -16,9 +15,9 @@ import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.client.RemoteLedger;
-import dev.hindsight.ledger.member.TestLedger;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Limits;
+import dev.hindsight.ledger.raft.TestLedger;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.Network;
@@ -143,7 +142,7 @@ final class ManyRelaysTest {
   }
 
   @Test
-  void aRelayGivesTheMembersLinksWithoutAskingForThem() {
+  void aRelayGivesTheMembersLinks() {
     startRelay("r0");
     LedgerClient node = node(RELAYS);
     List<Command.Holder> holders = incarnate(node);
@@ -158,7 +157,7 @@ final class ManyRelaysTest {
       assertEquals(last, given.lastCommit());
       TestLedger.await(() -> commitsAfter(ledger.client, after, 0).links().equals(given.links()));
     }
-    assertFalse(fromRelays.contains(LedgerRequest.COMMITS));
+    assertEquals(List.of(), List.copyOf(fromNode));
   }
 
   @Test

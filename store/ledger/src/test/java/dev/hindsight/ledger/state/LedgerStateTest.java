@@ -5,56 +5,43 @@ import static dev.hindsight.ledger.Writes.insert;
 import static dev.hindsight.ledger.Writes.iri;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
-import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.catalog.Namespaces;
 import dev.hindsight.catalog.ReadSet;
-import dev.hindsight.catalog.Store;
-import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Command.Holder;
-import dev.hindsight.ledger.Dossier;
-import dev.hindsight.ledger.Eras;
-import dev.hindsight.ledger.KeyTable;
-import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Outcome.Reason;
-import dev.hindsight.ledger.RestoredKeys;
 import dev.hindsight.ledger.ShardCommits.Link;
-import dev.hindsight.ledger.Testimony;
-import dev.hindsight.ledger.Waivers;
 import dev.hindsight.ledger.Writes;
-import dev.hindsight.ledger.client.LedgerAdmin;
-import dev.hindsight.ledger.client.Restoration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class LedgerStateTest {
   private final LedgerState state = new LedgerState(LAYOUT);
-  private final List<Holder> holders = Writes.incarnateAll(state::execute, 0);
+  private final List<Holder> holders = Writes.incarnateAll(this::execute, 0);
+
+  private Outcome execute(Command command) {
+    return state.execute(command, 1);
+  }
 
   private long version() {
     return state.catalog().version();
@@ -69,12 +56,19 @@ class LedgerStateTest {
     return write("s", "p", holders);
   }
 
+  /** With the leader's part in a change of keepers. */
   private Outcome amend(Change change) {
-    return state.execute(new Command.Amend(Writes.id(version()), change));
+    execute(new Command.HandedOver(0, 1));
+    if (change instanceof LayoutChange.AddVoter(_, String node)) {
+      assertRefused(
+          Reason.KEEPERS_CHANGING, execute(new Command.Amend(Writes.id(version()), change)));
+      execute(new Command.CaughtUp(node));
+    }
+    return execute(new Command.Amend(Writes.id(version()), change));
   }
 
   private Outcome update(long readVersion, ReadSet.Entry read) {
-    return state.execute(
+    return execute(
         new Command.Commit(
             insert(version(), "x", "x", "x"),
             LAYOUT.epoch(),
@@ -92,30 +86,15 @@ class LedgerStateTest {
   }
 
   @Test
-  void theNodesThatKeepKeysHearOfAFurtherStoreOfARestoredOne() {
-    byte[] key = new byte[KeyTable.BARE_KEY_BYTES];
-    state.execute(new Command.Remember(RestoredKeys.ofBare(key, 1)));
-    Mark had = state.keysAfter(Mark.NONE).through();
-
-    state.execute(new Command.Remember(RestoredKeys.ofBare(key, 2)));
-
-    for (LedgerState each : List.of(state, LedgerState.decode(new Decoder(bytes(state))))) {
-      assertArrayEquals(new long[] {3}, KeyTable.storesOf(each.keysAfter(had).keys()));
-      assertEquals(0, each.keysAfter(each.keysAfter(had).through()).keys().length);
-    }
-  }
-
-  @Test
   void commitsAreLinkedShardByShard() {
     List<Holder> both =
-        Stream.concat(holders.stream(), Writes.incarnateAll(state::execute, 1).stream()).toList();
+        Stream.concat(holders.stream(), Writes.incarnateAll(this::execute, 1).stream()).toList();
     Command.Commit first = write();
     CommitRecord second = CommitRecord.builder().shard(0).shard(1).build(Writes.id(0));
-    state.execute(first);
+    execute(first);
     amend(new Change.Setting("k", "v"));
 
-    assertEquals(
-        new Outcome.Committed(3, List.of(1L, 0L)), state.execute(Writes.commit(second, both)));
+    assertEquals(new Outcome.Committed(3, List.of(1L, 0L)), execute(Writes.commit(second, both)));
     assertEquals(
         List.of(new Link(1, 0, first.record().id()), new Link(3, 1, second.id())),
         state.commits(0, 0).links());
@@ -124,46 +103,37 @@ class LedgerStateTest {
 
   @Test
   void aRepeatOfAKeyAsksTheHeirsOfASplitShard() {
-    state.execute(
-        new Command.Commit(insert(0, "s", "p", "o"), LAYOUT.epoch(), holders, null, "key"));
+    execute(new Command.Commit(insert(0, "s", "p", "o"), LAYOUT.epoch(), holders, null, "key"));
     assertCommitted(amend(new LayoutChange.SplitShard(0)));
-    assertEquals(new Outcome.Duplicate(1, List.of(2, 3)), state.execute(new Command.Recall("key")));
+    assertEquals(new Outcome.Duplicate(1, List.of(2, 3)), execute(new Command.Recall("key")));
 
     for (int heir : List.of(2, 3)) {
-      Writes.incarnateAll(state::execute, heir)
-          .forEach(holder -> state.execute(new Command.Applied(holder, 1)));
+      Writes.incarnateAll(this::execute, heir)
+          .forEach(holder -> execute(new Command.Applied(holder, 1)));
     }
-    assertEquals(new Outcome.Duplicate(1), state.execute(new Command.Recall("key")));
+    assertEquals(new Outcome.Duplicate(1), execute(new Command.Recall("key")));
   }
 
   @Test
   void aKeyIsKnownByItsAliasAndRecordedWithoutIt() {
-    state.execute(
-        new Command.Commit(insert(0, "s", "p", "o"), LAYOUT.epoch(), holders, null, "old sum"));
-    state.execute(
+    execute(new Command.Commit(insert(0, "s", "p", "o"), LAYOUT.epoch(), holders, null, "old sum"));
+    execute(
         new Command.Commit(
             insert(0, "s", "p", "o"), LAYOUT.epoch(), holders, null, "name|secret sum"));
+    assertEquals(new Outcome.Duplicate(1, List.of(0)), execute(new Command.Recall("new|old sum")));
     assertEquals(
-        new Outcome.Duplicate(1, List.of(0)), state.execute(new Command.Recall("new|old sum")));
-    assertEquals(
-        new Outcome.Duplicate(2, List.of(0)), state.execute(new Command.Recall("name|other sum")));
-  }
-
-  @Test
-  void aWaiverAdvisesNoCommandThatTheDefaultStoreRefuses() {
-    assertFalse(Waivers.explain(LAYOUT.store(0)).contains("drop-store"));
-    assertTrue(Waivers.explain(LAYOUT.store(1)).contains("drop-store genes"));
+        new Outcome.Duplicate(2, List.of(0)), execute(new Command.Recall("name|other sum")));
   }
 
   @Test
   void aRepeatedWriteGetsItsVersionEvenIfItWouldNowBeRefused() {
     Command.Commit write = write();
-    state.execute(write);
-    Writes.incarnateAll(state::execute, 0);
+    execute(write);
+    Writes.incarnateAll(this::execute, 0);
 
-    assertEquals(new Outcome.Committed(1, List.of()), state.execute(write));
+    assertEquals(new Outcome.Committed(1, List.of()), execute(write));
     assertEquals(
-        new Outcome.Committed(1, List.of()), state.execute(new Command.Abort(write.record().id())));
+        new Outcome.Committed(1, List.of()), execute(new Command.Abort(write.record().id())));
     assertEquals(1, version());
   }
 
@@ -171,48 +141,46 @@ class LedgerStateTest {
   void anAbortedWriteNeverCommits() {
     Command.Commit write = write();
 
-    assertRefused(Reason.ABORTED, state.execute(new Command.Abort(write.record().id())));
-    assertRefused(Reason.ABORTED, state.execute(write));
-    state.execute(write());
-    IntStream.rangeClosed(0, SettledWrites.FLOOR_TICKS)
-        .forEach(_ -> state.execute(new Command.Tick()));
-    assertRefused(Reason.EXPIRED, state.execute(write));
+    assertRefused(Reason.ABORTED, execute(new Command.Abort(write.record().id())));
+    assertRefused(Reason.ABORTED, execute(write));
+    execute(write());
+    IntStream.rangeClosed(0, SettledWrites.FLOOR_TICKS).forEach(_ -> execute(new Command.Tick()));
+    assertRefused(Reason.EXPIRED, execute(write));
     assertTrue(state.commits(0, 0).isOrphan(write.record().id()));
-    assertCommitted(state.execute(write()));
+    assertCommitted(execute(write()));
   }
 
   @Test
   void holdersMustBeAMajorityOfCurrentVoters() {
     amend(new LayoutChange.AddFollower(0, "f"));
-    Holder follower = Writes.incarnate(state::execute, 0, "f");
-    Holder reborn = Writes.incarnate(state::execute, 0, "b");
+    Holder follower = Writes.incarnate(this::execute, 0, "f");
+    Holder reborn = Writes.incarnate(this::execute, 0, "b");
 
     for (Holder second : List.of(holders.get(0), holders.get(1), follower)) {
       assertRefused(
-          Reason.STALE_HOLDERS, state.execute(write("s", "p", List.of(holders.get(0), second))));
+          Reason.STALE_HOLDERS, execute(write("s", "p", List.of(holders.get(0), second))));
     }
-    assertCommitted(state.execute(write("s", "p", List.of(holders.get(0), reborn))));
+    assertCommitted(execute(write("s", "p", List.of(holders.get(0), reborn))));
   }
 
   @Test
   void aLateCopyOfAStartDoesNotEndALaterLife() {
-    state.execute(new Command.Incarnate(0, "a", 1));
-    Outcome second = state.execute(new Command.Incarnate(0, "a", 2));
+    execute(new Command.Incarnate(0, "a", 1));
+    Outcome second = execute(new Command.Incarnate(0, "a", 2));
 
-    assertRefused(Reason.STALE_HOLDERS, state.execute(new Command.Incarnate(0, "a", 1)));
-    assertEquals(second, state.execute(new Command.Incarnate(0, "a", 2)));
+    assertRefused(Reason.STALE_HOLDERS, execute(new Command.Incarnate(0, "a", 1)));
+    assertEquals(second, execute(new Command.Incarnate(0, "a", 2)));
   }
 
   @Test
   void anIdempotencyKeyAppliesOnceAndOnlyToItsRequest() {
     Function<String, Outcome> send =
-        key ->
-            state.execute(new Command.Commit(write().record(), LAYOUT.epoch(), holders, null, key));
-    assertEquals(new Outcome.Done(), state.execute(new Command.Recall("key 1")));
+        key -> execute(new Command.Commit(write().record(), LAYOUT.epoch(), holders, null, key));
+    assertEquals(new Outcome.Done(), execute(new Command.Recall("key 1")));
     assertCommitted(send.apply("key 1"));
 
     assertEquals(new Outcome.Duplicate(1, List.of(0)), send.apply("key 1"));
-    assertEquals(new Outcome.Duplicate(1, List.of(0)), state.execute(new Command.Recall("key 1")));
+    assertEquals(new Outcome.Duplicate(1, List.of(0)), execute(new Command.Recall("key 1")));
     assertRefused(Reason.INVALID, send.apply("key 2"));
     assertCommitted(send.apply("other 1"));
   }
@@ -221,7 +189,7 @@ class LedgerStateTest {
   void aGraphKeepsItsFirstHome() {
     IntFunction<Outcome> assign =
         store ->
-            state.execute(
+            execute(
                 Writes.commit(
                     CommitRecord.builder().graph(iri("g"), store).build(Writes.id(0)), List.of()));
 
@@ -230,7 +198,7 @@ class LedgerStateTest {
     assertRefused(Reason.INVALID, assign.apply(2));
     assertRefused(
         Reason.GRAPH_HOME,
-        state.execute(
+        execute(
             new Command.Commit(
                 write().record(), LAYOUT.epoch(), holders, null, "", List.of(iri("g")))));
   }
@@ -240,8 +208,7 @@ class LedgerStateTest {
     CommitRecordBuilder graphs = CommitRecord.builder();
     IntStream.range(0, GraphHomes.MAX_LISTED).forEach(i -> graphs.graph(iri("g" + i), 0));
 
-    assertRefused(
-        Reason.INVALID, state.execute(Writes.commit(graphs.build(Writes.id(0)), List.of())));
+    assertRefused(Reason.INVALID, execute(Writes.commit(graphs.build(Writes.id(0)), List.of())));
     assertEquals(2, state.catalog().homes().listed().size());
   }
 
@@ -253,30 +220,17 @@ class LedgerStateTest {
 
   @Test
   void aWriteThatWouldMakeTheCatalogTooLargeToSendIsRefused() {
-    assertCommitted(state.execute(write()));
-    IntStream.range(0, 3).forEach(number -> assertCommitted(state.execute(newGraph(number))));
+    assertCommitted(execute(write()));
+    IntStream.range(0, 3).forEach(number -> assertCommitted(execute(newGraph(number))));
 
-    assertRefused(Reason.INVALID, state.execute(newGraph(3)));
-    assertRefused(Reason.INVALID, state.execute(write("s", "p".repeat(3 << 20), holders)));
-    assertCommitted(state.execute(write()));
-  }
-
-  @Test
-  void anEarlierVersionsLogIsReplayedWholeAndItsPredicatesStayWritable() {
-    assertCommitted(state.execute(write()));
-    for (int number = 0; number < 4; number++) {
-      byte[] logged =
-          Codec.command(new Encoder(), new Command.EarlierCommit(newGraph(number))).toBytes();
-      assertCommitted(state.execute(Codec.command(new Decoder(logged))));
-    }
-
-    IntStream.range(0, 200).forEach(_ -> assertCommitted(state.execute(write())));
-    assertRefused(Reason.INVALID, state.execute(write("s", "new", holders)));
+    assertRefused(Reason.INVALID, execute(newGraph(3)));
+    assertRefused(Reason.INVALID, execute(write("s", "p".repeat(3 << 20), holders)));
+    assertCommitted(execute(write()));
   }
 
   @Test
   void anUpdateIsRefusedOnlyIfWhatItReadHasChanged() {
-    state.execute(write("s", "p", holders));
+    execute(write("s", "p", holders));
     Term[] written = {iri("s"), iri("p"), iri("o")};
     for (int bound = 0; bound < 8; bound++) {
       Term[] read = new Term[3];
@@ -300,7 +254,7 @@ class LedgerStateTest {
             CommitRecord.builder().deleteMany(1, iri("p"), 5),
             CommitRecord.builder().deleteAny(1))) {
       long before = version();
-      state.execute(Writes.commit(big.build(Writes.id(before)), List.of()));
+      execute(Writes.commit(big.build(Writes.id(before)), List.of()));
 
       assertRefused(Reason.READ_CHANGED, update(before, read));
     }
@@ -308,9 +262,9 @@ class LedgerStateTest {
 
   @Test
   void aReadOlderThanTheWindowIsJudgedByPredicate() {
-    state.execute(write("s", "p", holders));
+    execute(write("s", "p", holders));
     IntStream.range(0, RecentWrites.WINDOW_WEIGHT / 2)
-        .forEach(_ -> state.execute(write("s", "busy", holders)));
+        .forEach(_ -> execute(write("s", "busy", holders)));
 
     assertRefused(Reason.READ_CHANGED, update(0, ReadSet.Entry.of(iri("s"), iri("p"), null)));
     assertCommitted(update(1, ReadSet.Entry.of(iri("s"), iri("p"), null)));
@@ -318,35 +272,34 @@ class LedgerStateTest {
 
   @Test
   void recordsAreTruncatedOnlyOnceAMajorityOfCurrentLivesHasAppliedThem() {
-    IntStream.range(0, ShardHistory.KEPT_FOR_STRAGGLERS + 10).forEach(_ -> state.execute(write()));
-    state.execute(new Command.Applied(holders.get(0), version()));
-    Holder reborn = Writes.incarnate(state::execute, 0, "a");
-    state.execute(new Command.Applied(holders.get(1), version()));
-    assertRefused(
-        Reason.STALE_HOLDERS, state.execute(new Command.Applied(holders.get(0), version())));
+    IntStream.range(0, ShardHistory.KEPT_FOR_STRAGGLERS + 10).forEach(_ -> execute(write()));
+    execute(new Command.Applied(holders.get(0), version()));
+    Holder reborn = Writes.incarnate(this::execute, 0, "a");
+    execute(new Command.Applied(holders.get(1), version()));
+    assertRefused(Reason.STALE_HOLDERS, execute(new Command.Applied(holders.get(0), version())));
     assertEquals(0, state.commits(0, 0).truncatedThrough());
 
-    state.execute(new Command.Applied(reborn, version()));
+    execute(new Command.Applied(reborn, version()));
     assertEquals(10, state.commits(0, 0).truncatedThrough());
     assertEquals(List.of(), state.commits(0, 9).links());
     assertEquals(11, state.commits(0, 10).links().getFirst().version());
 
-    state.execute(new Command.Applied(holders.get(2), version()));
+    execute(new Command.Applied(holders.get(2), version()));
     assertEquals(version(), state.commits(0, 0).truncatedThrough());
   }
 
   @Test
   void votersChangeOnlyOnceTheNewOnesHoldEverything() {
-    state.execute(write("s", "p", holders.subList(0, 2)));
+    execute(write("s", "p", holders.subList(0, 2)));
     Command.Commit staged = write();
     assertCommitted(amend(new LayoutChange.AddVoter(0, "d")));
-    assertRefused(Reason.STALE_EPOCH, state.execute(staged));
-    assertRefused(Reason.STALE_HOLDERS, state.execute(write("s", "p", holders.subList(0, 2))));
+    assertRefused(Reason.STALE_EPOCH, execute(staged));
+    assertRefused(Reason.STALE_HOLDERS, execute(write("s", "p", holders.subList(0, 2))));
 
     Command early = new Command.Amend(Writes.id(version()), new LayoutChange.DropNode(0, "a"));
-    assertRefused(Reason.NOT_SETTLED, state.execute(early));
-    state.execute(new Command.Applied(Writes.incarnate(state::execute, 0, "d"), 1));
-    assertRefused(Reason.ABORTED, state.execute(early));
+    assertRefused(Reason.NOT_SETTLED, execute(early));
+    execute(new Command.Applied(Writes.incarnate(this::execute, 0, "d"), 1));
+    assertRefused(Reason.ABORTED, execute(early));
     assertCommitted(amend(new LayoutChange.DropNode(0, "a")));
   }
 
@@ -362,96 +315,47 @@ class LedgerStateTest {
   @Test
   void anUnstagedWriteIsKeptThroughSnapshotsUntilAMajorityHasAppliedIt() {
     Command.Commit write = unstaged(0, 7);
-    assertCommitted(state.execute(write));
-    state.execute(new Command.Applied(holders.get(0), 1));
+    assertCommitted(execute(write));
+    execute(new Command.Applied(holders.get(0), 1));
 
     LedgerState restarted = LedgerState.decode(new Decoder(bytes(state)));
     assertEquals(7, restarted.commits(0, 0).carried().get(write.record().id()).length);
-    restarted.execute(new Command.Applied(holders.get(1), 1));
+    restarted.execute(new Command.Applied(holders.get(1), 1), 1);
     assertEquals(Map.of(), restarted.commits(0, 0).carried());
   }
 
   @Test
   void aDeadShardTakesBoundedRoomAndLeavesSomeForTheOthers() {
-    assertCommitted(state.execute(unstaged(0, (int) UnstagedWrites.MOST_BYTES_PER_SHARD)));
+    assertCommitted(execute(unstaged(0, (int) UnstagedWrites.MOST_BYTES_PER_SHARD)));
     Command.Commit late = unstaged(0, 1);
 
-    assertRefused(Reason.NOT_SETTLED, state.execute(late));
-    assertCommitted(state.execute(write()));
-    assertCommitted(state.execute(unstaged(1, 1)));
-    holders.forEach(holder -> state.execute(new Command.Applied(holder, 1)));
-    assertRefused(Reason.ABORTED, state.execute(late));
-    assertCommitted(state.execute(unstaged(0, 1)));
+    assertRefused(Reason.NOT_SETTLED, execute(late));
+    assertCommitted(execute(write()));
+    assertCommitted(execute(unstaged(1, 1)));
+    holders.forEach(holder -> execute(new Command.Applied(holder, 1)));
+    assertRefused(Reason.ABORTED, execute(late));
+    assertCommitted(execute(unstaged(0, 1)));
   }
 
   @Test
   void unstagedWritesAllowOneChangeOfVotersUntilTheyAreReported() {
-    state.execute(unstaged(0, 1));
+    execute(unstaged(0, 1));
     assertCommitted(amend(new LayoutChange.AddVoter(0, "d")));
     assertRefused(Reason.NOT_SETTLED, amend(new LayoutChange.DropNode(0, "a")));
 
-    holders.forEach(holder -> state.execute(new Command.Applied(holder, 1)));
-    state.execute(unstaged(0, 1));
+    holders.forEach(holder -> execute(new Command.Applied(holder, 1)));
+    execute(unstaged(0, 1));
     assertCommitted(amend(new LayoutChange.DropNode(0, "a")));
   }
 
   @Test
   void aSplitShardTakesNoMoreWrites() {
-    state.execute(write());
+    execute(write());
     assertCommitted(amend(new LayoutChange.SplitShard(0)));
 
-    assertRefused(Reason.STALE_EPOCH, state.execute(write()));
+    assertRefused(Reason.STALE_EPOCH, execute(write()));
     assertEquals(1, state.commits(2, 0).truncatedThrough());
     assertRefused(Reason.NOT_SETTLED, amend(new LayoutChange.SplitShard(2)));
-  }
-
-  @Test
-  void aRestoreFinishesAWriteThatOnlyOneOfItsShardsHadApplied() {
-    WriteId lost = Writes.id(0);
-    WriteId orphan = Writes.id(0);
-    List<Command.Tail> tails =
-        new Restoration(
-                LAYOUT,
-                List.of(
-                    new LedgerAdmin.ReplicaReport(
-                        0, 7, List.of(new Link(7, 0, lost)), Set.of(), List.of()),
-                    new LedgerAdmin.ReplicaReport(1, 0, List.of(), Set.of(), List.of()),
-                    new LedgerAdmin.ReplicaReport(
-                        1, 0, List.of(), Set.of(lost, orphan), List.of())),
-                List.of(new Link(7, 0, lost)),
-                List.of(),
-                0,
-                List.of(),
-                true)
-            .command(
-                CommitRecord.builder(),
-                List.of(),
-                new Command.Renewal(new Mark(1, Eras.GAP), Map.of(), List.of(), new byte[0]))
-            .tails();
-    Command restore =
-        new Command.Restore(
-            1,
-            LAYOUT.with(new LayoutChange.AddStore("added", List.of(Writes.REPLICAS))),
-            tails,
-            CommitRecord.builder()
-                .load(1, iri("p"), Namespaces.ANY, Namespaces.ANY, Counts.NONE)
-                .build(lost),
-            List.of(new Change.Setting("new", "set")),
-            List.of(),
-            null);
-    state.execute(new Command.Amend(Writes.id(0), new Change.Setting("old", "set")));
-    assertEquals(Map.of("old", "set"), state.catalog().settings());
-    state.execute(restore);
-    state.execute(restore);
-
-    assertEquals(7 + Eras.GAP, version());
-    assertEquals(Map.of("new", "set"), state.catalog().settings());
-    assertEquals(7, state.catalog().lastCommit(0));
-    assertEquals(2, state.catalog().home(new Store(2, "added").graph()));
-    assertEquals(List.of(new Link(7, 0, lost)), state.commits(1, 0).links());
-    assertTrue(state.commits(1, 0).isOrphan(orphan));
-    assertEquals(0b10, state.catalog().summary().stores(iri("p")));
-    assertRefused(Reason.STALE_HOLDERS, state.execute(write()));
   }
 
   @Test
@@ -467,7 +371,7 @@ class LedgerStateTest {
       int node = random.nextInt(3);
       long past = Math.max(0, version() - random.nextInt(30));
       Command command =
-          switch (random.nextInt(12)) {
+          switch (random.nextInt(13)) {
             case 0 -> new Command.Tick();
             case 1 -> new Command.Incarnate(0, Writes.REPLICAS.get(node), random.nextLong());
             case 2 -> new Command.Applied(lives.get(node), past);
@@ -479,6 +383,8 @@ class LedgerStateTest {
                     random.nextBoolean()
                         ? new LayoutChange.AddVoter(0, "d")
                         : new LayoutChange.DropNode(0, "d"));
+            case 6 ->
+                random.nextBoolean() ? new Command.CaughtUp("d") : new Command.HandedOver(0, 1);
             default ->
                 new Command.Commit(
                     insert(past, "s" + random.nextInt(50), "p" + node, "o"),
@@ -490,14 +396,15 @@ class LedgerStateTest {
                     random.nextBoolean() ? "" : "k" + random.nextInt(500));
           };
       sent.add(command);
-      Outcome outcome = state.execute(command);
+      Outcome outcome = execute(command);
       if (command instanceof Command.Incarnate start
           && outcome instanceof Outcome.Incarnation life) {
         lives.set(
             Writes.REPLICAS.indexOf(start.node()), new Holder(0, start.node(), life.incarnation()));
       }
       Outcome copied =
-          copy.execute(Codec.command(new Decoder(Codec.command(new Encoder(), command).toBytes())));
+          copy.execute(
+              Codec.command(new Decoder(Codec.command(new Encoder(), command).toBytes())), 1);
       assertEquals(
           outcome, Codec.outcome(new Decoder(Codec.outcome(new Encoder(), copied).toBytes())));
     }
@@ -519,65 +426,29 @@ class LedgerStateTest {
             .insert(LAYOUT.shard(1), new Quad(term, term, term, term))
             .build(Writes.id(0));
     assertCommitted(
-        state.execute(
+        execute(
             new Command.Commit(
-                record, LAYOUT.epoch(), Writes.incarnateAll(state::execute, 1), null, "key")));
-    assertEquals(new Outcome.Duplicate(1, List.of(1)), state.execute(new Command.Recall("key")));
+                record, LAYOUT.epoch(), Writes.incarnateAll(this::execute, 1), null, "key")));
+    assertEquals(new Outcome.Duplicate(1, List.of(1)), execute(new Command.Recall("key")));
 
-    assertCommitted(
-        state.execute(new Command.Amend(Writes.id(1), new LayoutChange.DropStore("genes"))));
-    assertEquals(new Outcome.Duplicate(1), state.execute(new Command.Recall("key")));
+    assertCommitted(execute(new Command.Amend(Writes.id(1), new LayoutChange.DropStore("genes"))));
+    assertEquals(new Outcome.Duplicate(1), execute(new Command.Recall("key")));
   }
 
   @Test
   void aLateCopyOfARefusedCommitIsRefusedEvenIfTheReasonHasPassed() {
     GraphHomes.Claim claim = new GraphHomes.Claim(GraphPrefix.parse("urn:doc:"), 1);
     assertCommitted(
-        state.execute(
-            Writes.commit(CommitRecord.builder().claim(claim).build(Writes.id(0)), List.of())));
+        execute(Writes.commit(CommitRecord.builder().claim(claim).build(Writes.id(0)), List.of())));
     Command late =
         Writes.commit(
             CommitRecord.builder().shard(0).graph(Term.iri("urn:doc:1"), 0).build(Writes.id(0)),
             holders);
-    assertRefused(Reason.GRAPH_HOME, state.execute(late));
+    assertRefused(Reason.GRAPH_HOME, execute(late));
     assertCommitted(
-        state.execute(
+        execute(
             Writes.commit(CommitRecord.builder().empty(1).build(Writes.id(version())), List.of())));
 
-    assertRefused(Reason.ABORTED, state.execute(late));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, 1024", "3, 16384"})
-  void anEarlierReleasesEntriesAreJudgedByItsOwnLimits(int format, int limit) {
-    for (int i = 0; i < limit + 5; i++) {
-      state.replay(
-          new Command.Amend(Writes.id(version()), new Change.Setting("k" + i, "v")), format);
-    }
-    assertEquals(limit, version());
-
-    state.replay(new Command.Begin(7), format);
-    assertCommitted(
-        state.replay(
-            new Command.Amend(Writes.id(version()), new Change.Setting("more", "v")), format));
-  }
-
-  /**
-   * The emptying frees a name, and a rebuild that kept only its new use would have it in two
-   * stores.
-   */
-  @Test
-  void whoeverNotesTheHomesAfterAnEmptyingAlsoGetsItsProof() {
-    state.execute(new Command.Begin(7));
-    CommitRecord emptying = CommitRecord.builder().shard(0).empty(0).build(Writes.id(0));
-    assertCommitted(state.execute(Writes.commit(emptying, holders)));
-
-    Dossier dossier =
-        state
-            .dossier(
-                new Dossier.Request(
-                    "a", new Testimony(0, Mark.NONE), new Mark(7, 0), 1, false, null))
-            .get();
-    assertEquals(List.of(new Link(1, 0, emptying.id())), dossier.proofs().links());
+    assertRefused(Reason.ABORTED, execute(late));
   }
 }

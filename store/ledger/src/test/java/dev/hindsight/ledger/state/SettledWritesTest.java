@@ -24,7 +24,7 @@ class SettledWritesTest {
 
   private void restoreAfterFiveMoreWrites() {
     write(settled, 1, REMEMBERED_KEYS);
-    byte[] backup = settled.keysToSave();
+    byte[] backup = settled.keysToSave(REMEMBERED_KEYS);
     write(settled, REMEMBERED_KEYS + 1, REMEMBERED_KEYS + 5);
     settled.remember(backup, _ -> ~RESTORE);
   }
@@ -37,15 +37,13 @@ class SettledWritesTest {
   }
 
   @Test
-  void restoredKeysStayApartThroughASnapshotAndARebuild() {
+  void restoredKeysStayApartThroughASnapshot() {
     restoreAfterFiveMoreWrites();
     Decoder in = new Decoder(snapshot(settled));
     SettledWrites decoded = SettledWrites.decode(in);
     decoded.decodeStores(in);
-    SettledWrites rebuilt = new SettledWrites();
-    rebuilt.remember(settled.keysAfter(-1), version -> version);
 
-    for (SettledWrites each : List.of(settled, decoded, rebuilt)) {
+    for (SettledWrites each : List.of(settled, decoded)) {
       assertArrayEquals(snapshot(settled), snapshot(each));
       assertEquals(new Outcome.Duplicate(RESTORE), each.outcome("key-1"));
       for (long version = 6; version <= REMEMBERED_KEYS + 5; version++) {

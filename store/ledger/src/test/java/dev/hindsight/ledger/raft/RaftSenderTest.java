@@ -1,4 +1,4 @@
-package dev.hindsight.ledger.member;
+package dev.hindsight.ledger.raft;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -28,7 +28,7 @@ final class RaftSenderTest {
   private static final RaftRpcRequestProto TO_L1 =
       RaftRpcRequestProto.newBuilder().setReplyId(RaftPeerId.valueOf("l1").toByteString()).build();
 
-  private final StartGate gate = new StartGate(2, null);
+  private final StartGate gate = StartGate.ofFounder();
 
   /** A slower machine only makes the rest longer. */
   @Test
@@ -118,8 +118,8 @@ final class RaftSenderTest {
   }
 
   private RaftSender sender(LocalNetworks networks) {
-    gate.trust();
-    return new RaftSender(new MemberCalls(networks.start("l0"), List.of("l0", "l1")), gate);
+    return new RaftSender(
+        new Peers(new MemberCalls(networks.start("l0"), List.of("l0", "l1")), 1), gate);
   }
 
   private static <T> T fake(Class<T> type, InvocationHandler handler) {

@@ -1,4 +1,4 @@
-package dev.hindsight.ledger.member;
+package dev.hindsight.ledger.raft;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -69,15 +69,16 @@ final class LedgerDiskTest {
   void aSnapshotThatDoesNotFitLeavesNothingAndIsNotTriedAgainAtOnce() throws IOException {
     try (TestLedger ledger = new TestLedger(root, 1)) {
       Path snapshots = ledger.files("l0", "sm").getFirst();
+      List<Path> seed = ledger.files("l0", SNAPSHOT);
       int traps = 2 * TestLedger.ENTRIES_PER_SNAPSHOT;
       for (int index = 0; index < traps; index++) {
         Files.createSymbolicLink(
-            snapshots.resolve("snapshot.1_" + index + ".tmp"), Path.of("/dev/full"));
+            snapshots.resolve("snapshot.2_" + index + ".tmp"), Path.of("/dev/full"));
       }
 
       ledger.write(TestLedger.ENTRIES_PER_SNAPSHOT + 20);
 
-      assertEquals(List.of(), ledger.files("l0", SNAPSHOT));
+      assertEquals(seed, ledger.files("l0", SNAPSHOT));
       assertEquals(traps - 1, ledger.files("l0", "snapshot.*tmp").size());
     }
   }
@@ -104,7 +105,7 @@ final class LedgerDiskTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void aFolderThatTheDiskWillNotWriteToIsKeptAndUsedOnceItWill() throws IOException {
-    try (TestLedger ledger = new TestLedger(root, 1)) {
+    try (TestLedger ledger = new TestLedger(root, 3)) {
       ledger.write(5);
       Path lock = ledger.files("l0", "in_use.lock").getFirst();
       ledger.stop("l0");

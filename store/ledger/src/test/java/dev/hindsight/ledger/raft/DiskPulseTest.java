@@ -1,4 +1,4 @@
-package dev.hindsight.ledger.member;
+package dev.hindsight.ledger.raft;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 

@@ -1,6 +1,5 @@
-package dev.hindsight.ledger.member;
+package dev.hindsight.ledger.raft;
 
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,9 +8,8 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.leader.Machine;
 import dev.hindsight.ledger.protocol.LedgerRequest;
-import dev.hindsight.ledger.protocol.MemberStatus;
-import dev.hindsight.ledger.protocol.MemberStatus.LogEnd;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -24,6 +22,8 @@ import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -37,19 +37,17 @@ import org.junit.jupiter.api.io.TempDir;
 /** Races inside Ratis that a test cannot time, played by a stand-in as its source has them. */
 @Timeout(60)
 final class RatisLapsesTest {
-  private static final MemberStatus STATUS =
-      new MemberStatus("l0", 1, true, true, false, "l1", 1, LogEnd.EMPTY, 0, 0, 0, "follower");
+  private static final long LIFE = 7;
 
-  private final StartGate gate = new StartGate(3, null);
+  private final StartGate gate = StartGate.ofFounder();
   private MemberFolder folder;
   private RaftMachine machine;
 
   @BeforeEach
   void open(@TempDir Path root) throws IOException {
-    gate.trust();
     folder = new MemberFolder(root, MemberFolder.Room.OF_DISK);
-    folder.raft();
-    machine = new RaftMachine(folder, gate::logName, gate::fail);
+    folder.prepare(1);
+    machine = new RaftMachine(folder, new Machine(Machine.RECENT_BYTES), gate::fail);
     machine.getLifeCycle().startAndTransition(() -> {});
   }
 
@@ -69,13 +67,18 @@ final class RatisLapsesTest {
 
   private RaftReceiver receiver(String method, Supplier<Object> answer) {
     return new RaftReceiver(
-        standIn(RaftServer.class, Map.of(method, answer)), machine, folder, gate, () -> STATUS);
+        standIn(
+            RaftServer.class,
+            Map.of(method, answer, "requestVote", RequestVoteReplyProto::getDefaultInstance)),
+        machine,
+        folder,
+        gate,
+        LIFE,
+        () -> 1);
   }
 
   private CompletableFuture<byte[]> send(RaftReceiver to, LedgerRequest kind, Message message) {
-    return to.handle(
-        kind,
-        new Decoder(new Encoder().bytes(message.toByteArray()).fixed(gate.logName()).toBytes()));
+    return to.handle(kind, new Decoder(new Encoder().bytes(message.toByteArray()).toBytes()));
   }
 
   private static void assertRefused(CompletableFuture<byte[]> reply) {
@@ -145,13 +148,16 @@ final class RatisLapsesTest {
     Message entries = AppendEntriesRequestProto.newBuilder().setLeaderTerm(1).build();
     try (RaftReceiver receiver = receiver("appendEntriesAsync", neverAnswered)) {
       CompletableFuture<byte[]> append = send(receiver, LedgerRequest.RAFT_APPEND, entries);
-      CompletableFuture<byte[]> status =
-          receiver.handle(LedgerRequest.STATUS, new Decoder(new Encoder().bool(false).toBytes()));
+      CompletableFuture<byte[]> vote =
+          send(
+              receiver,
+              LedgerRequest.RAFT_VOTE,
+              RequestVoteRequestProto.newBuilder().setCandidateTerm(2).build());
       appending.await();
 
       machine.notifyLogFailed(new IOException("the sync failed"), null);
 
-      assertArrayEquals(STATUS.toBytes(), status.get());
+      assertRefused(vote);
       assertRefused(append);
     }
   }

@@ -1,4 +1,4 @@
-package dev.hindsight.ledger.member;
+package dev.hindsight.ledger.raft;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -6,7 +6,6 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.Eras;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Writes;
@@ -64,12 +63,10 @@ class LedgerChurnTest {
 
       assertEquals(List.of(), List.copyOf(violations));
       Catalog end = ledger.read();
-      Map<String, String> settings = new HashMap<>(end.settings());
-      settings.remove(Eras.of(end).asSetting().key());
       Map<String, String> last = new HashMap<>();
       new TreeMap<>(acknowledged).values().forEach(value -> last.put(value.split(" ")[0], value));
-      assertEquals(last, settings);
-      assertEquals(acknowledged.size() + Eras.of(end).count() - 1, end.version());
+      assertEquals(last, end.settings());
+      assertEquals(acknowledged.size() + end.history().eras().size() - 1, end.version());
     }
   }
 

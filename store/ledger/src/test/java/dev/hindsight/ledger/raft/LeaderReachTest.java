@@ -1,4 +1,4 @@
-package dev.hindsight.ledger.member;
+package dev.hindsight.ledger.raft;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -75,7 +75,7 @@ final class LeaderReachTest {
 
       ledger.awaitState(lonely, "without a leader");
 
-      assertTrue(ledger.server(lonely).isReady());
+      assertTrue(ledger.server(lonely).status().serves());
       assertFalse(ledger.server(lonely).isServing());
     }
   }

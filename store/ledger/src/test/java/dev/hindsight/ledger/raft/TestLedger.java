@@ -1,17 +1,25 @@
-package dev.hindsight.ledger.member;
+package dev.hindsight.ledger.raft;
 
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
-import dev.hindsight.ledger.Eras;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.BareKeeper;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.client.RemoteLedger;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.MemberStatus;
+import dev.hindsight.ledger.protocol.Scheduler;
+import dev.hindsight.ledger.protocol.Setup;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -19,17 +27,21 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 
-/** Real members in this process, on real sockets and folders, with one client. */
+/** Real members and keepers in this process, on real sockets and folders, with one client. */
 public final class TestLedger implements AutoCloseable {
   static final int ENTRIES_PER_SNAPSHOT = 40;
 
@@ -46,11 +58,15 @@ public final class TestLedger implements AutoCloseable {
 
   final AtomicLong roomChecks = new AtomicLong();
 
-  volatile boolean replicasAnswer = true;
+  /** Whether a member's request reaches the named member. */
+  volatile BiPredicate<String, LedgerRequest> passes = (_, _) -> true;
 
-  /** The replica nodes that do not answer even then. */
-  final Set<String> absent = ConcurrentHashMap.newKeySet();
+  /** Members that do not reach each other. */
+  final Set<String> estranged = ConcurrentHashMap.newKeySet();
 
+  private final Map<String, BareKeeper> keepers = new ConcurrentHashMap<>();
+  private final ScheduledExecutorService home =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
   private final Path root;
   private final int entriesPerSnapshot;
   private final Map<String, LedgerServer> servers = new ConcurrentHashMap<>();
@@ -66,8 +82,10 @@ public final class TestLedger implements AutoCloseable {
     Network network = networks.start("client");
     client = RemoteLedger.connect(network, names);
     admin = new LedgerAdmin(network, names);
+    Writes.REPLICAS.forEach(this::startKeeper);
     names.forEach(this::start);
     awaitReady();
+    await(() -> keepers.values().stream().allMatch(BareKeeper::hasCaughtUp));
   }
 
   /** Waits without a limit of its own: the tests' time-out ends a hang. */
@@ -79,25 +97,62 @@ public final class TestLedger implements AutoCloseable {
   }
 
   void start(String name) {
+    Network network = filtered(networks.start(name));
+    Setup setup =
+        new Setup(
+            network,
+            names,
+            Writes.REPLICAS,
+            Writes.LAYOUT,
+            _ -> {},
+            new Scheduler.Loop(home),
+            Thread::startVirtualThread,
+            System::currentTimeMillis,
+            new Random());
     servers.put(
         name,
-        LedgerServer.start(
+        new LedgerServer(
             folder(name),
-            names,
-            networks.start(name),
-            Writes.LAYOUT,
-            Writes.witnesses(
-                node ->
-                    replicasAnswer && !absent.contains(node)
-                        ? Writes.EMPTY_REPLICAS.ask(node, 0)
-                        : CompletableFuture.failedFuture(new IOException("down"))),
-            Courier.NONE,
+            setup,
             entriesPerSnapshot,
             _ -> {
               roomChecks.incrementAndGet();
               await(() -> !frozen.contains(name));
               return full.contains(name) ? 0 : Long.MAX_VALUE;
             }));
+  }
+
+  private Network filtered(Network network) {
+    return new Network() {
+      @Override
+      public String self() {
+        return network.self();
+      }
+
+      @Override
+      public CompletableFuture<byte[]> call(
+          String to, Service service, byte[] request, long timeoutMillis) {
+        return passes.test(to, LedgerRequest.of(new Decoder(request)))
+                && (to.equals(self()) || !estranged.containsAll(List.of(self(), to)))
+            ? network.call(to, service, request, timeoutMillis)
+            : CompletableFuture.failedFuture(
+                new HindsightException(ErrorCode.NODE_UNREACHABLE, to));
+      }
+
+      @Override
+      public void serve(Service service, Handler handler) {
+        network.serve(service, handler);
+      }
+    };
+  }
+
+  void startKeeper(String node) {
+    keepers.put(node, new BareKeeper(folder(node), networks.start(node), names));
+  }
+
+  void stopKeeper(String node) {
+    networks.stop(node);
+    keepers.remove(node).close();
   }
 
   public void stop(String name) {
@@ -110,7 +165,11 @@ public final class TestLedger implements AutoCloseable {
   }
 
   void awaitReady() {
-    await(() -> servers.values().stream().allMatch(LedgerServer::isReady));
+    await(
+        () -> {
+          List<MemberStatus> all = servers.values().stream().map(LedgerServer::status).toList();
+          return all.stream().allMatch(each -> each.serves() && each.era() == all.getFirst().era());
+        });
   }
 
   void awaitState(String name, String text) {
@@ -142,7 +201,7 @@ public final class TestLedger implements AutoCloseable {
 
   /** A member's files whose names match. */
   List<Path> files(String member, String namePattern) {
-    try (Stream<Path> files = Files.walk(folder(member).resolve("raft-6"))) {
+    try (Stream<Path> files = Files.walk(folder(member).resolve("raft-7"))) {
       return files.filter(file -> file.getFileName().toString().matches(namePattern)).toList();
     } catch (IOException | UncheckedIOException changedMeanwhile) {
       return List.of();
@@ -174,14 +233,12 @@ public final class TestLedger implements AutoCloseable {
    */
   public long versionsWritten() {
     Catalog catalog = read();
-    return catalog.version() - (Eras.of(catalog).count() - 1);
+    return catalog.version() - (catalog.history().eras().size() - 1);
   }
 
-  /** How many settings a new client finds, besides the one that holds the eras. */
+  /** How many settings a new client finds. */
   public long written() {
-    Catalog catalog = read();
-    String eras = Eras.of(catalog).asSetting().key();
-    return catalog.settings().keySet().stream().filter(key -> !key.equals(eras)).count();
+    return read().settings().size();
   }
 
   /** As a client that has never seen the ledger finds it. */
@@ -193,5 +250,7 @@ public final class TestLedger implements AutoCloseable {
   public void close() {
     networks.close();
     servers.values().forEach(LedgerServer::close);
+    keepers.values().forEach(BareKeeper::close);
+    home.shutdownNow();
   }
 }

@@ -1,4 +1,4 @@
-package dev.hindsight.ledger.member;
+package dev.hindsight.ledger.raft;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -32,7 +32,7 @@ final class RefusedFilesTest {
   private static void tryToStart(TestLedger ledger) {
     long checks = ledger.roomChecks.get();
     ledger.start("l0");
-    TestLedger.await(() -> ledger.roomChecks.get() > checks + 6 || ledger.server("l0").isReady());
+    TestLedger.await(() -> ledger.roomChecks.get() > checks + 6 || ledger.server("l0").isServing());
     assertFalse(Files.exists(ledger.folder("l0").resolve("damaged")));
   }
 
@@ -41,11 +41,7 @@ final class RefusedFilesTest {
     try (TestLedger ledger = new TestLedger(root, 1, 1_000)) {
       ledger.write(5);
       ledger.stop("l0");
-      // The next life closes the file.
-      ledger.start("l0");
-      ledger.awaitReady();
-      ledger.stop("l0");
-      Path log = ledger.files("l0", "log_0-\\d+").getFirst();
+      Path log = ledger.files("l0", "log_.*").getFirst();
       Path aside = Files.move(log, root.resolve("aside"));
       Files.createSymbolicLink(log, UNREADABLE);
 
@@ -99,7 +95,7 @@ final class RefusedFilesTest {
 
         tryToStart(ledger);
 
-        assertFalse(ledger.server("l0").isReady());
+        assertFalse(ledger.server("l0").isServing());
         Files.setPosixFilePermissions(lock, PosixFilePermissions.fromString("rw-------"));
         ledger.awaitReady();
         assertEquals(5, ledger.written());

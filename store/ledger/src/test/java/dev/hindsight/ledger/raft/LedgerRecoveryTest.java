@@ -1,4 +1,4 @@
-package dev.hindsight.ledger.member;
+package dev.hindsight.ledger.raft;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Change;
 import dev.hindsight.core.Folders;
-import dev.hindsight.ledger.Writes;
+import dev.hindsight.ledger.leader.Machine;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.wire.Fiber;
@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -59,7 +60,7 @@ final class LedgerRecoveryTest {
   void emptiedVoteFilesCostNoLogAndBringNoTermBack() throws IOException {
     try (TestLedger ledger = new TestLedger(root, 3)) {
       ledger.write(5);
-      long term = ledger.admin.statuses().getFirst().term();
+      long era = ledger.admin.statuses().getFirst().era();
       ledger.names.forEach(ledger::stop);
       for (String name : ledger.names) {
         Files.write(ledger.files(name, "raft-meta").getFirst(), new byte[0]);
@@ -69,7 +70,7 @@ final class LedgerRecoveryTest {
       ledger.awaitReady();
 
       assertEquals(5, ledger.written());
-      assertTrue(ledger.admin.statuses().stream().allMatch(status -> status.term() > term));
+      assertTrue(ledger.admin.statuses().stream().allMatch(status -> status.era() > era));
     }
   }
 
@@ -102,19 +103,43 @@ final class LedgerRecoveryTest {
 
   @Test
   void damageToLogThatASnapshotCoversCostsNothing() throws IOException {
-    try (TestLedger ledger = new TestLedger(root, 1, 1_000)) {
-      for (int life = 0; life < 4; life++) {
-        ledger.write(3);
-        ledger.stop("l0");
-        if (life == 3) {
-          damage(closedLogs(ledger, "l0").get(1));
-        }
-        ledger.start("l0");
-        ledger.awaitReady();
-      }
+    try (TestLedger ledger = new TestLedger(root, 3, 1_000)) {
+      long era = writeInTerms(ledger);
+      damage(closedLogs(ledger, "l0").get(1));
 
-      assertEquals(12, ledger.written());
+      try (MemberFolder folder = new MemberFolder(ledger.folder("l0"), MemberFolder.Room.OF_DISK)) {
+        assertEquals(9, folder.read().orElseThrow().state().catalog().settings().size());
+        Machine machine = new Machine(Machine.RECENT_BYTES);
+        openAlone(ledger, "mended", folder, era, machine).stop();
+        assertEquals(9, machine.catalog().settings().size());
+      }
     }
+  }
+
+  /** Leaves l0 stopped, with a closed log file for each of several terms. Gives the era. */
+  private static long writeInTerms(TestLedger ledger) {
+    for (int term = 0; term < 3; term++) {
+      ledger.write(3);
+      String leader = ledger.leader();
+      ledger.stop(leader);
+      ledger.start(leader);
+      ledger.awaitReady();
+    }
+    long era = ledger.server("l0").status().era();
+    ledger.stop("l0");
+    return era;
+  }
+
+  private static EraGroup openAlone(
+      TestLedger ledger, String name, MemberFolder folder, long era, Machine machine)
+      throws IOException {
+    return new EraGroup(
+        new Peers(new MemberCalls(ledger.networks.start(name), List.of(name)), era),
+        folder,
+        new StartGate(0),
+        machine,
+        1_000,
+        _ -> new CompletableFuture<>());
   }
 
   @Test
@@ -126,7 +151,7 @@ final class LedgerRecoveryTest {
       ledger.wipe(away);
       awaitCommit(ledger);
       String leader = ledger.leader();
-      while (!ledger.files(leader, "log_0-.*").isEmpty()) {
+      while (!ledger.files(leader, "log_2-.*").isEmpty()) {
         ledger.write(1);
       }
       for (Path snapshot : ledger.files(leader, SNAPSHOT)) {
@@ -155,32 +180,17 @@ final class LedgerRecoveryTest {
   /** Each such thread holds 16 MB. */
   @Test
   void aLogThatDoesNotOpenLeavesNoThreadBehind() throws IOException {
-    try (TestLedger ledger = new TestLedger(root, 1, 1_000)) {
-      for (int life = 0; life < 3; life++) {
-        ledger.stop("l0");
-        ledger.start("l0");
-        ledger.awaitReady();
-      }
-      ledger.stop("l0");
+    try (TestLedger ledger = new TestLedger(root, 3, 1_000)) {
+      long era = writeInTerms(ledger);
       Files.delete(closedLogs(ledger, "l0").get(1));
       for (Path snapshot : ledger.files("l0", SNAPSHOT)) {
         Files.delete(snapshot);
       }
 
       try (MemberFolder folder = new MemberFolder(ledger.folder("l0"), MemberFolder.Room.OF_DISK)) {
-        MemberCalls members = new MemberCalls(ledger.networks.start("gapped"), List.of("gapped"));
         assertThrows(
-            Exception.class,
-            () ->
-                new Member(
-                    members,
-                    folder,
-                    Writes.LAYOUT,
-                    Writes.EMPTY_REPLICAS,
-                    Courier.NONE,
-                    null,
-                    () -> 0,
-                    1_000));
+            IOException.class,
+            () -> openAlone(ledger, "gapped", folder, era, new Machine(Machine.RECENT_BYTES)));
       }
 
       TestLedger.await(
@@ -198,7 +208,7 @@ final class LedgerRecoveryTest {
         .toList();
   }
 
-  private static void damage(Path file) throws IOException {
+  static void damage(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 2] ^= 1;
     Files.write(file, bytes);
