@@ -150,7 +150,8 @@ public final class Layout {
   /** With a store's shards dropped, and an empty one in the place of each, on the same nodes. */
   public Layout withNewShards(int store) {
     List<Shard> all = new ArrayList<>(shards);
-    all.replaceAll(shard -> shard.store() == store ? shard.dropped() : shard);
+    all.replaceAll(
+        shard -> shard.store() == store && !shard.isDropped() ? shard.salvaged() : shard);
     for (Shard old : shardsOf(store)) {
       all.add(
           new Shard(

@@ -20,9 +20,14 @@ public record Outages(long waived, long fenced) {
 
   /** Why one of them cannot be used, and what to do about it. */
   public String explain(Store store) {
-    return ((fenced & store.mask()) != 0
-            ? "store %1$s is unreachable: it is fenced, since it may hold writes that a forced start left behind; run 'cluster salvage %1$s'"
-            : "store %1$s is unreachable: it was waived, and may hold writes that the ledger lacks; start its replicas, on empty folders if their data is gone")
-        .formatted(store.name());
+    return (fenced & store.mask()) != 0
+        ? explainFence(store.name())
+        : "store %s is unreachable: it was waived, and may hold writes that the ledger lacks; start its replicas, on empty folders if their data is gone"
+            .formatted(store.name());
+  }
+
+  public static String explainFence(String store) {
+    return "store %1$s is unreachable: it is fenced, since it may hold writes that a forced start left behind; run 'cluster salvage %1$s'"
+        .formatted(store);
   }
 }

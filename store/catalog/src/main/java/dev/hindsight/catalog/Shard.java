@@ -31,6 +31,7 @@ public record Shard(
     boolean retired) {
   public static final int NO_PARENT = -1;
   public static final long KEY_COUNT = 1L << 32;
+  private static final long SALVAGED_EPOCH = Long.MAX_VALUE;
 
   /** A read-only copy. It is a mirror if {@code hostStore} is not the shard's own store. */
   public record Follower(String node, int hostStore) {}
@@ -47,6 +48,15 @@ public record Shard(
   Shard dropped() {
     return new Shard(
         id, store, fromKey, toKey, List.of(), List.of(), epoch, parent, bornVersion, true);
+  }
+
+  Shard salvaged() {
+    return dropped().placed(List.of(), List.of(), SALVAGED_EPOCH);
+  }
+
+  /** Whether a salvage dropped it, and gave its store another. Its files are then never deleted. */
+  public boolean isSalvaged() {
+    return epoch == SALVAGED_EPOCH;
   }
 
   /** Whether its store was dropped. That counts as its last commit. */

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class Backlog {
   private static final long FULL_BYTES = 16 << 20;
   private static final int MAX_LINKS = 16_384;
-  private static final int REMEMBERED_LINKS = 1_024;
   private static final int MAX_WANTED = 1_024;
 
   private final ShardDisk disk;
@@ -33,11 +32,10 @@ final class Backlog {
   private final Map<WriteId, Long> arrivals = new LinkedHashMap<>();
 
   private final TreeMap<Long, Link> linksByPrevious = new TreeMap<>();
-  private final Deque<Link> lastApplied = new ArrayDeque<>();
   private long bytes;
   private long applied;
   private long newest;
-  private volatile long lastLinked;
+  private long allowed;
 
   Backlog(ShardDisk disk, Timers timers) {
     this.timers = timers;
@@ -56,9 +54,17 @@ final class Backlog {
     return newest > applied;
   }
 
-  /** The last commit whose link has come, or 0. For any thread. */
-  long lastLinked() {
-    return lastLinked;
+/** Lets the commits up to a version be applied. */
+  void allow(long version) {
+    allowed = Math.max(allowed, version);
+  }
+
+  long allowed() {
+    return allowed;
+  }
+
+  boolean holds(WriteId id) {
+    return batches.containsKey(id);
   }
 
   boolean holdsBatches() {
@@ -98,7 +104,6 @@ final class Backlog {
       return;
     }
     heardOf(link.version());
-    lastLinked = Math.max(link.version(), lastLinked);
     linksByPrevious.put(link.previous(), link);
     if (linksByPrevious.size() > MAX_LINKS) {
       linksByPrevious.pollLastEntry();
@@ -112,10 +117,10 @@ final class Backlog {
     return linksByPrevious.containsKey(applied);
   }
 
-  /** The commit that directly follows the last one applied, if all of it is here. */
+  /** The commit that directly follows the last one applied, if it is allowed and all of it is here. */
   @Nullable Commit next() {
     Link link = linksByPrevious.get(applied);
-    WritePart batch = link == null ? null : batches.get(link.id());
+    WritePart batch = link == null || link.version() > allowed ? null : batches.get(link.id());
     return link == null || batch == null ? null : new Commit(link, batch);
   }
 
@@ -142,27 +147,9 @@ final class Backlog {
     return found;
   }
 
-  /**
-   * False if a write is known not to have this version. A ledger that was put back gives versions
-   * out again, so having passed one does not show that.
-   */
-  boolean mayHaveApplied(long version, @Nullable WriteId id) {
-    if (id == null) {
-      return true;
-    }
-    for (Link link : lastApplied.reversed()) {
-      if (link.previous() < version) {
-        return link.version() == version && link.id().equals(id);
-      }
-    }
-    return true;
-  }
+
 
   void applied(Link link) {
-    lastApplied.add(link);
-    if (lastApplied.size() > REMEMBERED_LINKS) {
-      lastApplied.remove();
-    }
     applied = link.version();
     linksByPrevious.remove(link.previous());
     forget(link.id());
@@ -170,7 +157,6 @@ final class Backlog {
 
   /** Moves to the version of a copy that has replaced the stored data. */
   void jump(long version) {
-    lastApplied.clear();
     applied = version;
     heardOf(version);
     Map<Long, Link> passed = linksByPrevious.headMap(version);
@@ -178,11 +164,9 @@ final class Backlog {
     passed.clear();
   }
 
-  /** Drops the batches that can never commit, unless one may be among the unapplied commits. */
-  void dropOrphans(ShardCommits state) {
-    if (applied >= state.lastCommit()) {
-      batches.keySet().stream().filter(state::isOrphan).toList().forEach(this::drop);
-    }
+/** The batches that can never commit. None, while one may be among the unapplied commits. */
+  List<WriteId> orphans(ShardCommits state) {
+    return applied < state.lastCommit() ? List.of() : batches.keySet().stream().filter(state::isOrphan).toList();
   }
 
   void drop(WriteId id) {

@@ -70,7 +70,7 @@ final class DataFolders implements AutoCloseable {
     this.onFailure = onFailure;
     Folders.delete(folder.resolve(INCOMING));
     filling = Files.exists(folder.resolve(FILLING));
-    long newest = numbers().max(Long::compare).orElse(0L);
+    long newest = newestNumberIn(folder);
     if (!Files.exists(pathOf(newest))) {
       beginFilling();
     }
@@ -127,7 +127,16 @@ final class DataFolders implements AutoCloseable {
     return folder.resolve(PREFIX + number);
   }
 
-  private Stream<Long> numbers() throws IOException {
+  /** The store that counts in any shard's folder. It may not exist. */
+  static Path currentIn(Path shard) throws IOException {
+    return shard.resolve(PREFIX + newestNumberIn(shard));
+  }
+
+  private static long newestNumberIn(Path folder) throws IOException {
+    return numbersIn(folder).max(Long::compare).orElse(0L);
+  }
+
+  private static Stream<Long> numbersIn(Path folder) throws IOException {
     return Folders.list(folder).stream()
         .map(path -> path.getFileName().toString())
         .filter(name -> name.matches(PREFIX + "\\d{1,18}"))
@@ -164,10 +173,10 @@ final class DataFolders implements AutoCloseable {
   }
 
   /** See {@link ShardDisk#copy}. */
-  void copy(PeerFiles peers, String node, int source, long leastVersion, KeptStates kept)
+  void copy(PeerFiles peers, String node, int source, ReplicaRequest.Borrow request, KeptStates kept)
       throws IOException {
     ShardOffer whole =
-        ShardOffer.decode(peers.ask(node, source, new ReplicaRequest.Borrow(leastVersion)));
+        ShardOffer.decode(peers.ask(node, source, request));
     Loans.Offer offer = whole.loan();
     LOG.info(
         "shard {} copies shard {} at version {} from {}",
@@ -219,7 +228,7 @@ final class DataFolders implements AutoCloseable {
   synchronized void tidy() throws IOException {
     Data data = current;
     if (hasLeftovers) {
-      for (long old : numbers().filter(other -> other < data.number).toList()) {
+      for (long old : numbersIn(folder).filter(other -> other < data.number).toList()) {
         Folders.delete(pathOf(old));
       }
       hasLeftovers = false;

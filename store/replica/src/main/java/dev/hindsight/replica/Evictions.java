@@ -1,5 +1,10 @@
 package dev.hindsight.replica;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
@@ -7,7 +12,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Makes room in a full {@link Backlog} by having the ledger abort the writes that have waited long
+ * Drops the staged batches that can never commit, once their store holds the entry that says so.
+ * Until then a forced start may still undo that.
+ *
+ * <p>It makes room in a full {@link Backlog} by having the ledger abort the writes that have waited long
  * in it. Their gateways have mostly died, and the ledger's floor would pass them only after further
  * commits, which they keep out. A writer that is alive begins a new round. On the replica's thread.
  */
@@ -18,12 +26,40 @@ final class Evictions {
   private final Surroundings world;
   private final Backlog backlog;
   private final Serial serial;
+private final Supplier<CompletableFuture<Boolean>> barrier;
+private final Set<WriteId> condemned = new LinkedHashSet<>();
+private CompletableFuture<Void> sweeping = CompletableFuture.completedFuture(null);
   private CompletableFuture<Void> round = CompletableFuture.completedFuture(null);
 
-  Evictions(Surroundings world, Backlog backlog, Serial serial) {
+  /**
+ * @param barrier gives true once the store holds all that was executed before the call
+ */
+Evictions(Surroundings world, Backlog backlog, Serial serial, Supplier<CompletableFuture<Boolean>> barrier) {
+this.barrier = barrier;
     this.world = world;
     this.backlog = backlog;
     this.serial = serial;
+  }
+
+  /** Marks a batch for the next sweep. */
+  void condemn(WriteId id) {
+    if (backlog.holds(id)) {
+      condemned.add(id);
+    }
+  }
+
+  /** Drops the marked batches after one barrier, unless a sweep is under way. It never fails. */
+  CompletableFuture<Void> sweep() {
+    if (sweeping.isDone() && !condemned.isEmpty()) {
+      List<WriteId> due = List.copyOf(condemned);
+      sweeping = barrier.get().exceptionally(_ -> false).thenAcceptAsync(passed -> {
+        if (passed) {
+          due.forEach(backlog::drop);
+          due.forEach(condemned::remove);
+        }
+      }, serial);
+    }
+    return sweeping;
   }
 
   /** Completes once it has done what it can, which may be nothing. */
@@ -36,7 +72,7 @@ final class Evictions {
           backlog.heldSince(world.timers().nowMillis() - PATIENCE_MILLIS, MOST_AT_ONCE);
       round =
           CompletableFuture.allOf(
-              old.stream().map(this::evict).toArray(CompletableFuture<?>[]::new));
+              Stream.concat(Stream.of(sweeping), old.stream().map(this::evict)).toArray(CompletableFuture<?>[]::new)).thenComposeAsync(_ -> sweep(), serial);
     }
     return round;
   }
@@ -49,7 +85,7 @@ final class Evictions {
             outcome -> {
               if (outcome instanceof Outcome.Refused refused
                   && refused.reason() == Outcome.Reason.ABORTED) {
-                backlog.drop(id);
+                condemn(id);
               }
             },
             serial)

@@ -1,5 +1,9 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.History;
+import dev.hindsight.ledger.Outcome;
+
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
@@ -23,36 +27,34 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one shard running on this node. Its thread opens the folder, starts an incarnation, does
+ * Keeps one shard running on this node. Its thread gets an incarnation, opens the folder, does
  * the periodic duties, and starts all over after damage or any other failure: a repair is a start.
+ * Without an incarnation it leaves the folder untouched.
  */
 final class HostedShard {
   private static final Logger LOG = LoggerFactory.getLogger(HostedShard.class);
   private static final long ROUND_MILLIS = 2_000;
-  private static final long FIRST_BACK_OFF_MILLIS = 50;
+  private static final long FIRST_JOIN_RETRY_MILLIS = 20;
+private static final long LAST_JOIN_RETRY_MILLIS = 400;
+private static final long FIRST_BACK_OFF_MILLIS = 50;
   private static final long LAST_BACK_OFF_MILLIS = 5_000;
 
   /** One incarnation and its open folder. */
   record Life(Replica replica, LocalShard disk) {}
 
   private final Surroundings world;
-  private final Path folder;
+  private final ShardFolders folders;
   private final int shard;
   private final CompletableFuture<HindsightException> stopping = new CompletableFuture<>();
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
-  /** Held while the folder is open. */
-  private final Lock inUse = new ReentrantLock();
-
   private Layout layout;
   private volatile @Nullable Life life;
-  private volatile long appliedWhenClosed = -1;
-  private volatile boolean fillingWhenClosed = true;
-  private volatile String trouble = "opening";
+  private volatile String trouble = "joining";
 
-  HostedShard(Surroundings world, Path folder, Layout layout, int shard) {
+  HostedShard(Surroundings world, ShardFolders folders, Layout layout, int shard) {
     this.world = world;
-    this.folder = folder;
+    this.folders = folders;
     this.layout = layout;
     this.shard = shard;
   }
@@ -67,14 +69,9 @@ final class HostedShard {
   }
 
   synchronized void place(Layout next) {
-    boolean reborn = next.shard(shard).bornVersion() != placement().bornVersion();
     layout = next;
     Life current = life;
-    if (current != null && reborn) {
-      current
-          .replica()
-          .stop(new HindsightException(ErrorCode.NOT_READY, "a rebuild has moved its start"));
-    } else if (current != null) {
+    if (current != null) {
       current.replica().place(next);
     }
   }
@@ -89,38 +86,9 @@ final class HostedShard {
     return stopped;
   }
 
-  /** See {@link Replica#furthest}. It is -1 until the folder has been opened. */
-  long furthest() {
-    Life current = life;
-    return current == null ? appliedWhenClosed : current.replica().furthest();
-  }
-
-  /** See {@link DataFolders#isFilling}. */
-  boolean isFilling() {
-    Life current = life;
-    return current == null ? fillingWhenClosed : current.disk().isFilling();
-  }
-
-  /** Ends the incarnation, if it has one. It blocks until that applies no more. */
-  void fence() {
-    Life current = life;
-    if (current != null && current.replica().state() != Replica.State.JOINING) {
-      end(current);
-    }
-  }
-
-  private void end(Life current) {
-    current
-        .replica()
-        .stop(new HindsightException(ErrorCode.NOT_READY, "the ledger is being rebuilt"));
-    while (life == current) {
-      Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(1));
-    }
-  }
-
   /** Whether it has been split, so that only old snapshots and its children still read it. */
   boolean isRetired() {
-    return placement().retired();
+    return layout().shard(shard).retired();
   }
 
   ShardStatus status() {
@@ -130,7 +98,6 @@ final class HostedShard {
     }
     String state =
         switch (current.replica().state()) {
-          case JOINING -> "joining";
           case CATCHING_UP -> "catching up";
           case SERVING -> ShardStatus.SERVING;
           case ENDED -> "opening";
@@ -139,49 +106,18 @@ final class HostedShard {
         shard, state, current.disk().applied(), current.disk().store().diskBytes());
   }
 
-  /** Reads the open folder, or opens it for that between two lives. It blocks. */
-  Inventory inventory(ReplicaRequest.Survey survey) throws IOException {
-    while (!inUse.tryLock()) {
-      Life current = life;
-      try {
-        if (current != null) {
-          Inventory inventory = Inventory.take(shard, current.disk(), survey);
-          if (survey.strays().stream().anyMatch(stray -> stray.shard() == shard)) {
-            // Only the next incarnation finds what was staged behind this one's back.
-            end(current);
-          }
-          return inventory;
-        }
-      } catch (HindsightException failure) {
-        if (current == null || !current.replica().ended().isDone()) {
-          throw failure;
-        }
-      }
-      Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(FIRST_BACK_OFF_MILLIS / 2));
-    }
-    try {
-      return Inventory.ofFolder(folder, shard, world.network(), survey);
-    } finally {
-      inUse.unlock();
-    }
-  }
+
 
   private void run() {
     long backOffMillis = 0;
     while (!completes(stopping, backOffMillis)) {
       long began = world.timers().nowMillis();
       HindsightException cause;
-      inUse.lock();
       try {
         cause = live();
-        if (cause.code() == ErrorCode.UNSUPPORTED) {
-          setAsideIfDropped();
-        }
-      } catch (IOException | RuntimeException | Error failure) {
+        } catch (IOException | RuntimeException | Error failure) {
         cause = HindsightException.of(failure);
-      } finally {
-        inUse.unlock();
-      }
+      } 
       if (!stopping.isDone()) {
         trouble = "failed: " + cause.getMessage();
         LOG.warn("shard {} starts again: {}", shard, cause.getMessage(), cause.getCause());
@@ -193,26 +129,63 @@ final class HostedShard {
     stopped.complete(true);
   }
 
-  /**
-   * A folder that missed a rebuild may end in a commit which that dropped. Peers fill a new one.
-   */
-  private void setAsideIfDropped() throws IOException {
-    long applied = appliedWhenClosed;
-    if (Fiber.await(world.ledger().commits(shard, applied, Long.MAX_VALUE, 0)).gaps().stream()
-        .anyMatch(gap -> gap.holds(applied))) {
-      Path aside = folder.resolveSibling("dropped-%d-at-%d".formatted(shard, applied));
-      LOG.warn("shard {} has a commit that a rebuild dropped; its folder is now {}", shard, aside);
-      Folders.delete(aside);
-      Files.move(folder, aside);
-      appliedWhenClosed = -1;
+/** Waits for an incarnation. It throws if the shard is stopped first. */
+  private Outcome.Incarnation join() {
+    long nonce = new SecureRandom().nextLong();
+    long restMillis = 0;
+    while (!completes(stopping, restMillis)) {
+      try {
+        return unlessStopped(Admission.ask(world, layout(), shard, nonce));
+      } catch (HindsightException refusal) {
+        if (refusal.code() == ErrorCode.CONFLICT) {
+throw refusal;
+}
+trouble = "joining: " + refusal.getMessage();
+      }
+      restMillis = Math.clamp(restMillis * 5 / 4, FIRST_JOIN_RETRY_MILLIS, LAST_JOIN_RETRY_MILLIS);
+    }
+    throw stopping.join();
+  }
+
+  private <T> T unlessStopped(CompletableFuture<T> answer) {
+    CompletableFuture<Boolean> over = answer.handle((_, _) -> true);
+    while (!completes(over, FIRST_BACK_OFF_MILLIS)) {
+      if (stopping.isDone()) {
+        throw stopping.join();
+      }
+    }
+    return Fiber.await(answer);
+  }
+
+  /** Sees to it that the folder holds nothing but what this life may serve. */
+  private void claimFolder(Layout known, History history) throws IOException {
+    Provenance wanted = Provenance.of(known, shard, world.network().self(), history);
+    if (folders.isLeftBehind(shard, known, history)) {
+      // A layout does not say which history it is of.
+      Catalog catalog = unlessStopped(world.ledger().snapshot());
+      if (catalog.history().name() != history.name() || catalog.layout().epoch() != known.epoch()) {
+        throw new HindsightException(ErrorCode.NOT_READY, "the layout has changed");
+      }
+      folders.rewind(shard, known, history);
+    }
+    Provenance found = folders.of(shard).provenance();
+    if (found != null && found.mirror() && !wanted.mirror()) {
+      unlessStopped(world.barriers().pass(known.shard(shard).store()));
+    }
+    if (!wanted.equals(found)) {
+      folders.of(shard).note(wanted);
     }
   }
 
   /** Runs one incarnation, and returns what ended it. */
   private HindsightException live() throws IOException {
-    try (LocalShard disk = new LocalShard(folder, placement(), world.network())) {
-      Replica replica = begin(disk);
-      try {
+    Outcome.Incarnation granted = join();
+    trouble = "opening";
+    Layout known = layout();
+    claimFolder(known, granted.history());
+    try (LocalShard disk = new LocalShard(folders.of(shard).path(), known.shard(shard), world.network())) {
+      Replica replica = begin(new Replica(world, known, shard, disk, granted), disk);
+try {
         // Replicas that start together would otherwise all call on the ledger at once.
         long wait = ThreadLocalRandom.current().nextLong(ROUND_MILLIS);
         for (; !completes(replica.ended(), wait); wait = ROUND_MILLIS) {
@@ -221,33 +194,33 @@ final class HostedShard {
         }
         return disk.failure().getNow(replica.ended().join());
       } finally {
-        fillingWhenClosed = disk.isFilling();
-        appliedWhenClosed = disk.applied();
         life = null;
         replica.stop(new HindsightException(ErrorCode.NOT_READY, "the replica is starting again"));
         replica.ended().join();
-      }
-    }
-  }
+}
+} finally {
+folders.changed(shard);
+}
+}
 
-  private synchronized Shard placement() {
-    return layout.shard(shard);
-  }
+private synchronized Layout layout() {
+return layout;
+}
 
-  private synchronized Replica begin(LocalShard disk) {
-    Replica replica = new Replica(world, layout, shard, disk, new SecureRandom().nextLong());
-    disk.failure().thenAccept(replica::stop);
+  private synchronized Replica begin(Replica replica, LocalShard disk) {
+disk.failure().thenAccept(replica::stop);
     life = new Life(replica, disk);
     if (stopping.isDone()) {
       replica.stop(stopping.join());
     }
-    replica.start();
+    replica.place(layout);
+replica.start();
     return replica;
   }
 
   private void maintain(LocalShard disk, Replica replica) {
     try {
-      disk.maintain(replica.state() == Replica.State.SERVING, world.ledger());
+      disk.maintain(replica.state() == Replica.State.SERVING);
     } catch (IOException | HindsightException failure) {
       LOG.warn("shard {} could not tidy its folder: {}", shard, failure.getMessage());
     }

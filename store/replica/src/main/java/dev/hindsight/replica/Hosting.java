@@ -1,12 +1,16 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.ledger.keeper.Keeper;
+import dev.hindsight.ledger.keeper.Notes;
+import dev.hindsight.ledger.Roster;
+import dev.hindsight.ledger.keeper.Standing;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.Eras;
-import dev.hindsight.ledger.Testimony;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.io.IOException;
@@ -31,41 +35,58 @@ import org.slf4j.LoggerFactory;
  */
 final class Hosting implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Hosting.class);
-  private static final String PREFIX = "shard-";
   private static final long LAYOUT_WAIT_MILLIS = 10_000;
   private static final long RETRY_MILLIS = 100;
 
   private final Surroundings world;
-  private final Path folder;
-  private final LayoutFile layouts;
-  private final DossierFiles dossier;
-  private final DossierKeeper keeper;
-  private final SplitParents parents;
+  private final ShardFolders folders;
+private final Keeper keeper;
+private final SplitParents parents;
 
-  private final Set<Integer> kept = new HashSet<>();
+  
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   /** By shard id. Replaced, never changed, so that readers need no lock. */
   private volatile @Nullable HostedShard[] shards = new HostedShard[0];
 
-  private volatile long epoch = -1;
+  private volatile int[] ids = {};
+private volatile @Nullable Layout followed;
 
-  Hosting(Surroundings world, Path folder) {
+  Hosting(Surroundings world, ShardFolders folders, Keeper keeper) {
     this.world = world;
-    this.folder = folder;
+    this.folders = folders;
+    this.keeper = keeper;
     parents = new SplitParents(world.timers()::nowMillis);
-    layouts = new LayoutFile(folder);
-    dossier = new DossierFiles(folder);
-    keeper = new DossierKeeper(world, dossier, this::testimony);
   }
 
   void start() {
-    keeper.start();
-    Thread.ofPlatform().daemon().name("layout-watch").start(this::run);
+Thread.ofPlatform().daemon().name("layout-watch").start(this::run);
   }
 
-  boolean knowsLayout() {
-    return epoch >= 0;
+/** What it waits for, or nothing once all its shards serve and its keeper counts. */
+  String awaited() {
+    Layout layout = followed;
+    Notes notes = keeper.notes();
+    if (layout == null || notes == null) {
+      return "the ledger";
+    }
+    List<String> awaited = new ArrayList<>();
+    for (Shard shard : layout.shardsOn(world.network().self())) {
+      HostedShard hosted = get(shard.id());
+      if (hosted != null && !shard.retired() && !isServing(shard)) {
+        awaited.add("shard %d (%s)".formatted(shard.id(), hosted.status().state()));
+      }
+    }
+    if (awaited.isEmpty() && notes.standing() != Standing.CURRENT
+        && Roster.of(layout, 0).keepers().values().stream().anyMatch(keepers -> keepers.contains(world.network().self()))) {
+      return "the ledger's log, which it keeps";
+    }
+    return String.join(", ", awaited);
+  }
+
+  private long epoch() {
+    Layout layout = followed;
+    return layout == null ? -1 : layout.epoch();
   }
 
   @Nullable HostedShard get(int shard) {
@@ -73,8 +94,13 @@ final class Hosting implements AutoCloseable {
     return shard >= 0 && shard < known.length ? known[shard] : null;
   }
 
-  Stream<HostedShard> all() {
-    return IntStream.range(0, shards.length).boxed().flatMap(id -> Stream.ofNullable(get(id)));
+  /** Of the shards that it hosts, and perhaps of some that it has stopped. Not to be changed. */
+int[] ids() {
+return ids;
+}
+
+Stream<HostedShard> all() {
+return Arrays.stream(ids).boxed().flatMap(id -> Stream.ofNullable(get(id)));
   }
 
   /** Keeps what running requests read at these versions for another minute. It does not block. */
@@ -88,18 +114,22 @@ final class Hosting implements AutoCloseable {
   private void run() {
     for (long pause = 0; !HostedShard.completes(closed, pause); pause = RETRY_MILLIS) {
       try {
-        Layout layout = Fiber.await(world.ledger().layout(epoch, LAYOUT_WAIT_MILLIS));
-        // An older layout than the noted one is of a member that lags, or of a lost ledger.
-        if (layout.epoch() >= layouts.newest().epoch()) {
-          host(layout);
-          if (!unwanted(layout).isEmpty()) {
-            // That layout may be old, and a folder may hold the only proof of a commit. But a
-            // disk that is too full to note that needs the room.
-            Fiber.await(keeper.renew().exceptionally(_ -> false));
-            evict(Fiber.await(world.ledger().snapshot()));
-          }
+        Layout layout = Fiber.await(world.ledger().layout(epoch(), LAYOUT_WAIT_MILLIS));
+        if (keeper.notes() == null) {
+          Fiber.await(keeper.open());
         }
-      } catch (HindsightException unreachable) {
+        if (layout.epoch() < epoch()) {
+          // Either that member lags, or the ledger has gone back to another history.
+          layout = Fiber.await(world.ledger().snapshot()).layout();
+        }
+        host(layout);
+        if (!unwanted(layout).isEmpty()) {
+          evict(Fiber.await(world.ledger().snapshot()));
+        }
+        if (awaited().isEmpty()) {
+          unlessClosed(folders::deleteObsoleteFiles);
+        }
+} catch (HindsightException unreachable) {
         LOG.debug("no layout yet: {}", unreachable.getMessage());
       } catch (IOException | RuntimeException failure) {
         LOG.warn("a dropped shard's folder stays for now: {}", failure.toString());
@@ -108,19 +138,24 @@ final class Hosting implements AutoCloseable {
   }
 
   private synchronized void host(Layout layout) {
-    if (closed.isDone() || layout.epoch() <= epoch) {
+    if (closed.isDone() || layout.epoch() == epoch()) {
       return;
     }
-    layouts.note(layout);
-    @Nullable HostedShard[] next = Arrays.copyOf(shards, layout.shards().size());
+    Layout before = requireNonNullElse(followed, Layout.EMPTY);
+    for (Shard old : before.shards()) {
+      if (get(old.id()) != null && !Provenance.Identity.of(before, old.id()).isIn(layout)) {
+        stop(old.id());
+      }
+    }
+@Nullable HostedShard[] next = Arrays.copyOf(shards, layout.shards().size());
     for (Shard shard : layout.shardsOn(world.network().self())) {
       HostedShard hosted = next[shard.id()];
       if (hosted != null) {
         hosted.place(layout);
       } else if (!shard.retired()
-          || Files.exists(folderOf(shard.id()))
+          || folders.has(shard.id())
           || !hasHeirHere(layout, shard)) {
-        hosted = new HostedShard(world, folderOf(shard.id()), layout, shard.id());
+        hosted = new HostedShard(world, folders, layout, shard.id());
         hosted.start();
 
         next[shard.id()] = hosted;
@@ -128,13 +163,13 @@ final class Hosting implements AutoCloseable {
     }
     shards = next;
 
-    epoch = layout.epoch();
-    keeper.renew();
+    ids = IntStream.range(0, next.length).filter(id -> next[id] != null).toArray();
+followed = layout;
   }
 
   private boolean hasHeirHere(Layout layout, Shard shard) {
     return childrenOf(layout, shard)
-        .anyMatch(child -> Files.exists(folderOf(child.id())) || hasHeirHere(layout, child));
+        .anyMatch(child -> folders.has(child.id()) || hasHeirHere(layout, child));
   }
 
   private static Stream<Shard> childrenOf(Layout layout, Shard shard) {
@@ -143,8 +178,8 @@ final class Hosting implements AutoCloseable {
 
   private List<Shard> unwanted(Layout layout) {
     return layout.shards().stream()
-        .filter(shard -> get(shard.id()) != null || Files.exists(folderOf(shard.id())))
-        .filter(shard -> !kept.contains(shard.id()))
+        .filter(shard -> get(shard.id()) != null || folders.has(shard.id()))
+        
         .filter(shard -> !isHere(shard) || isPastGrace(layout, shard))
         .toList();
   }
@@ -174,109 +209,72 @@ final class Hosting implements AutoCloseable {
     return hosted != null && hosted.status().isServing();
   }
 
-  /** Nothing is deleted on the word of another history. */
-  private synchronized void evict(Catalog catalog) throws IOException {
-    Layout layout = catalog.layout();
-    if (layout.epoch() < layouts.newest().epoch()
-        || !Eras.of(catalog).includes(dossier.furthest(), catalog.version())) {
-      return;
-    }
-    host(layout);
-    for (Shard shard : closed.isDone() ? List.<Shard>of() : unwanted(layout)) {
-      boolean succeeded = new Successors(world.network(), layout).hold(shard);
-      if (!succeeded && isHere(shard)) {
-        continue;
+  private void evict(Catalog catalog) throws IOException {
+    host(catalog.layout());
+    for (Shard shard : closed.isDone() ? List.<Shard>of() : unwanted(catalog.layout())) {
+      boolean succeeded = new Successors(world.network(), catalog).hold(shard);
+      if (succeeded || !isHere(shard)) {
+        stop(shard.id());
       }
-      if (holdsLostCommits(shard.id())) {
-        LOG.warn("shard {} is kept: it has commits that the ledger lacks", shard.id());
-        kept.add(shard.id());
-        continue;
-      }
-      HostedShard hosted = get(shard.id());
-      if (hosted != null) {
-        @Nullable HostedShard[] next = shards.clone();
-        next[shard.id()] = null;
-        shards = next;
-        hosted.stop().join();
-      }
-      if (succeeded) {
-        LOG.info("deleting shard {}, which this node no longer holds", shard.id());
-        Folders.delete(folderOf(shard.id()));
+      if (succeeded && folders.has(shard.id()) && mayTouch(shard, catalog)) {
+        dispose(shard, catalog);
       }
     }
   }
 
-  /** A ledger that has lost everything starts from its first layout. That must delete no data. */
-  private boolean holdsLostCommits(int shard) throws IOException {
-    long applied =
-        inventory(shard, new ReplicaRequest.Survey(false, false, List.of())).report().applied();
-    return applied > Fiber.await(world.ledger().snapshot()).lastCommit(shard);
-  }
-
-  /** It does not block. */
-  Testimony testimony() {
-    Map<Integer, Long> applied = new HashMap<>();
-    Set<Integer> filling = new HashSet<>();
-    for (int shard = 0; shard < shards.length; shard++) {
-      HostedShard hosted = get(shard);
-      if (hosted != null && hosted.furthest() >= 0) {
-        applied.put(shard, hosted.furthest());
-        if (hosted.isFilling()) {
-          filling.add(shard);
-        }
-      }
-    }
-    return new Testimony(layouts.newest().epoch(), dossier.furthest(), applied, filling);
-  }
-
-  CompletableFuture<Testimony> testify(long leastFact) {
-    return keeper.reach(leastFact).thenApply(_ -> testimony());
-  }
-
-  /** See {@link Replica#doubt}. */
-  CompletableFuture<Testimony> answerRoll() {
-    return CompletableFuture.allOf(
-            all()
-                .flatMap(hosted -> Stream.ofNullable(hosted.life()))
-                .map(life -> life.replica().doubt())
-                .toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> testimony());
-  }
-
-  DossierFiles dossier() {
-    return dossier;
-  }
-
-  /** Describes every shard's folder, hosted or not. It blocks. */
-  synchronized LedgerRebuild.Answer survey(ReplicaRequest.Survey survey) throws IOException {
-    if (survey.fence()) {
-      all().forEach(HostedShard::fence);
-    }
-    List<Inventory> found = new ArrayList<>();
-    for (Path path : Folders.list(Folders.create(folder))) {
-      String name = path.getFileName().toString();
-      if (name.matches(PREFIX + "\\d{1,9}")) {
-        found.add(inventory(Integer.parseInt(name.substring(PREFIX.length())), survey));
-      }
-    }
-    return new LedgerRebuild.Answer(layouts.newest(), dossier.summary(), found);
-  }
-
-  private Inventory inventory(int shard, ReplicaRequest.Survey survey) throws IOException {
+  private synchronized void stop(int shard) {
     HostedShard hosted = get(shard);
-    return hosted == null
-        ? Inventory.ofFolder(folderOf(shard), shard, world.network(), survey)
-        : hosted.inventory(survey);
+    if (hosted != null) {
+      @Nullable HostedShard[] next = shards.clone();
+      next[shard] = null;
+      shards = next;
+      hosted.stop().join();
+    }
   }
 
-  private Path folderOf(int shard) {
-    return folder.resolve(PREFIX + shard);
+  /** Nothing is touched on the word of another history, or while its store is out of service. */
+  private boolean mayTouch(Shard shard, Catalog catalog) {
+    Provenance found = folders.of(shard.id()).provenance();
+    String store = found == null ? catalog.layout().store(shard.store()).name() : found.shard().store();
+    return Admission.objection(keeper.notes(), store, catalog.history().name()).isEmpty()
+        && !catalog.outages().covers(shard.store());
   }
 
-  @Override
+  private void dispose(Shard shard, Catalog catalog) throws IOException {
+    int id = shard.id();
+    if (shard.isSalvaged()
+        || folders.isLeftBehind(id, catalog.layout(), catalog.history())
+        || folders.lastCommit(id) > catalog.lastCommit(id)) {
+      unlessClosed(() -> folders.setAside(id));
+    } else if (shard.isDropped() || isHeld(shard, catalog)) {
+      LOG.info("deleting shard {}, which this node no longer holds", id);
+      unlessClosed(() -> folders.delete(id));
+    }
+  }
+
+  /** Whether the shard's store holds all that led to a catalog, so that no forced start undoes it. */
+  private boolean isHeld(Shard shard, Catalog catalog) {
+    try {
+      Fiber.await(world.barriers().pass(shard.store()));
+      Catalog after = Fiber.await(world.ledger().snapshot());
+      return after.history().name() == catalog.history().name()
+          && after.layout().shard(shard.id()).equals(shard)
+          && mayTouch(shard, after);
+    } catch (HindsightException unheld) {
+      LOG.debug("shard {} stays for now: {}", shard.id(), unheld.getMessage());
+      return false;
+    }
+  }
+
+  private synchronized void unlessClosed(Blocking.Step step) throws IOException {
+    if (!closed.isDone()) {
+      step.run();
+    }
+  }
+
+@Override
   public synchronized void close() {
     closed.complete(true);
-    keeper.close();
     all().map(HostedShard::stop).toList().forEach(CompletableFuture::join);
   }
 }

@@ -7,7 +7,6 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.storage.ShardChange;
@@ -33,16 +32,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * A shard's folder: {@link DataFolders data}, the {@link StagingLog} and the {@link SegmentShelf}.
  */
-final class LocalShard implements SurveyedShard, AutoCloseable {
+final class LocalShard implements ShardDisk, AutoCloseable {
   private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
-  /** A larger batch would hold up the event loop that brought its hint. */
+  /** A larger batch would hold up the event loop that delivered it. */
   private static final int INLINE_BYTES = 16 << 10;
 
   private static final int ROUNDS_PER_LOG_SCRUB = 5;
 
   private final Path folder;
-  private final int shardId;
   private final PeerFiles peers;
   private final CompletableFuture<HindsightException> failure = new CompletableFuture<>();
   private final Loans loans = new Loans();
@@ -62,7 +60,6 @@ final class LocalShard implements SurveyedShard, AutoCloseable {
 
   private Map<WriteId, WritePart> staged = new HashMap<>();
   private volatile long lastLoadVersion;
-  private volatile long lastKeyedVersion;
   private volatile boolean awaitsLoad;
   private int rounds;
 
@@ -70,7 +67,6 @@ final class LocalShard implements SurveyedShard, AutoCloseable {
   LocalShard(Path folder, Shard shard, Network network) throws IOException {
 
     this.folder = folder;
-    shardId = shard.id();
     peers = new PeerFiles(network);
     shelf = new SegmentShelf(folder.resolve(SegmentShelf.FOLDER), shard.id(), peers);
     Folders.delete(folder.resolve("readings"));
@@ -78,7 +74,7 @@ final class LocalShard implements SurveyedShard, AutoCloseable {
     kept = new KeptStates(folder.resolve("kept"));
     readings = new PastReadings(folder.resolve("readings"), shard, data, kept);
     try {
-      log = new StagingLog(folder.resolve("log"), this::replay);
+      log = new StagingLog(folder.resolve(StagingLog.FOLDER), this::replay);
     } catch (IOException | RuntimeException cause) {
       data.close();
       throw cause;
@@ -87,9 +83,6 @@ final class LocalShard implements SurveyedShard, AutoCloseable {
   }
 
   private void replay(LogEntry entry) {
-    if (entry instanceof LogEntry.Applied(Commit commit)) {
-      noteKey(commit);
-    }
     entry.updateStaged(staged);
     if (entry instanceof LogEntry.Applied(Commit commit)
         && commit.link().previous() == applied()
@@ -118,8 +111,7 @@ final class LocalShard implements SurveyedShard, AutoCloseable {
     return failure;
   }
 
-  @Override
-  public ShardView view(long version) {
+  ShardView view(long version) {
     return data.view(version);
   }
 
@@ -222,14 +214,10 @@ final class LocalShard implements SurveyedShard, AutoCloseable {
         });
   }
 
-  private void noteKey(Commit commit) {
-    if (!commit.batch().idempotencyKey().isEmpty()) {
-      lastKeyedVersion = commit.link().version();
-    }
-  }
+
 
   private void storeAndLog(Commit commit, Decoded decoded) {
-    noteKey(commit);
+    
     try {
       store(commit, decoded);
       logDecision(commit.link().id(), new LogEntry.Applied(commit));
@@ -276,21 +264,16 @@ final class LocalShard implements SurveyedShard, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> syncCaughtUp(List<String> nodes) {
-    return isFilling()
+    return data.isFilling()
         ? Blocking.run(threads, () -> shelf.inherit(nodes))
             .thenCompose(_ -> sync())
             .thenCompose(_ -> Blocking.run(threads, data::endFilling))
         : sync();
   }
 
-  boolean isFilling() {
-    return data.isFilling();
-  }
 
-  @Override
-  public CompletableFuture<Void> nextSync() {
-    return log.nextSync();
-  }
+
+
 
   @Override
   public CompletableFuture<List<Commit>> history(long afterVersion) {
@@ -298,11 +281,11 @@ final class LocalShard implements SurveyedShard, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> copy(String node, int source, long leastVersion) {
+  public CompletableFuture<Void> copy(String node, int source, ReplicaRequest.Borrow request) {
     return Blocking.run(
         threads,
         () -> {
-          data.copy(peers, node, source, leastVersion, kept);
+          data.copy(peers, node, source, request, kept);
           awaitsLoad = false;
         });
   }
@@ -335,28 +318,12 @@ final class LocalShard implements SurveyedShard, AutoCloseable {
     return Blocking.call(threads, () -> readings.read(request));
   }
 
-  @Override
-  public void readLog(Consumer<LogEntry> reader) {
-    Fiber.await(log.readAll(reader));
-  }
 
-  @Override
-  public void preview(WritePart batch, Consumer<ShardView> reader) throws IOException {
-    if (!hasFiles(batch)) {
-      return;
-    }
-    Path scratch = folder.resolve("preview");
-    Folders.delete(scratch);
-    try (ShardStore alone = ShardStore.open(scratch)) {
-      alone.apply(1, changeOf(batch));
-      reader.accept(alone.view(1));
-    } finally {
-      Folders.delete(scratch);
-    }
-  }
+
+
 
   /** Looks for damage, and deletes what is no longer needed. It blocks; one thread at a time. */
-  void maintain(boolean caughtUp, LedgerClient ledger) throws IOException {
+  void maintain(boolean caughtUp) throws IOException {
     try {
       store().scrub();
       readings.expire();
@@ -370,7 +337,7 @@ final class LocalShard implements SurveyedShard, AutoCloseable {
         shelf.sweep(this::flushLoads);
 
         if (++rounds % ROUNDS_PER_LOG_SCRUB == 0) {
-          trimLog(ledger);
+          trimLog();
           Fiber.await(log.scrub());
         }
       }
@@ -380,32 +347,15 @@ final class LocalShard implements SurveyedShard, AutoCloseable {
     }
   }
 
-  /**
-   * A file stays while another shard has yet to apply one of its commits. If the ledger is lost
-   * meanwhile, only this file can tell a rebuild to finish that write.
-   */
-  private void trimLog(LedgerClient ledger) {
+private void trimLog() {
     for (LogParts.Span span : Fiber.await(log.surplus())) {
-      if (span.newestVersion() <= store().durableVersion()
-          || span.newestVersion() <= store().flush()) {
-        ledger
-            .submitPatiently(
-                new Command.Settled(shardId, span.oldestVersion(), span.newestVersion()))
-            .thenAccept(
-                outcome -> {
-                  if (outcome instanceof Outcome.Done) {
-                    (span.oldestVersion() > lastKeyedVersion ? DONE : noteKeys(ledger))
-                        .thenRun(() -> log.delete(span));
-                  }
-                });
+      if (span.newestVersion() <= store().durableVersion() || span.newestVersion() <= store().flush()) {
+        Fiber.await(log.delete(span));
       }
     }
   }
 
-  /** Has the dossiers take the ledger's idempotency keys, which come with their proofs. */
-  private static CompletableFuture<?> noteKeys(LedgerClient ledger) {
-    return ledger.amend(Dossier.PROVE);
-  }
+
 
   /** Flushes only if it must, so that a full disk can shed the files of failed loads. */
   private void flushLoads() {

@@ -30,10 +30,10 @@ sealed interface LogEntry {
     Encoder out = new Encoder(256);
     switch (this) {
       case Staged(WriteId id, WritePart batch) -> {
-        id.encode(out.number(7));
+        id.encode(out.number(0));
         batch.encode(out);
       }
-      case Applied(Commit commit) -> commit.encode(out.number(8));
+      case Applied(Commit commit) -> commit.encode(out.number(1));
       case Dropped(WriteId id) -> id.encode(out.number(2));
     }
     return out.toBytes();
@@ -42,17 +42,13 @@ sealed interface LogEntry {
   static LogEntry decode(byte[] payload) {
     Decoder in = new Decoder(payload);
     return switch (in.natural()) {
-      case 0 -> new Staged(WriteId.decode(in), WritePart.decode("", in));
-      case 1 -> new Applied(new Commit(ReplicaRequest.decodeLink(in), WritePart.decode("", in)));
+      case 0 -> new Staged(WriteId.decode(in), WritePart.decode(in));
+      case 1 -> new Applied(Commit.decode(in));
       case 2 -> new Dropped(WriteId.decode(in));
-      case 3 -> new Staged(WriteId.decode(in), WritePart.decodeAlone(in));
-      case 4 -> new Applied(new Commit(ReplicaRequest.decodeLink(in), WritePart.decodeAlone(in)));
-      case 5 -> new Staged(WriteId.decode(in), WritePart.decodeUnshared(in));
-      case 6 ->
-          new Applied(new Commit(ReplicaRequest.decodeLink(in), WritePart.decodeUnshared(in)));
-      case 7 -> new Staged(WriteId.decode(in), WritePart.decode(in));
-      case 8 -> new Applied(Commit.decode(in));
-      default -> throw Decoder.malformed("unknown kind of log record");
+      // Earlier releases wrote these. What some have after the batch is of no more use.
+      case 3, 5, 7 -> new Staged(WriteId.decode(in), WritePart.decodeAfterKey(in));
+      case 4, 6, 8 -> new Applied(new Commit(ReplicaRequest.decodeLink(in), WritePart.decodeAfterKey(in)));
+default -> throw Decoder.malformed("unknown kind of log record");
     };
   }
 }

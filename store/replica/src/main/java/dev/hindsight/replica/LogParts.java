@@ -1,5 +1,7 @@
 package dev.hindsight.replica;
 
+import java.nio.file.Files;
+
 import dev.hindsight.core.RecordFile;
 
 import dev.hindsight.catalog.WriteId;
@@ -27,12 +29,11 @@ static final long KEPT_BYTES = 16 << 20;
   /** An entry and its encoding. */
   record Encoded(LogEntry entry, byte[] payload) {}
 
-  /** A file, and the first and last of the commits in it; 0 if it has none. */
-  record Span(long part, long oldestVersion, long newestVersion) {}
+  /** A file, and the last of the commits in it; 0 if it has none. */
+  record Span(long part,  long newestVersion) {}
 
   private static final class Part {
     final long number;
-    long oldestVersion = Long.MAX_VALUE;
     long newestVersion;
     int indexedOffset = -INDEX_STEP_BYTES;
 
@@ -122,7 +123,6 @@ static final long KEPT_BYTES = 16 << 20;
           part.indexedOffset = offset;
         }
         lastVersion = link.version();
-        part.oldestVersion = Math.min(part.oldestVersion, lastVersion);
         part.newestVersion = Math.max(part.newestVersion, lastVersion);
       }
     }
@@ -143,16 +143,10 @@ static final long KEPT_BYTES = 16 << 20;
     }
   }
 
-  void readAll(Consumer<LogEntry> reader) throws IOException {
-    for (Stored stored : parts.values()) {
-      stored
-          .file()
-          .scan(
-              0,
-              (_, payload) -> {
-                reader.accept(LogEntry.decode(payload));
-                return true;
-              });
+/** Passes on every record of a log that is not open. It changes no file. */
+  static void read(Path folder, Consumer<LogEntry> reader) throws IOException {
+    if (Files.isDirectory(folder)) {
+      new LogParts(folder, reader).close();
     }
   }
 
@@ -170,7 +164,7 @@ static final long KEPT_BYTES = 16 << 20;
       bytes -= stored.file().length();
       surplus.add(
           new Span(
-              part.number, Math.min(part.oldestVersion, part.newestVersion), part.newestVersion));
+              part.number,  part.newestVersion));
     }
     return surplus;
   }

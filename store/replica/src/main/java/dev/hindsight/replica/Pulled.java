@@ -12,13 +12,14 @@ import java.util.List;
  *
  * @param applied how far the peer is. If that is past the version asked for and there are no
  *     commits, it has forgotten them
+ * @param mirror whether it may have applied commits that their store does not hold
  */
-record Pulled(long applied, List<Commit> commits, List<LogEntry.Staged> staged) {
+record Pulled(long applied, boolean mirror, List<Commit> commits, List<LogEntry.Staged> staged) {
   /** An answer stops growing once its commits, or its staged batches, weigh this much. */
   static final int FULL_BYTES = 1 << 20;
 
   byte[] encode() {
-    Encoder out = new Encoder().number(applied).list(commits, (to, commit) -> commit.encode(to));
+    Encoder out = new Encoder().number(applied).bool(mirror).list(commits, (to, commit) -> commit.encode(to));
     for (LogEntry.Staged entry : staged) {
       entry.id().encode(out);
       entry.batch().encode(out);
@@ -28,7 +29,7 @@ record Pulled(long applied, List<Commit> commits, List<LogEntry.Staged> staged) 
 
   static Pulled decode(byte[] reply) {
     Decoder in = new Decoder(reply);
-    Pulled pulled = new Pulled(in.number(), in.list(Commit::decode), new ArrayList<>());
+    Pulled pulled = new Pulled(in.number(), in.bool(), in.list(Commit::decode), new ArrayList<>());
     while (in.hasMore()) {
       pulled.staged.add(new LogEntry.Staged(WriteId.decode(in), WritePart.decode(in)));
     }

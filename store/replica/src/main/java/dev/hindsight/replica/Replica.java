@@ -1,5 +1,10 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.catalog.Ancestry;
+import dev.hindsight.ledger.keeper.Delivery;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.ledger.ShardCommits;
+
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
@@ -20,29 +25,29 @@ import java.util.function.Supplier;
  * One incarnation of one copy of a shard. Its methods are for any thread.
  *
  * <pre>
- * JOINING --incarnation--> CATCHING_UP --durably that far--> SERVING
- *    any state --stop, damage, or a newer incarnation--> ENDED
+ * CATCHING_UP --durably at the start of its incarnation--> SERVING
+ *    either --stop, damage, a newer incarnation, a fence, or another history--> ENDED
  * </pre>
  *
- * <p>It answers peers in every state but the last. A start or a repair makes a new object.
+ * <p>It answers only its own history, and peers also while it catches up. A start or a repair makes a new object.
  */
 final class Replica {
   enum State {
-    JOINING,
+    
     CATCHING_UP,
     SERVING,
     ENDED
   }
 
-  private static final long JOIN_RETRY_MILLIS = 100;
+  
   private static final long READER_WAIT_MILLIS = 5_000;
   private static final int MAX_READERS = 16_384;
 
-  /**
-   * Unless a batch waits here while nothing is applied, a commit goes unheard only if both its
-   * batch and its hint were lost.
-   */
-  private static final int TICKS_PER_POLL = 5;
+  /** The ledger holds 8 MiB of a shard's writes until they are reported, and then refuses more. */
+  private static final long REPORTED_EVERY_BYTES = 1 << 20;
+
+  /** A commit goes unheard only if its delivery was lost, and no other has followed. */
+private static final int TICKS_PER_POLL = 5;
 
   private record Reader(long commit, long deadlineMillis, CompletableFuture<Void> caughtUp) {}
 
@@ -53,51 +58,124 @@ final class Replica {
   private final Backlog backlog;
   private final Evictions evictions;
   private final ShardCatchUp catchUp;
-  private final SharedSyncs syncs;
+  private final String store;
+private final boolean mirror;
   private final PriorityQueue<Reader> readers =
       new PriorityQueue<>(Comparator.comparingLong(Reader::commit));
   private final CompletableFuture<HindsightException> ended = new CompletableFuture<>();
 
-  /** A commit that is known to be synced. Readers ask after it again, and need no further sync. */
+  /** A commit that is known to be synced. Writers ask after it again, and need no further sync. */
   private final AtomicLong durable = new AtomicLong();
 
-  private final long nonce;
-  private final long appliedAtStart;
-  private long incarnation;
-  private long servesFrom;
-
-  /** What gateways say of versions below this is not believed. */
-  private long floor = Long.MAX_VALUE;
-
-  private long reported = -1;
+  private final long incarnation;
+private final long servesFrom;
+private final Ancestry ancestry;
+private long reportedBytes;
+private long reported = -1;
   private long ticks;
   private long appliedAtTick = -1;
   private boolean doubtedSinceTick;
   private boolean reporting;
   private boolean syncing;
-  private volatile State state = State.JOINING;
+  private volatile State state = State.CATCHING_UP;
+private volatile boolean votes;
 
   /** The last commit applied while serving, and otherwise -1. */
   private volatile long readable = -1;
 
-  /** The nonce must be random. */
-  Replica(Surroundings world, Layout layout, int shard, ShardDisk disk, long nonce) {
+  /** See {@link Admission} for the incarnation, and {@link Provenance} for the disk. */
+  Replica(Surroundings world, Layout layout, int shard, ShardDisk disk, Outcome.Incarnation granted) {
     this.world = world;
     this.shard = shard;
     this.disk = disk;
-    this.nonce = nonce;
-    appliedAtStart = disk.applied();
+    incarnation = granted.incarnation();
+    servesFrom = granted.lastCommit();
+    ancestry = granted.history().ancestry();
+    Shard placed = layout.shard(shard);
+    store = layout.store(placed.store()).name();
+    mirror = placed.isMirror(world.network().self());
+    votes = placed.voters().contains(world.network().self());
     backlog = new Backlog(disk, world.timers());
-    evictions = new Evictions(world, backlog, serial);
-    syncs = new SharedSyncs(disk, world.timers(), serial);
-    catchUp = new ShardCatchUp(world, layout, shard, disk, backlog, serial, this::publish);
+    backlog.allow(mirror ? Long.MAX_VALUE : 0);
+    evictions = new Evictions(world, backlog, serial, () -> passBarrier(placed.store()));
+    catchUp = new ShardCatchUp(world, layout, shard, history(), disk, backlog, serial, new Progress());
+  }
+
+  private final class Progress implements ShardCatchUp.Listener {
+    @Override
+    public void progressed() {
+      publish();
+    }
+
+    @Override
+    public boolean believes(ShardCommits answer) {
+      if (answer.floor() == 0 || answer.lastCommit() < reported) {
+        // Its store may be out of service, or the ledger have lost data. A report finds out.
+        reported = -1;
+      }
+      return answers(answer.history());
+    }
+
+    @Override
+    public void orphaned(WriteId id) {
+      evictions.condemn(id);
+    }
   }
 
   void start() {
-    serial.execute(this::join);
+    whileAlive(() -> {
+      if (backlog.applied() > servesFrom) {
+        end(new HindsightException(ErrorCode.UNSUPPORTED,
+            "it holds commit %d, but the ledger's last is %d: its folder is of another cluster, or the ledger and its keepers have lost data"
+                .formatted(backlog.applied(), servesFrom)));
+        return;
+      }
+      backlog.heardOf(servesFrom);
+      publish();
+      catchUp.poll();
+      catchUp.advance(true);
+    });
   }
 
-  State state() {
+  long history() {
+    return ancestry.name();
+  }
+
+  /**
+   * Whether it may act on the word of a history. It ends if the node has left its own, or if the
+   * other is not one that its own has replaced. It takes no lock.
+   */
+  boolean answers(long other) {
+    String objection = Admission.objection(world.notes().get(), store, history());
+    if (!objection.isEmpty()) {
+      stop(new HindsightException(ErrorCode.NOT_READY, objection));
+    } else if (other != history() && !ancestry.replaced().contains(other)) {
+      stop(new HindsightException(ErrorCode.NOT_READY, "a forced start has begun another history"));
+    }
+    return objection.isEmpty() && other == history();
+  }
+
+  /** Fails as {@code NOT_READY} unless it {@link #answers} a history. */
+  void require(long other) {
+    if (!answers(other)) {
+      throw new HindsightException(ErrorCode.NOT_READY, describe() + " is of another history than the request");
+    }
+  }
+
+  /** Fails if its data may now hold more than the borrower may have. */
+  void requireLendable(ReplicaRequest.Borrow request) {
+    require(request.history());
+    if (mirror && disk.applied() > request.held()) {
+      throw new HindsightException(ErrorCode.NOT_READY, describe() + " is a mirror, and ahead of its store");
+    }
+  }
+
+  /** It takes no lock. */
+  boolean isServing() {
+    return readable >= 0 && answers(history());
+  }
+
+State state() {
     return state;
   }
 
@@ -106,50 +184,15 @@ final class Replica {
     return ended;
   }
 
-  private void join() {
-    if (state == State.JOINING) {
-      serial.when(
-          world.ledger().submit(new Command.Incarnate(shard, world.network().self(), nonce)),
-          this::joined,
-          _ -> world.timers().after(JOIN_RETRY_MILLIS, this::start));
-    }
+  /** Only the history that gave an incarnation takes its report, so the barrier was not another's. */
+  private CompletableFuture<Boolean> passBarrier(int storeId) {
+    return world.barriers().pass(storeId).thenCompose(_ -> submitApplied(0)).thenApply(outcome -> outcome instanceof Outcome.Done && state != State.ENDED);
   }
 
-  private void joined(Outcome outcome) {
-    if (state != State.JOINING) {
-      return;
-    }
-    if (!(outcome instanceof Outcome.Incarnation(long number, long lastCommit, long lowest))) {
-      end(new HindsightException(ErrorCode.NOT_READY, "the ledger answered " + outcome));
-    } else if (appliedAtStart > lastCommit) {
-      incarnation = number;
-      objectTo(lastCommit);
-    } else {
-      incarnation = number;
-      servesFrom = lastCommit;
-      floor = lowest;
-      state = State.CATCHING_UP;
-      catchUp.endsAt(lastCommit, lowest);
-      publish();
-      catchUp.poll();
-      catchUp.advance(true);
-    }
-  }
-
-  /** Tells a ledger that lacks this folder's commits, so that it stops serving an empty store. */
-  private void objectTo(long lastCommit) {
-    HindsightException reason =
-        new HindsightException(
-            ErrorCode.UNSUPPORTED,
-            "it holds commit %d, but the ledger's last is %d: rebuild the ledger if it has lost data"
-                .formatted(appliedAtStart, lastCommit));
-    serial.when(submitApplied(appliedAtStart), _ -> end(reason), _ -> end(reason));
-  }
-
-  private CompletableFuture<Outcome> submitApplied(long version) {
+private CompletableFuture<Outcome> submitApplied(long version) {
     return world
         .ledger()
-        .submitPatiently(
+        .submit(
             new Command.Applied(new Holder(shard, world.network().self(), incarnation), version));
   }
 
@@ -164,7 +207,10 @@ final class Replica {
       readable = backlog.applied();
       while (!readers.isEmpty() && readers.element().commit() <= backlog.applied()) {
         readers.remove().caughtUp().complete(null);
-      }
+}
+if (catchUp.carriedBytes() - reportedBytes >= REPORTED_EVERY_BYTES) {
+report();
+}
     }
   }
 
@@ -176,21 +222,9 @@ final class Replica {
     }
   }
 
-  /**
-   * The last commit that it has applied, or will apply without asking once it has those before. A
-   * ledger that lacks it must not give that version out again.
-   */
-  long furthest() {
-    return Math.max(disk.applied(), state == State.ENDED ? 0 : backlog.lastLinked());
-  }
 
-  /**
-   * For a roll call: from its completion on, {@link #furthest} grows only by commits of the ledger
-   * as it is now.
-   */
-  CompletableFuture<Void> doubt() {
-    return CompletableFuture.runAsync(catchUp::doubt, serial);
-  }
+
+
 
   /** Whether a query that needs this commit can be answered now. It takes no lock. */
   boolean hasApplied(long commit) {
@@ -208,11 +242,11 @@ final class Replica {
   /** Completes once a commit is applied. It fails as {@code NOT_READY} if that takes long. */
   CompletableFuture<Void> awaitApplied(long commit) {
     CompletableFuture<Void> caughtUp = new CompletableFuture<>();
-    serial.execute(() -> await(commit, true, caughtUp));
+    serial.execute(() -> await(commit, caughtUp));
     return caughtUp;
   }
 
-  private void await(long commit, boolean urgent, CompletableFuture<Void> caughtUp) {
+  private void await(long commit,  CompletableFuture<Void> caughtUp) {
     if (state != State.SERVING || readers.size() >= MAX_READERS) {
       caughtUp.completeExceptionally(notReady());
     } else if (backlog.applied() >= commit) {
@@ -220,7 +254,7 @@ final class Replica {
     } else {
       readers.add(new Reader(commit, world.timers().nowMillis() + READER_WAIT_MILLIS, caughtUp));
       backlog.heardOf(commit);
-      catchUp.advance(urgent && catchUp.mayHurry());
+      catchUp.advance(false);
     }
   }
 
@@ -229,14 +263,14 @@ final class Replica {
     CompletableFuture<Void> caughtUp = new CompletableFuture<>();
     CompletableFuture<Long> done =
         caughtUp.thenComposeAsync(_ -> step.get(), serial).thenApply(_ -> incarnation);
-    serial.execute(() -> await(commit, false, caughtUp));
+    serial.execute(() -> await(commit, caughtUp));
     return done;
   }
 
   /** Gives the incarnation, once the batch is durable. */
   CompletableFuture<Long> stage(ReplicaRequest.Stage request) {
-    return after(
-        request.buildsOn(),
+    require(request.history());
+return after(0,
         () -> {
           CompletableFuture<Void> room = evictions.makeRoom();
           return room.isDone() ? hold(request) : room.thenComposeAsync(_ -> hold(request), serial);
@@ -253,47 +287,50 @@ final class Replica {
     }
     backlog.hold(request.id(), request.batch());
     CompletableFuture<Void> held = disk.stage(request.id(), request.batch(), catchUp.peers());
-    syncs.forBatch(request.patient());
+    disk.sync();
     catchUp.advance(false);
     return held;
   }
 
   /** Gives the incarnation, once this commit is applied and that is durable. */
   CompletableFuture<Long> confirm(ReplicaRequest.Confirm request) {
-    long commit = request.version();
+    require(request.history());
+return confirm(request.version());
+}
+
+private CompletableFuture<Long> confirm(long commit) {
     return after(
         commit,
         () -> {
           if (state != State.SERVING
-              || commit < floor
-              || !backlog.mayHaveApplied(commit, request.id())) {
+              ) {
             throw notReady();
           }
-          if (commit <= durable.get()) {
-            return CompletableFuture.completedFuture(null);
-          }
-          long applied = backlog.applied();
-          CompletableFuture<Void> synced = disk.nextSync();
-          synced.thenRun(() -> durable.accumulateAndGet(applied, Math::max));
-          syncs.forCommit(request.patient());
-          return synced;
+          return commit <= durable.get() ? CompletableFuture.completedFuture(null) : sync();
         });
   }
 
-  void notice(ReplicaRequest.Notice notice) {
-    whileAlive(
-        () -> {
-          if (notice.link().version() >= floor) {
-            catchUp.hear(notice);
-          }
-        });
+  private CompletableFuture<Void> sync() {
+    long applied = backlog.applied();
+    return disk.sync().thenRun(() -> durable.accumulateAndGet(applied, Math::max));
   }
 
-  void discard(WriteId id) {
+  /** Takes some of its shard's commits, in order. Their history must be one that it answers. */
+  void deliver(List<Delivery.Item> items) {
+    whileAlive(() -> catchUp.take(items));
+  }
+
+  /** Gives whether it has applied and synced a commit. Nobody waits for a follower, so that says no. */
+  CompletableFuture<Boolean> secure(long commit) {
+    return votes ? confirm(commit).handle((_, failure) -> failure == null) : CompletableFuture.completedFuture(false);
+  }
+
+  void discard(ReplicaRequest.Discard request) {
+    require(request.history());
     whileAlive(
         () -> {
-          backlog.drop(id);
-          // The write may have been refused because this incarnation is over: a report finds out.
+          evictions.condemn(request.id());
+// The write may have been refused because this incarnation is over: a report finds out.
           reported = -1;
           if (state == State.SERVING && !doubtedSinceTick) {
             doubtedSinceTick = true;
@@ -303,12 +340,13 @@ final class Replica {
   }
 
   CompletableFuture<Pulled> pull(ReplicaRequest.Pull pull) {
+require(pull.history());
     return CompletableFuture.supplyAsync(
             () -> {
               if (state == State.ENDED) {
                 throw notReady();
               }
-              return new Pulled(backlog.applied(), List.of(), backlog.find(pull.wanted()));
+              return new Pulled(backlog.applied(), mirror, List.of(), backlog.find(pull.wanted()));
             },
             serial)
         .thenCompose(
@@ -317,12 +355,19 @@ final class Replica {
                     ? CompletableFuture.completedFuture(known)
                     : disk.history(pull.afterVersion())
                         .thenApply(
-                            commits -> new Pulled(known.applied(), commits, known.staged())));
+                            commits -> new Pulled(known.applied(), mirror, commits, known.staged())));
   }
 
   void place(Layout layout) {
     whileAlive(
         () -> {
+          Shard placed = layout.shard(shard);
+          String self = world.network().self();
+          if (placed.nodes().contains(self) && placed.isMirror(self) != mirror) {
+            end(new HindsightException(ErrorCode.NOT_READY, "it has become, or ceased to be, a mirror"));
+            return;
+          }
+          votes = placed.voters().contains(self);
           catchUp.place(layout);
           reported = -1;
         });
@@ -335,16 +380,13 @@ final class Replica {
           long now = world.timers().nowMillis();
           failReaders(reader -> reader.deadlineMillis() <= now);
           doubtedSinceTick = false;
-          if (state != State.JOINING) {
-            publish();
-            if (catchUp.ledgerSeemsBehind()) {
-              // Mostly a lagging member. If the ledger has lost data, it will refuse the report.
-              reported = -1;
-            }
-            boolean stalled = appliedAtTick == backlog.applied() && backlog.holdsBatches();
+          if (answers(history())) {
+publish();
+evictions.sweep();
+boolean stalled = appliedAtTick == backlog.applied() && backlog.holdsBatches();
             appliedAtTick = backlog.applied();
             report();
-            if (stalled || catchUp.isDoubting() || ticks++ % TICKS_PER_POLL == 0) {
+            if (stalled  || ticks++ % TICKS_PER_POLL == 0) {
               catchUp.poll();
             }
           }
@@ -357,17 +399,18 @@ final class Replica {
       return;
     }
     reporting = true;
-
+    reportedBytes = catchUp.carriedBytes();
     serial.when(
-        syncs.now().thenCompose(_ -> submitApplied(version)),
+        sync().thenCompose(_ -> submitApplied(version)),
         outcome -> {
           reporting = false;
-          reported = version;
-          if (outcome instanceof Outcome.Refused refused) {
+          if (!(outcome instanceof Outcome.Refused refused)) {
+            reported = version;
+          } else if (refused.reason() != Outcome.Reason.UNAVAILABLE) {
             end(new HindsightException(ErrorCode.NOT_READY, refused.message()));
           }
         },
-        _ -> reporting = false);
+_ -> reporting = false);
   }
 
   /** Ends this incarnation. Readers are turned away from this call on. */
@@ -404,6 +447,6 @@ final class Replica {
   }
 
   private String describe() {
-    return "shard " + shard + " on " + world.network().self();
+    return "shard " + shard + " of store " + store + " on " + world.network().self();
   }
 }

@@ -1,16 +1,23 @@
 package dev.hindsight.replica;
 
+import java.util.Arrays;
+import dev.hindsight.ledger.keeper.Delivery;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import dev.hindsight.ledger.keeper.Keeper;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.ledger.keeper.Replicas;
+import java.security.SecureRandom;
+import java.util.TreeMap;
+
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
-import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.ledger.Mark;
-import dev.hindsight.ledger.Testimony;
-import dev.hindsight.ledger.member.Witnesses;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.storage.ShardViews;
 import dev.hindsight.wire.Network;
@@ -22,13 +29,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** Hosts whichever shards the ledger's layout gives this node, as a voter or a follower. */
-public final class ReplicaServer implements ShardViews, AutoCloseable {
+/** Hosts whichever shards the ledger's layout gives this node, as a voter or a follower,
+ and runs the node's {@link Keeper}. */
+public final class ReplicaServer implements ShardViews, Replicas, AutoCloseable {
 
-  private static final long TESTIMONY_MILLIS = 1_500;
-  private static final long NOTING_MILLIS = 2_500;
-  private static final long SEARCH_MILLIS = 60_000;
-  private static final byte[] NOTHING = {};
+  static final String KEEPER_FOLDER = "keeper";
+private static final Executor ASIDE = task -> Thread.ofPlatform().daemon().name("replica-reader").start(task);
+private static final byte[] NOTHING = {};
   private static final CompletableFuture<byte[]> NO_REPLY =
       CompletableFuture.completedFuture(NOTHING);
 
@@ -36,87 +43,76 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
   private final Hosting hosting;
   private final DiskWatch watch;
 
-  private ReplicaServer(Path folder, Network network, LedgerClient ledger) {
+  private final ShardFolders folders;
+  private final ExecutorService keeperDisk = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("keeper").factory());
+  private final Keeper keeper;
+
+  private ReplicaServer(Path folder, Network network, LedgerClient ledger, List<String> members) {
     self = network.self();
-    hosting = new Hosting(new Surroundings(network, ledger, Timers.SYSTEM), folder);
+    folders = new ShardFolders(folder);
+    keeper = new Keeper(folder.resolve(KEEPER_FOLDER), network, members, this, keeperDisk, new SecureRandom(), Keeper.USUAL_LOG_BYTES);
+    hosting = new Hosting(new Surroundings(network, ledger, Timers.SYSTEM, keeper::notes), folders, keeper);
     watch = new DiskWatch(folder);
   }
 
   /**
    * Returns at once, and starts serving in the background.
    *
-   * @param folder gets a folder {@code shard-N} for each shard
+   * @param folder gets the folder {@code keeper}, and a folder {@code shard-N} for each shard
+   * @param members the ledger's
    */
-  public static ReplicaServer start(Path folder, Network network, LedgerClient ledger) {
-    ReplicaServer server = new ReplicaServer(folder, network, ledger);
+  public static ReplicaServer start(Path folder, Network network, LedgerClient ledger, List<String> members) {
+    ReplicaServer server = new ReplicaServer(folder, network, ledger, members);
     network.serve(Service.REPLICA, server::handle);
+    network.serve(Service.KEEPER, server.keeper);
     server.hosting.start();
     return server;
   }
 
-  /** How a ledger member reaches the replica nodes. */
-  public static Witnesses witnesses(Network network) {
-    return witnesses(network, List.of());
-  }
-
-  /** The same in a cluster whose configuration names these replica nodes. */
-  public static Witnesses witnesses(Network network, List<String> configured) {
-    return new Witnesses() {
-      @Override
-      public CompletableFuture<Testimony> ask(String node, long leastFact) {
-        return hear(
-            node,
-            new ReplicaRequest.Testify(leastFact),
-            leastFact == 0 ? TESTIMONY_MILLIS : NOTING_MILLIS);
-      }
-
-      @Override
-      public CompletableFuture<Testimony> call(String node) {
-        return hear(node, new ReplicaRequest.AnswerRoll(), TESTIMONY_MILLIS);
-      }
-
-      @Override
-      public CompletableFuture<?> note(String node, Mark mark) {
-        return network.call(
-            node,
-            Service.REPLICA,
-            new ReplicaRequest.Note(mark, Dossier.Proofs.NONE).encode(0),
-            NOTING_MILLIS);
-      }
-
-      private CompletableFuture<Testimony> hear(String node, ReplicaRequest request, long millis) {
-        return network
-            .call(node, Service.REPLICA, request.encode(0), millis)
-            .thenApply(reply -> Testimony.decode(new Decoder(reply)));
-      }
-
-      @Override
-      public CompletableFuture<Logs> search(String node, List<WriteId> writes) {
-        return network
-            .call(
-                node,
-                Service.REPLICA,
-                new ReplicaRequest.Survey(false, false, writes).encode(0),
-                SEARCH_MILLIS)
-            .thenApply(reply -> LedgerRebuild.Answer.decode(reply).logs());
-      }
-
-      @Override
-      public List<String> configured() {
-        return configured;
-      }
-    };
-  }
-
   /** Whether the node knows its shards, and all of them acknowledge writes and answer queries. */
   public boolean ready() {
-    return hosting.knowsLayout()
-        && diskTakesWrites()
-        && status().stream().allMatch(ShardStatus::isServing);
+    return awaited().isEmpty();
   }
 
-  /** False while the disk is full, failing or frozen. */
-  public boolean diskTakesWrites() {
+  /** What the node waits for, to follow "waiting for". Empty once it is ready. */
+  public String awaited() {
+    return diskTakesWrites() ? hosting.awaited() : "a disk that takes writes";
+  }
+
+  @Override
+  public CompletableFuture<int[]> deliver(Delivery delivery) {
+    return Recipients.deliver(delivery, this::replicaOf, Timers.SYSTEM);
+  }
+
+  @Override
+  public int[] serving() {
+    int[] here = hosting.ids();
+    int[] serving = new int[here.length];
+    int count = 0;
+    for (int shard : here) {
+      Replica replica = replicaOf(shard);
+      if (replica != null && replica.isServing()) {
+        serving[count++] = shard;
+      }
+    }
+    return Arrays.copyOf(serving, count);
+  }
+
+  @Override
+  public CompletableFuture<Map<Integer, Long>> applied() {
+    return Blocking.call(ASIDE, () -> {
+      Map<Integer, Long> applied = new TreeMap<>();
+      for (int shard : folders.ids()) {
+        HostedShard.Life life = findLife(shard);
+        applied.put(shard, life == null ? folders.lastCommit(shard) : life.disk().applied());
+      }
+      return applied;
+    });
+  }
+
+/** False while the disk is full, failing or frozen. */
+  @Override
+public boolean diskTakesWrites() {
     return watch.takesWrites();
   }
 
@@ -159,12 +155,22 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
     }
   }
 
-  private HostedShard.Life lifeOf(int shard) {
+private HostedShard.@Nullable Life findLife(int shard) {
     HostedShard hosted = hosting.get(shard);
-    HostedShard.Life life = hosted == null ? null : hosted.life();
+    return hosted == null ? null : hosted.life();
+  }
+
+  private @Nullable Replica replicaOf(int shard) {
+    HostedShard.Life life = findLife(shard);
+    return life == null ? null : life.replica();
+  }
+
+  private HostedShard.Life lifeOf(int shard) {
+    HostedShard.Life life = findLife(shard);
     if (life == null) {
-      throw new HindsightException(
-          ErrorCode.NOT_READY, "shard " + shard + " is not open on " + self);
+      HostedShard hosted = hosting.get(shard);
+      throw new HindsightException(ErrorCode.NOT_READY,
+          "shard %d is not open on %s%s".formatted(shard, self, hosted == null ? "" : " (" + hosted.status().state() + ")"));
     }
     return life;
   }
@@ -173,32 +179,19 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
     Decoder in = new Decoder(message);
     int shard = in.natural();
     ReplicaRequest request = ReplicaRequest.decode(in);
-    Executor aside = task -> Thread.ofPlatform().daemon().name("survey").start(task);
     return switch (request) {
-      case ReplicaRequest.Survey survey ->
-          Blocking.call(aside, () -> hosting.survey(survey).encode());
-      case ReplicaRequest.Testify(long leastFact) ->
-          hosting.testify(leastFact).thenApply(said -> said.encode(new Encoder()).toBytes());
-      case ReplicaRequest.AnswerRoll _ ->
-          hosting.answerRoll().thenApply(said -> said.encode(new Encoder()).toBytes());
-      case ReplicaRequest.Note(Mark mark, Dossier.Proofs proofs) ->
-          Blocking.run(aside, () -> hosting.dossier().note(mark, proofs)).thenApply(_ -> NOTHING);
-      case ReplicaRequest.ReadDossier _ ->
-          Blocking.call(aside, () -> hosting.dossier().whole().encode(new Encoder()).toBytes());
-      case ReplicaRequest.KeepVersions(List<Long> versions) -> {
+case ReplicaRequest.KeepVersions(List<Long> versions) -> {
         hosting.keep(versions);
         yield NO_REPLY;
       }
       case ReplicaRequest.Count count ->
           open(shard, count.version(), count.lastCommit())
-              .thenCompose(view -> Blocking.call(aside, () -> count(view, count.predicates())));
-      case ReplicaRequest.Probe _ ->
-          lifeOf(shard)
-              .replica()
-              .probe()
-              .thenApply(
-                  applied -> new Encoder(16).number(applied).bool(diskTakesWrites()).toBytes());
-      default -> handle(lifeOf(shard), request);
+              .thenCompose(view -> Blocking.call(ASIDE, () -> count(view, count.predicates())));
+      case ReplicaRequest.Probe _ -> {
+        Replica replica = lifeOf(shard).replica();
+        yield replica.probe().thenApply(applied -> new Encoder(32).number(applied).bool(diskTakesWrites()).number(replica.history()).toBytes());
+      }
+default -> handle(lifeOf(shard), request);
     };
   }
 
@@ -227,15 +220,20 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
       }
       case ReplicaRequest.ListUploads _ -> disk.uploads();
       case ReplicaRequest.ReadSegment read -> disk.read(read);
-      case ReplicaRequest.Borrow borrow ->
-          life.replica()
-              .awaitApplied(borrow.leastVersion())
-              .handle((_, _) -> borrow)
-              .thenCompose(disk::lend);
+      case ReplicaRequest.Borrow borrow -> {
+        life.replica().requireLendable(borrow);
+        yield life.replica().awaitApplied(borrow.leastVersion()).handle((_, _) -> borrow).thenCompose(disk::lend)
+            .thenApply(offer -> {
+              life.replica().requireLendable(borrow);
+              return offer;
+            });
+      }
       case ReplicaRequest.ReadCheckpoint read -> disk.read(read);
-      case ReplicaRequest.ReadKept read ->
-          life.replica().awaitApplied(read.lastCommit()).thenCompose(_ -> disk.read(read));
-      default -> handle(life.replica(), request);
+      case ReplicaRequest.ReadKept read -> {
+        life.replica().require(read.history());
+        yield life.replica().awaitApplied(read.lastCommit()).thenCompose(_ -> disk.read(read));
+      }
+default -> handle(life.replica(), request);
     };
   }
 
@@ -254,9 +252,8 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
       case ReplicaRequest.Pull pull -> {
         return replica.pull(pull).thenApply(Pulled::encode);
       }
-      case ReplicaRequest.Notice notice -> replica.notice(notice);
-      case ReplicaRequest.Discard(WriteId id) -> replica.discard(id);
-      default -> throw new IllegalArgumentException("a request for files: " + request);
+      case ReplicaRequest.Discard discard -> replica.discard(discard);
+default -> throw new IllegalArgumentException("a request for files: " + request);
     }
     return NO_REPLY;
   }
@@ -267,8 +264,12 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
 
   /** Stops every shard, and waits until its folder is closed. */
   @Override
-  public void close() {
-    watch.close();
-    hosting.close();
+  public synchronized void close() {
+watch.close();
+hosting.close();
+if (!keeperDisk.isShutdown()) {
+keeper.close();
+keeperDisk.close();
+}
   }
 }

@@ -1,5 +1,8 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.ledger.keeper.Delivery;
+import dev.hindsight.catalog.WriteId;
+
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
@@ -24,17 +27,30 @@ import org.slf4j.LoggerFactory;
  * the ledger, other batches and older history from peers, and a whole copy when the peers have
  * forgotten that history.
  *
- * <p>A gap is normally closed by a hint that is already on its way. So nothing is fetched for a
- * moment, unless someone is waiting. Every method runs on the replica's {@link Serial}.
- */
+ * <p>Commits normally come as deliveries, in order, so a gap among those is fetched at once. Unless
+ * it is a mirror, it applies only what the store is known to hold. Every method runs on the
+ * replica's {@link Serial}.
+*/
 final class ShardCatchUp {
   private static final Logger LOG = LoggerFactory.getLogger(ShardCatchUp.class);
 
-  /** How long a gap gets to close by itself: a millisecond for each ten copies in the cluster. */
-  private static final long LEAST_GRACE_MILLIS = 25;
+  /** What it tells its replica. */
+  interface Listener {
+    void progressed();
 
-  private static final long MOST_GRACE_MILLIS = 50;
-  private static final long LAST_RETRY_MILLIS = 500;
+    /** Returns whether an answer of the ledger is of the replica's own history. */
+    boolean believes(ShardCommits answer);
+
+    void orphaned(WriteId id);
+  }
+
+  /** How long a commit that a reader has seen gets to be delivered. */
+  private static final long FIRST_RETRY_MILLIS = 20;
+
+  /** What the ledger counts for a write beyond its bytes. */
+  private static final int CARRIED_OVERHEAD_BYTES = 128;
+
+private static final long LAST_RETRY_MILLIS = 500;
   private static final long PULL_MILLIS = 5_000;
 
   /** The member that is asked may itself be a moment behind the reader who is waiting. */
@@ -44,62 +60,45 @@ final class ShardCatchUp {
   private final ShardDisk disk;
   private final Backlog backlog;
   private final Serial serial;
-  private final Runnable onProgress;
+  private final Listener listener;
+private final long history;
   private final int shardId;
   private final Set<String> pulling = new HashSet<>();
-  private final Set<ShardCommits.Gap> gaps = new HashSet<>();
-
-  /** The versions that the ledger is known to have passed since the shard's last commit. */
-  private ShardCommits.Gap passed = new ShardCommits.Gap(0, 0);
-
-  /** That of the ledger's last answer. Only notices of this era are believed. */
-  private long era;
-
-  /** An answer to a question from before the last roll call may be of a lost history. */
-  private int rollCalls;
-
-  /** From a roll call until the ledger has answered, nobody else is believed. */
-  private boolean doubting;
-
   private Layout layout;
   private List<String> peers = List.of();
   private int peerTurn;
   private int birthTurn;
   private long truncatedThrough;
   private long forgottenAfter = -1;
-  private int copiesInCluster;
-  private long mayHurryAtMillis = Long.MIN_VALUE;
-  private long retryMillis;
-  private boolean knowsGaps;
-  private boolean askingLedger;
+  private long retryMillis = FIRST_RETRY_MILLIS;
+private long carriedBytes;
+private boolean askingLedger;
   private boolean diskBusy;
   private boolean resting;
   private boolean retryDue;
-  private boolean ledgerSeemsBehind;
   private boolean stopped;
 
   ShardCatchUp(
       Surroundings world,
       Layout layout,
-      int shardId,
-      ShardDisk disk,
+      int shardId, long history, ShardDisk disk,
       Backlog backlog,
       Serial serial,
-      Runnable onProgress) {
+      Listener listener) {
     this.world = world;
     this.layout = layout;
     this.shardId = shardId;
     this.disk = disk;
     this.backlog = backlog;
     this.serial = serial;
-    this.onProgress = onProgress;
+    this.listener = listener;
+this.history = history;
     place(layout);
-    retryMillis = graceMillis();
+    
   }
 
   void place(Layout next) {
     layout = next;
-    copiesInCluster = next.shards().stream().mapToInt(shard -> shard.nodes().size()).sum();
     peers = new ArrayList<>(next.shard(shardId).nodes());
     peers.remove(world.network().self());
     peers = List.copyOf(peers);
@@ -110,43 +109,27 @@ final class ShardCatchUp {
     return peers;
   }
 
-  /** Whether the last member that was asked lacked a commit that had been applied here. */
-  boolean ledgerSeemsBehind() {
-    return ledgerSeemsBehind;
-  }
+/** The room that all the writes which it has heard of took in the ledger. */
+long carriedBytes() {
+return carriedBytes;
+}
 
   void stop() {
     stopped = true;
   }
 
-  void doubt() {
-    rollCalls++;
-    doubting = true;
-  }
-
-  boolean isDoubting() {
-    return doubting;
-  }
-
-  /** Takes the ledger's word on the shard's last commit, and on a version that it has reached. */
-  void endsAt(long lastCommit, long reached) {
-    backlog.heardOf(lastCommit);
-    if (reached > passed.through()) {
-      passed = new ShardCommits.Gap(lastCommit, reached - 1);
+  void take(List<Delivery.Item> delivered) {
+    for (Delivery.Item item : delivered) {
+      ShardCommits.Link link = item.link();
+      boolean hasRoom = !backlog.isFull() || link.previous() == backlog.applied();
+      backlog.learn(link, hasRoom ? batchIn(item.carried()) : null);
+      backlog.allow(link.version());
     }
+    applyAll();
+    advance(backlog.applied() < delivered.getLast().link().version());
   }
 
-  void hear(ReplicaRequest.Notice notice) {
-    if (doubting || notice.era() != era) {
-      askLedger(LEDGER_WAIT_MILLIS, true);
-    } else {
-      backlog.learn(notice.link(), backlog.isFull() ? null : notice.batch());
-      advance(false);
-    }
-  }
-
-  /** Applies all that can be applied, and sees to it that the rest is fetched. */
-  void advance(boolean urgent) {
+  private void applyAll() {
     long before = backlog.applied();
     for (Commit commit; mayWork() && (commit = backlog.next()) != null; ) {
       apply(commit);
@@ -154,7 +137,12 @@ final class ShardCatchUp {
     if (backlog.applied() > before) {
       progressed();
     }
-    if (!backlog.isBehind()) {
+  }
+
+/** Applies all that can be applied, and sees to it that the rest is fetched. */
+  void advance(boolean urgent) {
+applyAll();
+if (!backlog.isBehind()) {
       return;
     }
     if (urgent && mayWork()) {
@@ -163,30 +151,17 @@ final class ShardCatchUp {
     retryLater();
   }
 
-  /**
-   * Whether a reader may have a gap fetched before its hint is due. Each copy allows that once in
-   * as many milliseconds as there are copies, so the ledger is asked 1,000 times a second at most.
-   */
-  boolean mayHurry() {
-    long nowMillis = world.timers().nowMillis();
-    if (nowMillis < mayHurryAtMillis) {
-      return false;
-    }
-    mayHurryAtMillis = nowMillis + copiesInCluster;
-    return true;
-  }
 
-  private long graceMillis() {
-    return Math.clamp(copiesInCluster / 10, LEAST_GRACE_MILLIS, MOST_GRACE_MILLIS);
-  }
+
+
 
   private boolean mayWork() {
     return !diskBusy && !resting && !stopped;
   }
 
   private void progressed() {
-    retryMillis = graceMillis();
-    onProgress.run();
+    retryMillis = FIRST_RETRY_MILLIS;
+listener.progressed();
   }
 
   private void apply(Commit commit) {
@@ -207,7 +182,8 @@ final class ShardCatchUp {
   }
 
   private void copy(String node, int source, long leastVersion) {
-    await(disk.copy(node, source, leastVersion), () -> backlog.jump(disk.applied()), _ -> {});
+    ReplicaRequest.Borrow request = new ReplicaRequest.Borrow(history, leastVersion, backlog.allowed());
+await(disk.copy(node, source, request), () -> backlog.jump(disk.applied()), _ -> {});
   }
 
   private void await(
@@ -235,9 +211,7 @@ final class ShardCatchUp {
 
   private void fetch() {
     Shard shard = layout.shard(shardId);
-    if (doubting) {
-      askLedger(0, true);
-    } else if (backlog.applied() < shard.bornVersion() && shard.parent() != Shard.NO_PARENT) {
+    if (backlog.applied() < shard.bornVersion() && shard.parent() != Shard.NO_PARENT) {
       inherit(shard);
     } else if (backlog.knowsNextLink() || backlog.applied() < truncatedThrough) {
       askPeer();
@@ -266,18 +240,15 @@ final class ShardCatchUp {
     if (!stuck || !backlog.isBehind() || !mayWork()) {
       return;
     }
-    if (backlog.knowsNextLink()) {
-      // If the write was not staged, only the ledger's members may have its batch.
-      askLedger(0, true);
-    } else {
-      // Whoever was asked first may be paused.
-      askLedger(LEDGER_WAIT_MILLIS, true);
+    // Whoever was asked first may be paused, or lack it.
+    askLedger(LEDGER_WAIT_MILLIS, true);
+    if (!backlog.knowsNextLink()) {
       askPeer();
     }
   }
 
-  /** Finds the era, commits whose hints were lost, and batches that can never commit. */
-  void poll() {
+  /** Finds commits whose deliveries were lost, and batches that can never commit. */
+void poll() {
     askLedger(0, false);
   }
 
@@ -287,34 +258,31 @@ final class ShardCatchUp {
     }
     askingLedger |= urgent;
     long after = backlog.applied();
-    int rollCallsBefore = rollCalls;
     serial.when(
         world.ledger().commits(shardId, after, Long.MAX_VALUE, waitMillis),
         state -> {
           askingLedger &= !urgent;
-          if (rollCalls != rollCallsBefore) {
+          if (stopped || !listener.believes(state)) {
             return;
           }
-          doubting = false;
-          era = state.era();
-          gaps.addAll(state.gaps());
-          knowsGaps = true;
-          ledgerSeemsBehind = state.lastCommit() < after;
-          boolean news = !state.links().isEmpty() || state.truncatedThrough() > truncatedThrough;
+          boolean knewNext = backlog.knowsNextLink();
+          boolean truncated = state.truncatedThrough() > truncatedThrough;
           truncatedThrough = Math.max(truncatedThrough, state.truncatedThrough());
-          endsAt(state.lastCommit(), state.floor());
-          state.links().forEach(link -> backlog.learn(link, carriedBatch(state, link)));
-          advance(urgent && news);
-          if (!stopped) {
-            backlog.dropOrphans(state);
-          }
+          backlog.heardOf(state.lastCommit());
+          backlog.allow(state.held());
+          state.links().forEach(link -> backlog.learn(link, batchIn(state.carried().get(link.id()))));
+          advance(urgent && (truncated || (!knewNext && backlog.knowsNextLink()) || backlog.next() != null));
+          backlog.orphans(state).forEach(listener::orphaned);
         },
-        _ -> askingLedger &= !urgent);
+_ -> askingLedger &= !urgent);
   }
 
-  private @Nullable WritePart carriedBatch(ShardCommits state, ShardCommits.Link link) {
-    byte[] carried = state.carried().get(link.id());
-    return carried == null ? null : ShardBatch.partOf(shardId, ShardBatch.decode(carried));
+private @Nullable WritePart batchIn(byte @Nullable [] carried) {
+    if (carried == null) {
+      return null;
+    }
+    carriedBytes += CARRIED_OVERHEAD_BYTES + carried.length;
+    return ShardBatch.partOf(shardId, carried);
   }
 
   private String nextPeer() {
@@ -322,12 +290,11 @@ final class ShardCatchUp {
   }
 
   private void askPeer() {
-    for (int tried = 0; !doubting && tried < peers.size(); tried++) {
+    for (int tried = 0;  tried < peers.size(); tried++) {
       String peer = nextPeer();
       if (pulling.add(peer)) {
         long after = backlog.applied();
-        int rollCallsBefore = rollCalls;
-        byte[] request = new ReplicaRequest.Pull(after, backlog.wanted()).encode(shardId);
+            byte[] request = new ReplicaRequest.Pull(history, after, backlog.wanted()).encode(shardId);
         serial.when(
             world
                 .network()
@@ -335,7 +302,7 @@ final class ShardCatchUp {
                 .thenApply(Pulled::decode),
             answer -> {
               pulling.remove(peer);
-              if (rollCalls == rollCallsBefore) {
+              if (!stopped) {
                 pulled(peer, after, answer);
               }
             },
@@ -346,20 +313,18 @@ final class ShardCatchUp {
   }
 
   private void pulled(String peer, long after, Pulled answer) {
-    if (!knowsGaps || isDropped(answer.applied())) {
-      return;
-    }
     backlog.heardOf(answer.applied());
-    answer.commits().stream()
-        .filter(commit -> !isDropped(commit.link().version()))
-        .forEach(commit -> backlog.learn(commit.link(), commit.batch()));
-    if (backlog.applied() == after) {
+    if (!answer.mirror()) {
+      backlog.allow(answer.applied());
+    }
+    answer.commits().forEach(commit -> backlog.learn(commit.link(), commit.batch()));
+if (backlog.applied() == after) {
       answer.staged().forEach(staged -> backlog.hold(staged.id(), staged.batch()));
     }
     boolean helped = backlog.next() != null || backlog.applied() > after;
     if (helped) {
       peerTurn = peers.indexOf(peer);
-    } else if (answer.applied() > after && mayWork()) {
+    } else if (answer.applied() > after && answer.commits().isEmpty() && mayWork()) {
       // A copy is costly, so one more peer is asked for the history first.
       if (forgottenAfter == after) {
         copy(peer, shardId, answer.applied());
@@ -369,10 +334,7 @@ final class ShardCatchUp {
     advance(helped);
   }
 
-  /** Whether only a peer that missed a skip has such a commit. */
-  private boolean isDropped(long commit) {
-    return passed.holds(commit) || gaps.stream().anyMatch(gap -> gap.holds(commit));
-  }
+
 
   /** Starts a shard that was split off: from its parent, here if possible, or from a peer. */
   private void inherit(Shard shard) {

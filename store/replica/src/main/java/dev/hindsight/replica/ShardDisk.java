@@ -1,5 +1,7 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.writer.protocol.ReplicaRequest;
+
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.writer.protocol.WritePart;
 import java.util.List;
@@ -32,13 +34,10 @@ interface ShardDisk {
   CompletableFuture<Void> sync();
 
   /**
-   * The same for a replica that has caught up, whose folder from then on vouches for the ledger.
+   * The same for a replica that has caught up.
    * One that began empty first takes over the files of running loads from the peers.
    */
   CompletableFuture<Void> syncCaughtUp(List<String> peers);
-
-  /** Completes with the next {@link #sync}, and does not ask for one. */
-  CompletableFuture<Void> nextSync();
 
   /** The first commits after a version, or none if they are no longer kept. */
   CompletableFuture<List<Commit>> history(long afterVersion);
@@ -47,7 +46,6 @@ interface ShardDisk {
    * Durably replaces the stored data with a node's.
    *
    * @param source this shard, or the one that it was split from
-   * @param leastVersion the node must have applied this commit of the source
    */
-  CompletableFuture<Void> copy(String node, int source, long leastVersion);
+  CompletableFuture<Void> copy(String node, int source, ReplicaRequest.Borrow request);
 }

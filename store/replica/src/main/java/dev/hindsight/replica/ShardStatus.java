@@ -3,7 +3,7 @@ package dev.hindsight.replica;
 /**
  * How one of a node's shards is doing.
  *
- * @param state {@code serving}, {@code catching up}, {@code joining}, {@code opening}, or {@code
+ * @param state {@code serving}, {@code catching up}, {@code joining} and perhaps what it waits for, {@code opening}, or {@code
  *     failed:} and the cause
  */
 public record ShardStatus(int shard, String state, long appliedVersion, long diskBytes) {

@@ -23,7 +23,8 @@ import java.util.stream.Collectors;
  * who asked meanwhile. Entries that could not be written stay in the buffer for the next try.
  */
 final class StagingLog implements AutoCloseable {
-  private static final long FULL_BYTES = 16 << 20;
+  static final String FOLDER = "log";
+private static final long FULL_BYTES = 16 << 20;
 
   private final LogParts parts;
   private final ExecutorService thread;
@@ -49,10 +50,9 @@ final class StagingLog implements AutoCloseable {
     }
   }
 
-  /** Like {@link #sync}, but waits for someone else to ask for one. */
-  synchronized CompletableFuture<Void> nextSync() {
-    return nextSync;
-  }
+private synchronized CompletableFuture<Void> nextSync() {
+return nextSync;
+}
 
   /** Whether so much is unwritten that nothing should be added before a sync has succeeded. */
   synchronized boolean isFull() {
@@ -124,15 +124,7 @@ final class StagingLog implements AutoCloseable {
         });
   }
 
-  /** Passes on every entry, on the log's thread. */
-  CompletableFuture<Void> readAll(Consumer<LogEntry> reader) {
-    return Blocking.run(
-        thread,
-        () -> {
-          parts.readAll(reader);
-          unwritten().forEach(reader);
-        });
-  }
+
 
   private synchronized List<LogEntry> unwritten() {
     return buffer.stream().map(Encoded::entry).toList();

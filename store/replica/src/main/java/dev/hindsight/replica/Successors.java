@@ -1,5 +1,8 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Decoder;
+
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.wire.Fiber;
@@ -13,13 +16,13 @@ import java.util.concurrent.CompletableFuture;
  * Asks whether the nodes that have taken a shard over really hold it. The ledger knows only what
  * they once said.
  */
-record Successors(Network network, Layout layout) {
+record Successors(Network network, Catalog catalog) {
   private static final long PROBE_MILLIS = 2_000;
 
   /** Whether a majority of the voters of the shard, or of each of its parts, serves. It blocks. */
   boolean hold(Shard shard) {
     if (shard.retired()) {
-      return layout.shards().stream()
+      return catalog.layout().shards().stream()
           .filter(part -> part.parent() == shard.id())
           .allMatch(this::hold);
     }
@@ -30,8 +33,15 @@ record Successors(Network network, Layout layout) {
                 voter ->
                     network
                         .call(voter, Service.REPLICA, probe, PROBE_MILLIS)
-                        .handle((_, failure) -> failure == null))
+                        .handle((reply, failure) -> failure == null && isOfThisHistory(reply)))
             .toList();
     return serving.stream().filter(Fiber::await).count() >= shard.majority();
+  }
+
+private boolean isOfThisHistory(byte[] reply) {
+    Decoder in = new Decoder(reply);
+    in.number();
+    in.bool();
+    return in.number() == catalog.history().name();
   }
 }

@@ -2,14 +2,15 @@
  * One node's copies of shards: staging, applying, catching up and repair. Start at {@link
  * dev.hindsight.replica.ReplicaServer}.
  *
- * <p>{@code Replica} and {@code CatchUp} are the protocol and do no I/O of their own. They run one
+ * <p>{@code Replica} and {@code ShardCatchUp} are the protocol and do no I/O of their own. They run one
  * task at a time, on whichever thread brought the event. {@code LocalShard} is their disk: a log
  * thread does the syncs, and pooled threads do the rest.
  *
  * <p>Invariants: commits apply in the ledger's order, with no gap. A replica acknowledges and
  * answers only after it has caught up to the start of its incarnation, but hands what it has to
- * peers at all times. A staged batch is dropped only when it has been applied or can never commit.
- * The log keeps a commit until its other shards have applied it too.
+ * peers before that. It serves one history, and answers no other. Unless it is a mirror, it applies
+ * a commit, drops a staged batch or deletes a folder only once its store holds the entry that calls
+ * for that.
  *
  * <h2>What a replica does when</h2>
  *
@@ -23,9 +24,9 @@
  *       commits wait for the disk.
  *   <li>Its shard is split: Each half serves at once, more slowly until it has rewritten the
  *       parent's files.
- *   <li>It is dropped from a shard: It deletes the shard's folder, unless that has commits which
- *       the ledger lacks.
- *   <li>It has commits that the ledger lacks: It stays out of service until the ledger is rebuilt.
+ *   <li>It is dropped from a shard: It deletes the shard's folder.
+ *   <li>Its store is waived or fenced: It gets no incarnation, and does not open its folder.
+ *   <li>It has commits that a forced start left behind: It sets the folder aside, and fills another.
  * </ul>
  *
  * <p>A query that needs a commit which the replica lacks waits up to 7 s while it is fetched.
@@ -40,7 +41,8 @@
  *       has those that a rollback is reading.
  *   <li>{@code loads/ID/NUMBER}: Segments of running and recent loads.
  *   <li>{@code incoming/}: Files that are being copied from a peer.
- *   <li>{@code ../layout}: The newest layout that the node has been given, for a rebuild.
+ *   <li>{@code provenance}: The shard and the history that it is of.
+ *   <li>{@code ../aside/}: Folders that were set aside. Only an operator deletes them.
  * </ul>
  *
  * <p>{@code RandomFaultsTest} runs the real writer, replica and ledger over simulated disks and

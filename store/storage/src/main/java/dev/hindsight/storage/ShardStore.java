@@ -127,6 +127,11 @@ public final class ShardStore implements AutoCloseable {
     }
   }
 
+  /** The {@link #durableVersion} of a store that is not open. It changes no file. */
+  public static long durableVersionIn(Path directory) throws IOException {
+    return Manifest.read(directory.resolve(Manifest.NAME)).version();
+  }
+
   private static boolean isSegment(Path path) {
     return path.toString().endsWith(Segment.SUFFIX);
   }

@@ -1,5 +1,7 @@
 package dev.hindsight.writer;
 
+import dev.hindsight.catalog.Catalog;
+
 import static dev.hindsight.writer.Committer.ANSWER_MILLIS;
 import static dev.hindsight.writer.Committer.PATIENCE_MILLIS;
 
@@ -19,11 +21,16 @@ import org.jspecify.annotations.Nullable;
 /** Waits until a committed write, or a repeat of one, may be acknowledged. */
 record Acknowledgements(Network network, LedgerClient ledger, Timers timers, Laggards laggards) {
   private static final long LOAD_APPLYING_MILLIS = 300_000;
+private static final long RETRY_MILLIS = 100;
 
   /**
    * The version of the write that had this idempotency key, if any, once that can be acknowledged.
    */
   CompletableFuture<OptionalLong> recall(String idempotencyKey) {
+    return recall(idempotencyKey, timers.nowMillis() + PATIENCE_MILLIS);
+  }
+
+  private CompletableFuture<OptionalLong> recall(String idempotencyKey, long deadlineMillis) {
     return ledger
         .submit(new Command.Recall(idempotencyKey))
         .thenCompose(
@@ -33,34 +40,36 @@ record Acknowledgements(Network network, LedgerClient ledger, Timers timers, Lag
                   case Outcome.Refused(Outcome.Reason reason, String message)
                       when reason == Outcome.Reason.INVALID ->
                       throw new HindsightException(ErrorCode.BAD_REQUEST, message);
-                  case Outcome.Unwitnessed unsafe ->
-                      throw new HindsightException(
-                          ErrorCode.WRITE_OUTCOME_UNKNOWN, unsafe.message());
-                  default -> CompletableFuture.completedFuture(OptionalLong.empty());
+                  case Outcome.Refused(Outcome.Reason reason, String message) when reason == Outcome.Reason.UNAVAILABLE -> {
+      if (timers.nowMillis() >= deadlineMillis) {
+        throw Committer.notApplied(new HindsightException(ErrorCode.STORE_UNREACHABLE, message));
+      }
+      yield CompletableFuture.completedFuture(idempotencyKey).thenComposeAsync(key -> recall(key, deadlineMillis), task -> timers.after(RETRY_MILLIS, task));
+    }
+default -> CompletableFuture.completedFuture(OptionalLong.empty());
                 });
   }
 
   /** The gateway of the first try may have died before it could confirm it. */
   CompletableFuture<Long> confirm(Outcome.Duplicate first) {
     int[] shards = first.unconfirmedShards().stream().mapToInt(Integer::intValue).toArray();
-    return confirm(first.version(), null, shards, null, ANSWER_MILLIS, false);
+    return confirm(first.version(), shards, null, ANSWER_MILLIS);
   }
 
   CompletableFuture<Long> confirm(
       long version,
-      @Nullable WriteId id,
+      
       int[] shards,
-      @Nullable Layout layout,
-      long answerMillis,
-      boolean patient) {
+      @Nullable Catalog known,
+      long answerMillis) {
     // A voter waits only some seconds for a commit, and may take longer to apply a load.
     long patienceMillis =
         answerMillis > ANSWER_MILLIS
             ? Math.min(answerMillis, LOAD_APPLYING_MILLIS)
             : PATIENCE_MILLIS;
     Majorities.Limits limits =
-        new Majorities.Limits(timers.nowMillis() + patienceMillis, ANSWER_MILLIS, patient);
-    return new Confirmation(network, ledger, timers, laggards, version, id, shards, limits)
-        .run(layout);
+        new Majorities.Limits(timers.nowMillis() + patienceMillis, ANSWER_MILLIS);
+    return new Confirmation(network, ledger, timers, laggards, version, shards, limits)
+        .run(known);
   }
 }

@@ -1,5 +1,7 @@
 package dev.hindsight.writer;
 
+import dev.hindsight.catalog.Store;
+
 import static dev.hindsight.writer.Committer.ANSWER_MILLIS;
 import static dev.hindsight.writer.Committer.notApplied;
 
@@ -10,11 +12,9 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Command.Holder;
-import dev.hindsight.ledger.Eras;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.NoMajority;
 import dev.hindsight.ledger.Outcome;
-import dev.hindsight.ledger.member.Courier;
 import dev.hindsight.wire.Network;
 import dev.hindsight.writer.protocol.ShardBatch;
 import dev.hindsight.writer.protocol.Timers;
@@ -28,36 +28,28 @@ import org.jspecify.annotations.Nullable;
  * One write. Its steps follow one another, so it needs no lock.
  *
  * <pre>
- * split --> stage --> commit --> announce, confirm, acknowledge
- *   ^         |         |  \--> no answer --> abort --> committed | not applied | unknown
- *   +---------+---------+  no majority, stale holders, stale epoch, moved graph
+ * split --> (stage) --> commit --> (confirm) --> acknowledge
+ *   ^          |          |  \--> no answer --> abort --> committed | not applied | unknown
+ *   +----------+----------+  a store is down, stale holders, stale epoch, moved graph
  * </pre>
  *
- * <p>While the process is busy, a small write's first round skips the staging: its record carries
- * all of it, and the ledger's leader may announce and confirm it too.
+ * <p>A write whose record carries all of it is not staged, and is confirmed only if the ledger's
+ * leader could not see it delivered at once.
  *
- * <p>Each round has an id of its own, and the next begins only when the last one's id is certain
+* <p>Each round has an id of its own, and the next begins only when the last one's id is certain
  * never to commit. So a write applies at most once. A load also outwaits a ledger that takes
  * nothing, and offers it the same commit again.
  */
 final class Attempt {
   private static final long LAST_BACK_OFF_MILLIS = 200;
 
-  /**
-   * One id of a write, once it is ready to commit. An unstaged write has no staging.
-   *
-   * @param era that of the catalog which it began with
-   */
-  private record Round(@Nullable Staging staging, Layout layout, long era, Command.Commit command) {
-    void announce(Network network, Outcome.Committed commit) {
-      if (staging == null) {
-        LeaderCourier.announce(network, layout, new Courier.Parcel(command.record(), commit, era));
-      } else {
-        staging.announce(commit, era);
-      }
+  /** One id of a write, once it is ready to commit. An unstaged write has no staging. */
+  private record Round(@Nullable Staging staging, Catalog catalog, Command.Commit command) {
+    long writtenStores() {
+      return catalog.layout().storesOf(command.record().shards());
     }
 
-    void discard() {
+void discard() {
       if (staging != null) {
         staging.discard();
       }
@@ -74,9 +66,7 @@ final class Attempt {
   private final long deadlineMillis;
   private final long answerMillis;
   private final long patienceMillis;
-  private final boolean patient;
   private long lastOfferMillis;
-  private boolean maySkipStaging;
   private boolean admitted;
   private int rounds;
 
@@ -86,12 +76,10 @@ final class Attempt {
       Consumer<SplitWrite> addition,
       long patienceMillis,
       long answerMillis,
-      Executor splitter,
-      boolean patient) {
+      Executor splitter) {
     this.shared = shared;
     ledger = shared.ledger;
     timers = shared.timers;
-    this.patient = patient;
     this.answerMillis = answerMillis;
     this.write = write;
     this.splitter = splitter;
@@ -103,10 +91,7 @@ final class Attempt {
     lastOfferMillis = now + answerMillis - ANSWER_MILLIS;
   }
 
-  /** The longer an update takes from its reads to its commit, the more often it must run again. */
-  private boolean isPatientBeforeCommit() {
-    return patient && write.reads() == null;
-  }
+
 
   private boolean isCancelled() {
     return write.cancelled().getAsBoolean();
@@ -131,10 +116,8 @@ final class Attempt {
     return true;
   }
 
-  /** {@code busy} lets a small write skip the staging. */
-  CompletableFuture<Long> start(boolean busy) {
-    maySkipStaging = busy;
-    Catalog known = shared.catalogs.recent();
+  CompletableFuture<Long> start() {
+Catalog known = shared.catalogs.recent();
     if (known == null) {
       refresh();
     } else {
@@ -167,8 +150,6 @@ final class Attempt {
     try {
       split = new SplitWrite(catalog, write);
       addition.accept(split);
-      split.requireUnheld();
-
       admit(catalog.layout(), split.stores());
     } catch (RuntimeException failure) {
       // Whatever an old catalog has against the write may no longer hold.
@@ -181,27 +162,16 @@ final class Attempt {
     }
 
     List<ShardBatch> carried = split.carried(shared.copies);
-    long era = Eras.of(catalog).current();
-    if (maySkipStaging
-        && rounds == 0
-        && split.fitsInRecord(carried)
-        && shared.answering.relyOn(split.shards(), timers.nowMillis())) {
-      submit(new Round(null, split.layout(), era, command(split, id, carried, List.of())));
+    if (split.fitsInRecord(carried)) {
+      submit(new Round(null, catalog, command(split, id, carried, List.of())));
     } else {
-      stage(split, id, era, carried);
+      stage(split, id, catalog, carried);
     }
   }
 
-  private void stage(SplitWrite split, WriteId id, long era, List<ShardBatch> carried) {
-    Staging staging =
-        new Staging(
-            shared.network,
-            timers,
-            shared.laggards,
-            split,
-            id,
-            new Majorities.Limits(deadlineMillis, answerMillis, isPatientBeforeCommit()));
-    CompletableFuture<List<Holder>> staged = staging.start();
+  private void stage(SplitWrite split, WriteId id, Catalog catalog, List<ShardBatch> carried) {
+    Staging staging = new Staging(shared.network, timers, split, id, new Majorities.Limits(deadlineMillis, answerMillis));
+CompletableFuture<List<Holder>> staged = staging.start();
     if (carried.stream().anyMatch(part -> part.batch().hasFiles())) {
       CompletableFuture<?> expected = shared.copies.expect(carried);
       staged = staged.thenCompose(holders -> expected.thenApply(_ -> holders));
@@ -214,7 +184,7 @@ final class Attempt {
                 staging.discard();
                 endCancelled();
               } else if (failure == null) {
-                submit(new Round(staging, split.layout(), era, command));
+                submit(new Round(staging, catalog, command));
               } else {
                 staging.discard();
                 retry(HindsightException.of(failure));
@@ -243,7 +213,7 @@ final class Attempt {
   }
 
   private void submit(Round round) {
-    (isPatientBeforeCommit() ? ledger.submitPatiently(round.command) : ledger.submit(round.command))
+    ledger.submit(round.command)
         .whenComplete(
             (outcome, failure) -> {
               if (failure == null) {
@@ -274,15 +244,31 @@ final class Attempt {
         .submit(new Command.Abort(round.command.record().id()))
         .whenComplete(
             (outcome, failure) -> {
-              if (outcome instanceof Outcome.Committed
-                  || (outcome instanceof Outcome.Refused refused
-                      && refused.reason() == Outcome.Reason.ABORTED)) {
+              if (outcome instanceof Outcome.Committed && round.command.stores(round.catalog.layout()) != round.writtenStores()) {
+                awaitHolding(round, cause.getMessage());
+              } else if (outcome instanceof Outcome.Committed || isRefusal(outcome, Outcome.Reason.ABORTED)) {
                 conclude(round, outcome);
-              } else if (failure == null
+              } else if (isRefusal(outcome, Outcome.Reason.UNAVAILABLE)) {
+                HindsightException down = unavailable(round, ((Outcome.Refused) outcome).message());
+                if (!offersAgain(down, () -> settle(round, cause))) {
+                  unknown(down.getMessage());
+                }
+} else if (failure == null
                   || !offersAgain(reason(failure), () -> settle(round, cause))) {
                 unknown(cause.getMessage());
               }
             });
+  }
+
+  private static boolean isRefusal(@Nullable Outcome outcome, Outcome.Reason reason) {
+    return outcome instanceof Outcome.Refused refused && refused.reason() == reason;
+  }
+
+  /** The ledger's words, and the write's stores if those name none of them. */
+  private static HindsightException unavailable(Round round, String why) {
+    List<String> stores = Store.idsIn(round.writtenStores()).mapToObj(store -> "store " + round.catalog.layout().store(store).name()).toList();
+    boolean named = stores.isEmpty() || stores.stream().anyMatch(store -> why.contains(store + " "));
+    return new HindsightException(ErrorCode.STORE_UNREACHABLE, named ? why : why + " (the write is to " + String.join(", ", stores) + ")");
   }
 
   private static Throwable reason(Throwable failure) {
@@ -292,28 +278,19 @@ final class Attempt {
   }
 
   private void conclude(Round round, Outcome outcome) {
-    int[] shards = round.command.record().shards();
     switch (outcome) {
-      case Outcome.Delivered(long version) ->
-          endWith(shards, CompletableFuture.completedFuture(version));
-      case Outcome.Committed commit -> {
-        try {
-          round.announce(shared.network, commit);
-        } finally {
-          endWith(
-              shards,
-              shared.acknowledgements.confirm(
-                  commit.version(),
-                  round.command.record().id(),
-                  shards,
-                  round.layout,
-                  answerMillis,
-                  patient));
-        }
-      }
-      case Outcome.Duplicate first -> {
+      case Outcome.Delivered(long version) -> result.complete(version);
+      case Outcome.Committed commit -> endWith(shared.acknowledgements.confirm(commit.version(), round.command.record().shards(), round.catalog, answerMillis));
+case Outcome.Duplicate first -> {
         round.discard();
         endWith(shared.acknowledgements.confirm(first));
+      }
+      case Outcome.Refused(Outcome.Reason reason, String message) when reason == Outcome.Reason.UNAVAILABLE -> {
+        HindsightException down = unavailable(round, message);
+        if (isCancelled() || !offersAgain(down, () -> submit(round))) {
+          round.discard();
+          retry(down);
+        }
       }
       case Outcome.Refused(Outcome.Reason reason, String message) -> {
         round.discard();
@@ -323,15 +300,15 @@ final class Attempt {
           default -> retry(new HindsightException(ErrorCode.NOT_READY, message));
         }
       }
-      case Outcome.Unwitnessed unsafe -> awaitWitness(round, unsafe);
+      case Outcome.Unheld(String why) -> awaitHolding(round, why);
       default -> unknown("the ledger answered " + outcome);
     }
   }
 
-  /** It has committed, so only its witnesses are asked again. */
-  private void awaitWitness(Round round, Outcome.Unwitnessed unsafe) {
-    if (timers.nowMillis() >= deadlineMillis || isCancelled()) {
-      unknown(unsafe.message());
+  /** It is in force, and only the answer to the same command can say that its stores hold it. */
+private void awaitHolding(Round round, String why) {
+if (timers.nowMillis() >= deadlineMillis || isCancelled()) {
+      unknown(why);
       return;
     }
     timers.after(
@@ -342,10 +319,10 @@ final class Attempt {
                 .whenComplete(
                     (outcome, _) -> {
                       if (outcome instanceof Outcome.Committed
-                          || outcome instanceof Outcome.Duplicate) {
+                          || outcome instanceof Outcome.Delivered || outcome instanceof Outcome.Duplicate) {
                         conclude(round, outcome);
                       } else {
-                        awaitWitness(round, unsafe);
+                        awaitHolding(round, why);
                       }
                     }));
   }
@@ -375,23 +352,14 @@ final class Attempt {
             (outcome, _) -> {
               if (outcome instanceof Outcome.Duplicate first) {
                 endWith(shared.acknowledgements.confirm(first));
-              } else if (outcome instanceof Outcome.Unwitnessed unsafe) {
-                unknown(unsafe.message());
+              
               } else {
                 giveUp(cause);
               }
             });
   }
 
-  private void endWith(int[] shards, CompletableFuture<Long> confirmed) {
-    endWith(
-        confirmed.thenApply(
-            version -> {
-              shared.answering.confirmed(shards, timers.nowMillis());
-              shared.onConfirmed.accept(shards, version);
-              return version;
-            }));
-  }
+
 
   private void endWith(CompletableFuture<Long> confirmed) {
     confirmed.whenComplete(

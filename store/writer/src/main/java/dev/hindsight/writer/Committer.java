@@ -32,15 +32,12 @@ public final class Committer {
   final Timers timers;
   final CopyHolders copies;
   final Laggards laggards = new Laggards();
-  final AnsweringShards answering = new AnsweringShards();
-  final WritesInFlight admission = new WritesInFlight();
+    final WritesInFlight admission = new WritesInFlight();
   final KnownCatalog catalogs;
   final Acknowledgements acknowledgements;
-  volatile ObjLongConsumer<int[]> onConfirmed = (_, _) -> {};
-  private final long origin;
+    private final long origin;
   private final AtomicLong sequence = new AtomicLong();
-  private final WritePacing patience;
-
+  
   /** The origin must be random. */
   public Committer(
       Network network, LedgerClient ledger, CopyHolders copies, Timers timers, long origin) {
@@ -49,26 +46,16 @@ public final class Committer {
     this.ledger = ledger;
     this.timers = timers;
     this.origin = origin;
-    patience = new WritePacing(ledger.isRelayed(), timers.nowMillis());
-    catalogs = new KnownCatalog(ledger, timers);
+        catalogs = new KnownCatalog(ledger, timers);
     acknowledgements = new Acknowledgements(network, ledger, timers, laggards);
   }
 
-  /** It is told the shards and the version of each write before that is acknowledged. */
-  void onConfirmed(ObjLongConsumer<int[]> listener) {
-    onConfirmed = listener;
-  }
+
 
   /** Commits a write whose batches fit in messages. See {@link Writer#write} for the outcomes. */
   public CompletableFuture<Long> commit(Write write) {
-    boolean busy = patience.isBusy(timers.nowMillis());
-    boolean patient = patience.enter(timers.nowMillis());
-    CompletableFuture<Long> result =
-        new Attempt(this, write, _ -> {}, PATIENCE_MILLIS, ANSWER_MILLIS, Runnable::run, patient)
-            .start(busy);
-    result.whenComplete((_, _) -> patience.leave(timers.nowMillis()));
-    return result;
-  }
+    return commit(write, _ -> {}, PATIENCE_MILLIS, ANSWER_MILLIS, Runnable::run);
+}
 
   /**
    * @param addition may add segments to the write, each time that it is split
@@ -89,9 +76,7 @@ public final class Committer {
             addition,
             patienceMillis,
             Math.max(ANSWER_MILLIS, answerMillis),
-            splitter,
-            false)
-        .start(false);
+            splitter).start();
   }
 
   /** Commits a record that changes no data, with a load's patience. */

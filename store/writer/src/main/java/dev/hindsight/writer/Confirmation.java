@@ -1,5 +1,7 @@
 package dev.hindsight.writer;
 
+import dev.hindsight.catalog.Catalog;
+
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
@@ -15,22 +17,20 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last step before a write is acknowledged: a majority of each of its shards syncs the fact
- * that it has committed. From then on the replicas alone can restore it, whatever becomes of the
- * ledger.
- */
+ * The last step of a write that the ledger's leader has not seen to its end: a majority of each of its
+ * shards applies and syncs it. A voter applies only what its store holds, so that proves both.
+*/
 final class Confirmation {
-  /** A voter may first have to fetch earlier commits, as a spare would. */
-  private static final long EXTRA_PATIENCE_MILLIS = 50;
+  /** After this the other voters are asked too. One may first have to fetch earlier commits. */
+private static final long SPARE_MILLIS = 60;
 
-  private static final long RETRY_MILLIS = 100;
+private static final long RETRY_MILLIS = 100;
 
   private final Network network;
   private final LedgerClient ledger;
   private final Timers timers;
   private final Laggards laggards;
   private final long version;
-  private final @Nullable WriteId id;
   private final int[] shards;
   private final Majorities.Limits limits;
   private final CompletableFuture<Long> result = new CompletableFuture<>();
@@ -41,7 +41,7 @@ final class Confirmation {
       Timers timers,
       Laggards laggards,
       long version,
-      @Nullable WriteId id,
+      
       int[] shards,
       Majorities.Limits limits) {
     this.network = network;
@@ -49,7 +49,6 @@ final class Confirmation {
     this.timers = timers;
     this.laggards = laggards;
     this.version = version;
-    this.id = id;
     this.shards = shards;
     this.limits = limits;
   }
@@ -57,35 +56,40 @@ final class Confirmation {
   /**
    * Gives the version, or fails as {@code WRITE_OUTCOME_UNKNOWN}.
    *
-   * @param layout one that has all the shards, or null to ask the ledger for it
+   * @param known the catalog that the write was split by, or null to ask the ledger for one
    */
-  CompletableFuture<Long> run(@Nullable Layout layout) {
+  CompletableFuture<Long> run(@Nullable Catalog known) {
     if (shards.length == 0) {
       result.complete(version);
-    } else if (layout == null) {
+    } else if (known == null) {
       askCurrentVoters();
     } else {
-      ask(layout);
+      ask(known);
     }
     return result;
   }
 
   private void askCurrentVoters() {
-    ledger.snapshot().thenAccept(catalog -> ask(catalog.layout())).exceptionally(this::retry);
+    ledger.snapshot().thenAccept(this::ask).exceptionally(this::retry);
   }
 
-  private void ask(Layout layout) {
+  private void ask(Catalog catalog) {
+    if (catalog.history().skipped(version)) {
+      giveUp("a forced start has left it behind");
+      return;
+    }
+    Layout layout = catalog.layout();
     List<Vote> votes = new ArrayList<>(shards.length);
     for (int shard : shards) {
       votes.add(
           Vote.toConfirm(
               layout.shard(shard),
               laggards,
-              new ReplicaRequest.Confirm(version, limits.patient(), id)));
+              new ReplicaRequest.Confirm(catalog.history().name(), version)));
     }
     Majorities majorities = new Majorities(network, timers, layout, votes, limits);
     majorities
-        .start(laggards.patienceMillis() + EXTRA_PATIENCE_MILLIS)
+        .start(SPARE_MILLIS)
         .thenRun(() -> majorities.overtaken().forEach(laggards::note))
         .thenRun(() -> result.complete(version))
         .exceptionally(this::retry);
@@ -95,12 +99,13 @@ final class Confirmation {
     if (timers.nowMillis() < limits.deadlineMillis()) {
       timers.after(RETRY_MILLIS, this::askCurrentVoters);
     } else {
-      result.completeExceptionally(
-          new HindsightException(
-              ErrorCode.WRITE_OUTCOME_UNKNOWN,
-              "the write has version %d, but is not yet safe without the ledger: %s"
-                  .formatted(version, HindsightException.of(failure).getMessage())));
-    }
-    return null;
+      giveUp(HindsightException.of(failure).getMessage());
+}
+return null;
+  }
+
+private void giveUp(String why) {
+    result.completeExceptionally(new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN,
+       "the write has version %d, but is not yet safe without the ledger: %s".formatted(version, why)));
   }
 }

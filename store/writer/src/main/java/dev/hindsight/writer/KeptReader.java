@@ -1,5 +1,7 @@
 package dev.hindsight.writer;
 
+import dev.hindsight.catalog.Catalog;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Shard;
@@ -17,7 +19,7 @@ import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Fetches a shard as it was at an earlier version, from any replica that has kept it. */
-record KeptReader(Network network, Shard shard, long version, long lastCommit, Runnable check) {
+record KeptReader(Network network, Shard shard, long version, Catalog now, Runnable check) {
   /** Leaves a segment in the file, or nothing for an empty shard. It blocks. */
   void fetchInto(Path file) throws IOException {
     HindsightException failure = null;
@@ -41,7 +43,7 @@ record KeptReader(Network network, Shard shard, long version, long lastCommit, R
       for (long page = 0; more; page++) {
         check.run();
         byte[] request =
-            new ReplicaRequest.ReadKept(reading, page, version, lastCommit).encode(shard.id());
+            new ReplicaRequest.ReadKept(now.history().name(), reading, page, version, now.lastCommit(shard.id())).encode(shard.id());
         Decoder in =
             new Decoder(
                 Fiber.await(

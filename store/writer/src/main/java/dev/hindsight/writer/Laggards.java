@@ -14,28 +14,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Remembers how long staging usually takes, and when each voter last failed to be in time. For any
+ * Remembers when each voter last failed to be in time. For any
  * thread.
  */
 final class Laggards {
-  private static final long LEAST_PATIENCE_MILLIS = 4;
-  static final long MOST_PATIENCE_MILLIS = 250;
-
-  private final UsualTime stagingTime = new UsualTime(TimeUnit.MILLISECONDS.toNanos(4));
   private final Map<String, Long> lastLapse = new ConcurrentHashMap<>();
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
   private final AtomicLong lapses = new AtomicLong();
 
-  void staged(long millis) {
-    stagingTime.add(TimeUnit.MILLISECONDS.toNanos(millis));
-  }
 
-  /** How long the first voters get before the others are asked too. */
-  long patienceMillis() {
-    return Math.min(
-        MOST_PATIENCE_MILLIS,
-        LEAST_PATIENCE_MILLIS + TimeUnit.NANOSECONDS.toMillis(3 * stagingTime.nanos()));
-  }
+
+
 
   void note(String node) {
     lastLapse.put(node, lapses.incrementAndGet());

@@ -18,13 +18,12 @@ import java.util.concurrent.CompletableFuture;
 /**
  * One request to the voters of each of some shards, until a majority of each has done it.
  *
- * <p>A sync is most of what a small write costs, so only some voters are asked at first. The others
- * are asked if one of those fails or is slow.
- */
+ * <p>Some voters may be left as spares, which are asked only if another fails or is slow.
+*/
 final class Majorities {
   private static final long ASK_AGAIN_MILLIS = 100;
 
-  enum Answer {
+  private enum Answer {
     SPARE,
     AWAITED,
     DONE,
@@ -65,9 +64,8 @@ final class Majorities {
   /**
    * @param deadlineMillis after it, a voter that has failed is not asked again
    * @param answerMillis how long a voter that is alive may take
-   * @param patient whether a voter may wait for other writes to share its sync
    */
-  record Limits(long deadlineMillis, long answerMillis, boolean patient) {}
+  record Limits(long deadlineMillis, long answerMillis) {}
 
   private final Network network;
   private final Timers timers;
@@ -88,18 +86,23 @@ final class Majorities {
   }
 
   /** Completes once a majority of every shard has answered, or fails once one cannot. */
-  CompletableFuture<List<Holder>> start(long spareMillis) {
+  CompletableFuture<List<Holder>> start() {
     if (votes.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
     for (Vote vote : votes) {
       voters(vote, Answer.AWAITED).forEach(voter -> ask(vote, voter));
     }
-    Runnable cancel =
+    return reached;
+}
+
+/** The same, and asks the spares after a time. */
+CompletableFuture<List<Holder>> start(long spareMillis) {
+Runnable cancel =
         timers.after(
-            spareMillis + (limits.patient ? ReplicaRequest.PATIENCE_MILLIS : 0),
+            spareMillis,
             () -> votes.forEach(this::askSpares));
-    reached.whenComplete((_, _) -> cancel.run());
+    start().whenComplete((_, _) -> cancel.run());
     return reached;
   }
 
@@ -116,9 +119,7 @@ final class Majorities {
     return late;
   }
 
-  synchronized Answer answer(Vote vote, int voter) {
-    return vote.answers[voter];
-  }
+
 
   private synchronized List<Integer> voters(Vote vote, Answer answer) {
     List<Integer> voters = new ArrayList<>(vote.answers.length);

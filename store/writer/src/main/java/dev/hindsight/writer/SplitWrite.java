@@ -13,7 +13,6 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
-import dev.hindsight.ledger.Hold;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.SegmentFile;
@@ -43,13 +42,13 @@ final class SplitWrite {
   /** Every busy gateway receives what a record carries. Copies fetch a larger write's quads. */
   private static final int MOST_CARRIED_BYTES = 64 << 10;
 
-  /** Every shard of an unstaged write logs all of it, and this bounds the sum. */
-  private static final int MOST_UNSTAGED_BYTES = 64 << 10;
+  /** Every shard of an unstaged write is sent all of it, and this bounds the sum. */
+  private static final int MOST_UNSTAGED_BYTES = 512 << 10;
 
-  /** A shard, as placed in that catalog, and its batch. See {@link ReplicaRequest.Stage}. */
-  record Part(Shard shard, WritePart batch, long buildsOn) {}
+  /** A shard, as placed in that catalog, and its batch. */
+  record Part(Shard shard, WritePart batch) {}
 
-  private static final class Draft {
+private static final class Draft {
     final List<Term> cleared = new ArrayList<>();
     final List<Quad> deletes = new ArrayList<>();
     final List<Quad> inserts = new ArrayList<>();
@@ -60,14 +59,14 @@ final class SplitWrite {
     private @Nullable WritePart batch;
 
     /** Only once the draft is complete. */
-    WritePart toBatch(String idempotencyKey) {
+    WritePart toBatch() {
       if (batch == null) {
         Encoder change = new Encoder(256);
         ShardChange.of(cleared, deletes, inserts).encode(change);
         if (bulk) {
           change.bool(true);
         }
-        batch = new WritePart(change.toBytes(), subtracted, added, idempotencyKey);
+        batch = new WritePart(change.toBytes(), subtracted, added);
       }
       return batch;
     }
@@ -77,8 +76,6 @@ final class SplitWrite {
   private final Layout layout;
   private final Homes homes;
   private final Write.Stores stores;
-  private final boolean conditional;
-  private final String idempotencyKey;
   private final CommitRecordBuilder record = CommitRecord.builder();
   private final Map<Integer, Draft> drafts = new TreeMap<>();
   private final Set<Term> homeless = new LinkedHashSet<>();
@@ -86,8 +83,6 @@ final class SplitWrite {
   SplitWrite(Catalog catalog, Write write) {
     this.catalog = catalog;
     layout = catalog.layout();
-    conditional = write.reads() != null;
-    idempotencyKey = write.idempotencyKey();
     homes = new Homes(catalog, write);
     stores = write.stores();
     homes.assigned().forEach((graph, store) -> record.graph(graph, relyOn(graph, allowed(store))));
@@ -303,25 +298,22 @@ final class SplitWrite {
     return homeless;
   }
 
-  Layout layout() {
+  long history() {
+return catalog.history().name();
+}
+
+Layout layout() {
     return layout;
   }
 
   /** In the order of the record's shards. */
   List<Part> parts() {
     List<Part> parts = new ArrayList<>(drafts.size());
-    long shared = Long.bitCount(stores()) > 1 ? stores() : 0;
-    drafts.forEach(
-        (shard, draft) ->
-            parts.add(
-                new Part(
-                    layout.shard(shard),
-                    draft.toBatch(idempotencyKey).sharedBy(shared),
-                    conditional ? catalog.lastCommit(shard) : 0)));
-    return parts;
+    drafts.forEach((shard, draft) -> parts.add(new Part(layout.shard(shard), draft.toBatch())));
+return parts;
   }
 
-  /** The batches that go to serving copies with the record. */
+  /** The batches that go to replicas and serving copies with the record. */
   List<ShardBatch> carried(CopyHolders holders) {
     List<ShardBatch> carried = new ArrayList<>(drafts.size());
     long bytes = 0;
@@ -334,40 +326,19 @@ final class SplitWrite {
     return bytes <= MOST_CARRIED_BYTES ? carried : List.of();
   }
 
-  /**
-   * Whether these batches are the whole write, and it could do without staging. A conditional write
-   * cannot: see {@link ReplicaRequest.Stage}. Nor can one of several stores, each of which must
-   * know of it before another may apply it: see {@link Hold}.
-   */
-  boolean fitsInRecord(List<ShardBatch> carried) {
-    return !conditional
-        && Long.bitCount(stores()) == 1
-        && !carried.isEmpty()
+  /** Whether these batches are the whole write, so that it needs no staging. */
+boolean fitsInRecord(List<ShardBatch> carried) {
+return !carried.isEmpty()
         && carried.size() == drafts.size()
-        && drafts.values().stream().noneMatch(draft -> draft.bulk)
+        
         && carried.stream().noneMatch(part -> part.batch().hasFiles())
         && carried.stream().mapToLong(part -> part.batch().change().length).sum() * carried.size()
             <= MOST_UNSTAGED_BYTES;
   }
 
-  /** Refuses a write that might not commute with one that awaits a waived store. */
-  void requireUnheld() {
-    for (Hold hold : Hold.inForce(catalog)) {
-      Draft draft = drafts.get(hold.shard());
-      if (draft != null
-          && (!draft.cleared.isEmpty()
-              || !draft.added.isEmpty()
-              || !draft.subtracted.isEmpty()
-              || Stream.concat(draft.deletes.stream(), draft.inserts.stream())
-                  .anyMatch(quad -> hold.covers(quad.subject(), quad.predicate())))) {
-        throw hold.refusal(catalog, stores.allowed());
-      }
-    }
-  }
 
-  int[] shards() {
-    return drafts.keySet().stream().mapToInt(Integer::intValue).toArray();
-  }
+
+
 
   /** The mask of the stores that the write touches. */
   long stores() {

@@ -27,7 +27,7 @@ public final class Writer implements AutoCloseable {
   private final Committer committer;
   private final LoadWorkshop workshop;
   private final PrefixClaims claims;
-  private final Confirmations confirmations;
+  
 
   /**
    * @param scratch a folder for the writer alone, for the files of running loads. What an earlier
@@ -42,8 +42,6 @@ public final class Writer implements AutoCloseable {
     this.ledger = ledger;
     committer =
         new Committer(network, ledger, copies, Timers.SYSTEM, new SecureRandom().nextLong());
-    confirmations = new Confirmations(network, ledger, Timers.SYSTEM);
-    committer.onConfirmed(confirmations::confirmed);
     workshop = new LoadWorkshop(network, scratch);
     claims = new PrefixClaims(committer, workshop.waiters());
   }
@@ -163,15 +161,12 @@ public final class Writer implements AutoCloseable {
     return new Recounts(workshop.network(), committer, workshop.waiters(), place);
   }
 
-  /** For the readers of this process. */
-  public Confirmations confirmations() {
-    return confirmations;
-  }
+
 
   /** Aborts the loads that are running. */
   @Override
   public void close() {
-    confirmations.close();
+    
     workshop.close();
   }
 }

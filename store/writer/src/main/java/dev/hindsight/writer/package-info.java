@@ -5,12 +5,12 @@
  * <p>A small write runs on the event loop that started it. Segments are built on the writer's own
  * threads. A write is reported as not applied only when no copy of it can still commit.
  *
- * <h2>Unstaged writes</h2>
+ * <h2>Small writes</h2>
  *
- * <p>A busy process skips the staging of a small unconditional write, if its shards have lately
- * confirmed others. The ledger then keeps the batches. Its leader delivers them ({@link
- * dev.hindsight.writer.LeaderCourier}), or else the writer does. Either way the write is
- * acknowledged only once a majority of each shard has synced its commit.
+ * <p>A write whose batches fit in its record travels in the ledger's log, and the leader delivers it
+ * to the replicas. Any other, and any to a store that may not be copied, is first staged at its
+ * shards' voters. Either way it is acknowledged only once each of its stores holds the log's entry,
+ * and a majority of each shard has it on disk.
  *
  * <h2>Loads</h2>
  *

@@ -85,11 +85,16 @@ public final class Keeper implements Network.Handler {
   }
 
   /**
-   * Null until the ledger has first called. The node's replicas serve only the history that these
-   * name, and leave the files of a fenced store untouched.
+   * Null until its folder is open. The node's replicas serve only the history that these name, and
+   * leave the files of a fenced store untouched.
    */
   public @Nullable Notes notes() {
     return notes;
+  }
+
+  /** Opens its folder now, if the ledger has yet to call. */
+  public CompletableFuture<?> open() {
+    return onDisk(Journal::notes);
   }
 
   @Override

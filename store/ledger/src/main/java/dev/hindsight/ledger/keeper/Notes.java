@@ -19,6 +19,10 @@ public record Notes(
   public static final Notes NONE =
       new Notes(0, Standing.EMPTY, Ancestry.FIRST, List.of(), List.of());
 
+  public boolean isFenced(String store) {
+    return !fences.isEmpty() && fences.stream().anyMatch(fence -> fence.store().equals(store));
+  }
+
   public Notes promising(long era) {
     return new Notes(Math.max(promise, era), standing, ancestry, keeps, fences);
   }

@@ -1,0 +1,58 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.catalog.History;
+import dev.hindsight.catalog.Layout;
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.catalog.Shard;
+
+/**
+ * What a shard's folder is of.
+ *
+ * @param history the name of the last one that it served
+ * @param mirror whether it may have commits that their store does not hold
+ */
+record Provenance(Identity shard, long history, boolean mirror) {
+  /** What tells two shards apart to which two branches have given the same id. */
+  record Identity(int id, String store, long fromKey, long toKey, long bornVersion) {
+    static Identity of(Layout layout, int id) {
+      Shard shard = layout.shard(id);
+      return new Identity(id, layout.store(shard.store()).name(), shard.fromKey(), shard.toKey(), shard.bornVersion());
+    }
+
+    boolean isIn(Layout layout) {
+      return id < layout.shards().size() && equals(of(layout, id));
+    }
+  }
+
+  static Provenance of(Layout layout, int shard, String node, History history) {
+    return new Provenance(Identity.of(layout, shard), history.name(), layout.shard(shard).isMirror(node));
+  }
+
+  /**
+   * Whether a folder holds anything of a branch that a history has left behind.
+   *
+   * @param noted null if the folder is from an earlier release, or its note is damaged
+   */
+  static boolean isLeftBehind(@Nullable Provenance noted, int shard, long lastCommit, Layout layout, History history) {
+    return history.skipped(lastCommit) || isOfAnotherShard(noted, shard, lastCommit, layout, history);
+  }
+
+  /** Whether not even its first commits are the shard's. */
+  static boolean isOfAnotherShard(@Nullable Provenance noted, int shard, long lastCommit, Layout layout, History history) {
+    if (noted == null) {
+      return history.eras().stream().anyMatch(era -> era.isForced() && lastCommit < era.first() && shard >= era.shards());
+    }
+    boolean related = noted.history == history.name() || history.ancestry().replaced().contains(noted.history);
+    return !noted.shard.isIn(layout) || (!related && lastCommit >= history.ancestry().firstVersion());
+  }
+
+  void encode(Encoder out) {
+    out.number(shard.id).string(shard.store).number(shard.fromKey).number(shard.toKey).number(shard.bornVersion).number(history).bool(mirror);
+  }
+
+  static Provenance decode(Decoder in) {
+    return new Provenance(new Identity(in.natural(), in.string(), in.number(), in.number(), in.number()), in.number(), in.bool());
+  }
+}

@@ -1,0 +1,97 @@
+package dev.hindsight.replica;
+
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.nio.file.Files;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+import dev.hindsight.core.SealedFile;
+import dev.hindsight.storage.ShardStore;
+
+/** A shard's folder that is not open. Reading it changes no file. Methods block. */
+record ShardFolder(Path path) {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardFolder.class);
+  private static final SealedFile PROVENANCE = new SealedFile("hindsight-provenance", 1);
+  private static final String PROVENANCE_NAME = "provenance";
+
+  /** Null if it has no intact note. */
+  @Nullable Provenance provenance() {
+    try {
+      return Provenance.decode(PROVENANCE.read(path.resolve(PROVENANCE_NAME)));
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  void note(Provenance provenance) throws IOException {
+    PROVENANCE.write(Folders.create(path).resolve(PROVENANCE_NAME), provenance::encode);
+  }
+
+  /** The version of its data without the log, or 0 if that is missing or damaged. */
+  long flushedVersion() {
+    try {
+      return ShardStore.durableVersionIn(DataFolders.currentIn(path));
+    } catch (IOException | HindsightException unreadable) {
+      LOG.debug("{} has no data to read: {}", path, unreadable.getMessage());
+      return 0;
+    }
+  }
+
+  void readLog(Consumer<LogEntry> reader) throws IOException {
+    LogParts.read(path.resolve(StagingLog.FOLDER), reader);
+  }
+
+  /** The last of which it has a readable trace. */
+  long lastCommit() {
+    AtomicLong last = new AtomicLong(flushedVersion());
+    try {
+      readLog(entry -> {
+        if (entry instanceof LogEntry.Applied(Commit commit)) {
+          last.accumulateAndGet(commit.link().version(), Math::max);
+        }
+      });
+    } catch (IOException | HindsightException unreadable) {
+      LOG.warn("The log in {} cannot be read: {}", path, unreadable.getMessage());
+    }
+    return last.get();
+  }
+
+  /**
+   * Makes another folder with the same data and some of the log. Its files are hard links, which is
+   * safe because none is ever written in place.
+   */
+  void copyTo(Path target, Predicate<LogEntry> wanted) throws IOException {
+    for (Path part : List.of(DataFolders.currentIn(path), path.resolve(SegmentShelf.FOLDER))) {
+      link(part, Folders.create(target).resolve(part.getFileName()));
+    }
+    List<LogParts.Encoded> entries = new ArrayList<>();
+    readLog(entry -> {
+      if (wanted.test(entry)) {
+        entries.add(new LogParts.Encoded(entry, entry.encode()));
+      }
+    });
+    try (LogParts log = new LogParts(target.resolve(StagingLog.FOLDER), _ -> {})) {
+      log.append(entries);
+    }
+  }
+
+  private static void link(Path from, Path to) throws IOException {
+    if (Files.isDirectory(from)) {
+      Folders.create(to);
+      for (Path child : Folders.list(from)) {
+        link(child, to.resolve(child.getFileName()));
+      }
+      Folders.sync(to);
+    } else if (Files.exists(from)) {
+      Files.createLink(to, from);
+    }
+  }
+}

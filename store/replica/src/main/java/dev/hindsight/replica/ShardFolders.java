@@ -1,0 +1,118 @@
+package dev.hindsight.replica;
+
+import java.util.concurrent.ConcurrentHashMap;
+import java.nio.file.Files;
+import dev.hindsight.core.Folders;
+import dev.hindsight.catalog.History;
+import java.io.IOException;
+import dev.hindsight.catalog.Layout;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.stream.Stream;
+
+/** The folders of a node's shards. Methods block; one thread at a time changes a shard's. */
+final class ShardFolders {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardFolders.class);
+  private static final String PREFIX = "shard-";
+  private static final String ASIDE = "aside";
+
+  /** What releases up to 0.3.0 rebuilt a ledger from. */
+  private static final List<String> OBSOLETE = List.of("dossier", "proofs", "homes", "keys", "layout");
+
+  private final Path root;
+
+  /** Of folders that are not open. A cold start asks again and again. */
+  private final Map<Integer, Long> lastCommits = new ConcurrentHashMap<>();
+
+  ShardFolders(Path root) {
+    this.root = root;
+  }
+
+  ShardFolder of(int shard) {
+    return new ShardFolder(root.resolve(PREFIX + shard));
+  }
+
+  boolean has(int shard) {
+    return Files.exists(of(shard).path());
+  }
+
+  List<Integer> ids() throws IOException {
+    return Folders.list(Folders.create(root)).stream()
+        .map(path -> String.valueOf(path.getFileName()))
+        .filter(name -> name.matches(PREFIX + "\\d{1,9}"))
+        .map(name -> Integer.valueOf(name.substring(PREFIX.length())))
+        .toList();
+  }
+
+  long lastCommit(int shard) {
+    return lastCommits.computeIfAbsent(shard, _ -> of(shard).lastCommit());
+  }
+
+  /** Hears that a folder has been written to. */
+  void changed(int shard) {
+    lastCommits.remove(shard);
+  }
+
+  /** See {@link Provenance#isLeftBehind}. Without a forced start, nothing is. */
+  boolean isLeftBehind(int shard, Layout layout, History history) throws IOException {
+    finishRewind(shard);
+    return has(shard)
+        && history.eras().stream().anyMatch(History.Era::isForced)
+        && Provenance.isLeftBehind(of(shard).provenance(), shard, lastCommit(shard), layout, history);
+  }
+
+  /**
+   * Sets aside a folder that was left behind. If the commits that a history lacks are only in its
+   * log, the next folder starts with the others, since every peer may have been left behind too.
+   */
+  void rewind(int shard, Layout layout, History history) throws IOException {
+    ShardFolder old = of(shard);
+    Folders.delete(rewound(shard));
+    if (!history.skipped(old.flushedVersion())
+        && !Provenance.isOfAnotherShard(old.provenance(), shard, lastCommit(shard), layout, history)) {
+      old.copyTo(rewound(shard), entry -> !(entry instanceof LogEntry.Applied(Commit commit) && history.skipped(commit.link().version())));
+    }
+    setAside(shard);
+    finishRewind(shard);
+  }
+
+  private Path rewound(int shard) {
+    return root.resolve("rewound-" + shard);
+  }
+
+  private void finishRewind(int shard) throws IOException {
+    if (!has(shard) && Files.exists(rewound(shard))) {
+      Files.move(rewound(shard), of(shard).path(), StandardCopyOption.ATOMIC_MOVE);
+      Folders.sync(root);
+      changed(shard);
+    }
+  }
+
+  void setAside(int shard) throws IOException {
+    Path aside = Folders.create(root.resolve(ASIDE));
+    Path target = Stream.iterate(1, number -> number + 1)
+        .map(number -> aside.resolve(PREFIX + shard + "." + number))
+        .filter(path -> !Files.exists(path)).findFirst().orElseThrow();
+    Files.move(of(shard).path(), target, StandardCopyOption.ATOMIC_MOVE);
+    changed(shard);
+    Folders.sync(aside);
+    Folders.sync(root);
+    LOG.warn("A folder of shard {} that the ledger has gone on without is kept in {}", shard, target);
+  }
+
+  void delete(int shard) throws IOException {
+    Folders.delete(rewound(shard));
+    Folders.delete(of(shard).path());
+    changed(shard);
+  }
+
+  void deleteObsoleteFiles() throws IOException {
+    for (String name : OBSOLETE) {
+      Folders.delete(root.resolve(name));
+    }
+  }
+}
