@@ -99,7 +99,7 @@ public final class TestFederation implements Network, AutoCloseable {
     merged = ShardStore.openResident(folder.resolve("merged"));
     AtomicInteger opened = new AtomicInteger();
     ShardViews views =
-        (shard, version, _) -> {
+        (shard, _, version, _) -> {
           boolean twin = !twins.isEmpty() && Integer.bitCount(opened.incrementAndGet()) % 2 == 0;
           return CompletableFuture.completedFuture(
               (twin ? twins : shards).get(shard).view(version));

@@ -116,7 +116,7 @@ final class CopyCatchUp {
         long last = position.lastCommit(each.getKey());
         if (last < through.lastCommit(each.getKey().id())) {
           if (each.getValue().isEmpty()) {
-            each.getValue().addAll(commitsAfter(each.getKey(), last));
+            each.getValue().addAll(commitsAfter(each.getKey(), through.history().name(), last));
           }
           next = Math.min(next, each.getValue().getFirst().link().version());
         }
@@ -137,10 +137,10 @@ final class CopyCatchUp {
     }
   }
 
-  private List<Commit> commitsAfter(Shard shard, long commit) throws IOException {
+  private List<Commit> commitsAfter(Shard shard, long history, long commit) throws IOException {
     for (int pull = 1; ; pull++) {
       try {
-        return replicas.commitsAfter(current(shard), commit);
+        return replicas.commitsAfter(current(shard), history, commit);
       } catch (HindsightException failure) {
         if (failure.code() != ErrorCode.NOT_READY || pull == PULLS) {
           throw current(shard).retired()

@@ -83,6 +83,7 @@ public final class ExtractService implements AutoCloseable {
   /** The job must be random. */
   static byte[] request(long job, Catalog catalog, Shard shard, CopyScope scope) {
     Encoder out = new Encoder().number(EXTRACT).fixed(job).number(shard.store()).number(shard.id());
+    out.number(catalog.history().name());
     return scope
         .encode(out.number(catalog.version()).number(catalog.lastCommit(shard.id())))
         .toBytes();
@@ -131,6 +132,7 @@ public final class ExtractService implements AutoCloseable {
   private byte[] extract(Job job, Decoder in) throws IOException {
     int store = in.below(Store.MAX_STORES);
     int shard = in.natural();
+    long history = in.number();
     long version = in.number();
     long lastCommit = in.number();
     CopyScope scope = CopyScope.decode(in);
@@ -143,7 +145,7 @@ public final class ExtractService implements AutoCloseable {
                 throw new HindsightException(ErrorCode.CANCELLED, "nobody waits for the extract");
               }
             });
-    try (ShardView view = Fiber.await(shards.open(shard, version, lastCommit))) {
+    try (ShardView view = Fiber.await(shards.open(shard, history, version, lastCommit))) {
       List<Path> files = view.extract(wanted, Files.createDirectories(folder)).stream().toList();
       return loans.lend(new Extracted(version, files), true).encode();
     }

@@ -76,13 +76,13 @@ final class ReplicaClient {
    * Some of the commits that follow one in a shard. It fails as {@code VERSION_GONE} if a replica
    * that has applied them no longer has them in its log, and no other has.
    */
-  List<Commit> commitsAfter(Shard shard, long commit) throws IOException {
+  List<Commit> commitsAfter(Shard shard, long history, long commit) throws IOException {
     return onSome(
         shard,
         node -> {
           long applied = new Decoder(ask(node, shard, new ReplicaRequest.Probe())).number();
           List<Commit> commits =
-              Commit.pulled(ask(node, shard, new ReplicaRequest.Pull(commit, List.of())));
+              Commit.pulled(ask(node, shard, new ReplicaRequest.Pull(history, commit, List.of())));
           if (commits.isEmpty()) {
             throw applied > commit
                 ? new HindsightException(

@@ -51,7 +51,8 @@ public record TermSizes(double subject, double object) {
             .limit(MOST_PREDICATES)
             .toList();
     Shard shard = any(catalog.layout().shardsOf(store));
-    Encoder request = new Encoder().number(REQUEST).number(shard.id()).number(catalog.version());
+    Encoder request = new Encoder().number(REQUEST).number(shard.id());
+    request.number(catalog.history().name()).number(catalog.version());
     request.number(catalog.lastCommit(shard.id())).list(predicates, Encoder::term);
     return network
         .call(any(shard.nodes()), Service.EXTRACT, request.toBytes(), ANSWER_MILLIS)
@@ -70,7 +71,8 @@ public record TermSizes(double subject, double object) {
 
   /** Answers the rest of a request. It blocks. */
   static byte[] answer(ShardViews shards, Decoder in) {
-    try (ShardView view = Fiber.await(shards.open(in.natural(), in.number(), in.number()))) {
+    try (ShardView view =
+        Fiber.await(shards.open(in.natural(), in.number(), in.number(), in.number()))) {
       Encoder out = new Encoder();
       for (Term predicate : in.list(Decoder::term)) {
         TermSizes sizes = sample(view, predicate);

@@ -18,9 +18,9 @@ final class CountedViews implements ShardViews {
   }
 
   @Override
-  public CompletableFuture<ShardView> open(int shard, long version, long lastCommit) {
+  public CompletableFuture<ShardView> open(int shard, long history, long version, long lastCommit) {
     opens.computeIfAbsent(shard, _ -> new LongAdder()).increment();
-    return views.open(shard, version, lastCommit);
+    return views.open(shard, history, version, lastCommit);
   }
 
   Map<Integer, Long> counts() {

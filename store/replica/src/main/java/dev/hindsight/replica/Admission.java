@@ -1,16 +1,18 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.ledger.Command;
-import java.util.concurrent.CompletableFuture;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Outages;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.catalog.Layout;
-import dev.hindsight.ledger.keeper.Notes;
-import org.jspecify.annotations.Nullable;
-import dev.hindsight.catalog.Outages;
+import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.keeper.Notes;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** What a copy of a shard needs before it opens its folder: the leave of the ledger and the keeper. */
+/**
+ * What a copy of a shard needs before it opens its folder: the leave of the ledger and the keeper.
+ */
 final class Admission {
   private Admission() {}
 
@@ -19,21 +21,31 @@ final class Admission {
    *
    * @param nonce random, and the same until a life has begun or this has failed as {@code CONFLICT}
    */
-  static CompletableFuture<Outcome.Incarnation> ask(Surroundings world, Layout layout, int shard, long nonce) {
+  static CompletableFuture<Outcome.Incarnation> ask(
+      Surroundings world, Layout layout, int shard, long nonce) {
     String store = layout.store(layout.shard(shard).store()).name();
-    return world.ledger().submit(new Command.Incarnate(shard, world.network().self(), nonce)).thenApply(outcome -> {
-      if (outcome instanceof Outcome.Refused refused) {
-        throw new HindsightException(refused.reason() == Outcome.Reason.STALE_HOLDERS ? ErrorCode.CONFLICT : ErrorCode.NOT_READY, refused.message());
-      }
-      Outcome.Incarnation granted = (Outcome.Incarnation) outcome;
-      String objection = layout.epoch() < granted.history().ancestry().firstVersion()
-          ? "its layout is from before a forced start"
-          : objection(world.notes().get(), store, granted.history().name());
-      if (!objection.isEmpty()) {
-        throw new HindsightException(ErrorCode.NOT_READY, objection);
-      }
-      return granted;
-    });
+    return world
+        .ledger()
+        .submit(new Command.Incarnate(shard, world.network().self(), nonce))
+        .thenApply(
+            outcome -> {
+              if (outcome instanceof Outcome.Refused refused) {
+                throw new HindsightException(
+                    refused.reason() == Outcome.Reason.STALE_HOLDERS
+                        ? ErrorCode.CONFLICT
+                        : ErrorCode.NOT_READY,
+                    refused.message());
+              }
+              Outcome.Incarnation granted = (Outcome.Incarnation) outcome;
+              String objection =
+                  layout.epoch() < granted.history().ancestry().firstVersion()
+                      ? "its layout is from before a forced start"
+                      : objection(world.notes().get(), store, granted.history().name());
+              if (!objection.isEmpty()) {
+                throw new HindsightException(ErrorCode.NOT_READY, objection);
+              }
+              return granted;
+            });
   }
 
   /** Why a node with these notes must not touch a store for a history, or nothing if it may. */

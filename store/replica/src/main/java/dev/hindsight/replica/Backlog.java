@@ -5,9 +5,7 @@ import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.writer.protocol.Timers;
 import dev.hindsight.writer.protocol.WritePart;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,7 +52,7 @@ final class Backlog {
     return newest > applied;
   }
 
-/** Lets the commits up to a version be applied. */
+  /** Lets the commits up to a version be applied. */
   void allow(long version) {
     allowed = Math.max(allowed, version);
   }
@@ -117,7 +115,9 @@ final class Backlog {
     return linksByPrevious.containsKey(applied);
   }
 
-  /** The commit that directly follows the last one applied, if it is allowed and all of it is here. */
+  /**
+   * The commit that directly follows the last one applied, if it is allowed and all of it is here.
+   */
   @Nullable Commit next() {
     Link link = linksByPrevious.get(applied);
     WritePart batch = link == null || link.version() > allowed ? null : batches.get(link.id());
@@ -147,8 +147,6 @@ final class Backlog {
     return found;
   }
 
-
-
   void applied(Link link) {
     applied = link.version();
     linksByPrevious.remove(link.previous());
@@ -164,9 +162,11 @@ final class Backlog {
     passed.clear();
   }
 
-/** The batches that can never commit. None, while one may be among the unapplied commits. */
+  /** The batches that can never commit. None, while one may be among the unapplied commits. */
   List<WriteId> orphans(ShardCommits state) {
-    return applied < state.lastCommit() ? List.of() : batches.keySet().stream().filter(state::isOrphan).toList();
+    return applied < state.lastCommit()
+        ? List.of()
+        : batches.keySet().stream().filter(state::isOrphan).toList();
   }
 
   void drop(WriteId id) {

@@ -1,16 +1,17 @@
 package dev.hindsight.replica;
 
-import java.util.ArrayList;
-import dev.hindsight.ledger.Command;
-import java.util.concurrent.CompletableFuture;
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.core.ErrorCode;
-import java.util.HashMap;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.Outcome;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.hindsight.ledger.Outcome;
-import static java.util.Objects.requireNonNull;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A node's {@linkplain Command.Barrier barriers}. One is out for a store at a time, and all who ask
@@ -41,18 +42,25 @@ final class Barriers {
   }
 
   private void send(int store, List<CompletableFuture<Boolean>> askers) {
-    ledger.submit(new Command.Barrier(store)).whenComplete((outcome, failure) -> {
-      List<CompletableFuture<Boolean>> next = takeWaiting(store);
-      if (!next.isEmpty()) {
-        send(store, next);
-      }
-      if (outcome instanceof Outcome.Done) {
-        askers.forEach(asker -> asker.complete(true));
-      } else {
-        HindsightException cause = new HindsightException(ErrorCode.NOT_READY, "its store may lack the ledger's last entries: " + (failure == null ? outcome : failure));
-        askers.forEach(asker -> asker.completeExceptionally(cause));
-      }
-    });
+    ledger
+        .submit(new Command.Barrier(store))
+        .whenComplete(
+            (outcome, failure) -> {
+              List<CompletableFuture<Boolean>> next = takeWaiting(store);
+              if (!next.isEmpty()) {
+                send(store, next);
+              }
+              if (outcome instanceof Outcome.Done) {
+                askers.forEach(asker -> asker.complete(true));
+              } else {
+                HindsightException cause =
+                    new HindsightException(
+                        ErrorCode.NOT_READY,
+                        "its store may lack the ledger's last entries: "
+                            + (failure == null ? outcome : failure));
+                askers.forEach(asker -> asker.completeExceptionally(cause));
+              }
+            });
   }
 
   private synchronized List<CompletableFuture<Boolean>> takeWaiting(int store) {

@@ -173,10 +173,10 @@ final class DataFolders implements AutoCloseable {
   }
 
   /** See {@link ShardDisk#copy}. */
-  void copy(PeerFiles peers, String node, int source, ReplicaRequest.Borrow request, KeptStates kept)
+  void copy(
+      PeerFiles peers, String node, int source, ReplicaRequest.Borrow request, KeptStates kept)
       throws IOException {
-    ShardOffer whole =
-        ShardOffer.decode(peers.ask(node, source, request));
+    ShardOffer whole = ShardOffer.decode(peers.ask(node, source, request));
     Loans.Offer offer = whole.loan();
     LOG.info(
         "shard {} copies shard {} at version {} from {}",

@@ -1,7 +1,7 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.core.Folders;
-import dev.hindsight.ledger.member.DiskPulse;
+import dev.hindsight.ledger.raft.DiskPulse;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;

@@ -1,23 +1,23 @@
 package dev.hindsight.replica;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Drops the staged batches that can never commit, once their store holds the entry that says so.
  * Until then a forced start may still undo that.
  *
- * <p>It makes room in a full {@link Backlog} by having the ledger abort the writes that have waited long
- * in it. Their gateways have mostly died, and the ledger's floor would pass them only after further
- * commits, which they keep out. A writer that is alive begins a new round. On the replica's thread.
+ * <p>It makes room in a full {@link Backlog} by having the ledger abort the writes that have waited
+ * long in it. Their gateways have mostly died, and the ledger's floor would pass them only after
+ * further commits, which they keep out. A writer that is alive begins a new round. On the replica's
+ * thread.
  */
 final class Evictions {
   private static final long PATIENCE_MILLIS = 5_000;
@@ -26,16 +26,20 @@ final class Evictions {
   private final Surroundings world;
   private final Backlog backlog;
   private final Serial serial;
-private final Supplier<CompletableFuture<Boolean>> barrier;
-private final Set<WriteId> condemned = new LinkedHashSet<>();
-private CompletableFuture<Void> sweeping = CompletableFuture.completedFuture(null);
+  private final Supplier<CompletableFuture<Boolean>> barrier;
+  private final Set<WriteId> condemned = new LinkedHashSet<>();
+  private CompletableFuture<Void> sweeping = CompletableFuture.completedFuture(null);
   private CompletableFuture<Void> round = CompletableFuture.completedFuture(null);
 
   /**
- * @param barrier gives true once the store holds all that was executed before the call
- */
-Evictions(Surroundings world, Backlog backlog, Serial serial, Supplier<CompletableFuture<Boolean>> barrier) {
-this.barrier = barrier;
+   * @param barrier gives true once the store holds all that was executed before the call
+   */
+  Evictions(
+      Surroundings world,
+      Backlog backlog,
+      Serial serial,
+      Supplier<CompletableFuture<Boolean>> barrier) {
+    this.barrier = barrier;
     this.world = world;
     this.backlog = backlog;
     this.serial = serial;
@@ -52,12 +56,18 @@ this.barrier = barrier;
   CompletableFuture<Void> sweep() {
     if (sweeping.isDone() && !condemned.isEmpty()) {
       List<WriteId> due = List.copyOf(condemned);
-      sweeping = barrier.get().exceptionally(_ -> false).thenAcceptAsync(passed -> {
-        if (passed) {
-          due.forEach(backlog::drop);
-          due.forEach(condemned::remove);
-        }
-      }, serial);
+      sweeping =
+          barrier
+              .get()
+              .exceptionally(_ -> false)
+              .thenAcceptAsync(
+                  passed -> {
+                    if (passed) {
+                      due.forEach(backlog::drop);
+                      due.forEach(condemned::remove);
+                    }
+                  },
+                  serial);
     }
     return sweeping;
   }
@@ -72,7 +82,9 @@ this.barrier = barrier;
           backlog.heldSince(world.timers().nowMillis() - PATIENCE_MILLIS, MOST_AT_ONCE);
       round =
           CompletableFuture.allOf(
-              Stream.concat(Stream.of(sweeping), old.stream().map(this::evict)).toArray(CompletableFuture<?>[]::new)).thenComposeAsync(_ -> sweep(), serial);
+                  Stream.concat(Stream.of(sweeping), old.stream().map(this::evict))
+                      .toArray(CompletableFuture<?>[]::new))
+              .thenComposeAsync(_ -> sweep(), serial);
     }
     return round;
   }

@@ -2,41 +2,33 @@ package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.History;
-import dev.hindsight.ledger.Outcome;
-
 import dev.hindsight.catalog.Layout;
-import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Outcome;
 import dev.hindsight.wire.Fiber;
-import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one shard running on this node. Its thread gets an incarnation, opens the folder, does
- * the periodic duties, and starts all over after damage or any other failure: a repair is a start.
+ * Keeps one shard running on this node. Its thread gets an incarnation, opens the folder, does the
+ * periodic duties, and starts all over after damage or any other failure: a repair is a start.
  * Without an incarnation it leaves the folder untouched.
  */
 final class HostedShard {
   private static final Logger LOG = LoggerFactory.getLogger(HostedShard.class);
   private static final long ROUND_MILLIS = 2_000;
   private static final long FIRST_JOIN_RETRY_MILLIS = 20;
-private static final long LAST_JOIN_RETRY_MILLIS = 400;
-private static final long FIRST_BACK_OFF_MILLIS = 50;
+  private static final long LAST_JOIN_RETRY_MILLIS = 400;
+  private static final long FIRST_BACK_OFF_MILLIS = 50;
   private static final long LAST_BACK_OFF_MILLIS = 5_000;
 
   /** One incarnation and its open folder. */
@@ -106,8 +98,6 @@ private static final long FIRST_BACK_OFF_MILLIS = 50;
         shard, state, current.disk().applied(), current.disk().store().diskBytes());
   }
 
-
-
   private void run() {
     long backOffMillis = 0;
     while (!completes(stopping, backOffMillis)) {
@@ -115,9 +105,9 @@ private static final long FIRST_BACK_OFF_MILLIS = 50;
       HindsightException cause;
       try {
         cause = live();
-        } catch (IOException | RuntimeException | Error failure) {
+      } catch (IOException | RuntimeException | Error failure) {
         cause = HindsightException.of(failure);
-      } 
+      }
       if (!stopping.isDone()) {
         trouble = "failed: " + cause.getMessage();
         LOG.warn("shard {} starts again: {}", shard, cause.getMessage(), cause.getCause());
@@ -129,7 +119,7 @@ private static final long FIRST_BACK_OFF_MILLIS = 50;
     stopped.complete(true);
   }
 
-/** Waits for an incarnation. It throws if the shard is stopped first. */
+  /** Waits for an incarnation. It throws if the shard is stopped first. */
   private Outcome.Incarnation join() {
     long nonce = new SecureRandom().nextLong();
     long restMillis = 0;
@@ -138,9 +128,9 @@ private static final long FIRST_BACK_OFF_MILLIS = 50;
         return unlessStopped(Admission.ask(world, layout(), shard, nonce));
       } catch (HindsightException refusal) {
         if (refusal.code() == ErrorCode.CONFLICT) {
-throw refusal;
-}
-trouble = "joining: " + refusal.getMessage();
+          throw refusal;
+        }
+        trouble = "joining: " + refusal.getMessage();
       }
       restMillis = Math.clamp(restMillis * 5 / 4, FIRST_JOIN_RETRY_MILLIS, LAST_JOIN_RETRY_MILLIS);
     }
@@ -183,9 +173,10 @@ trouble = "joining: " + refusal.getMessage();
     trouble = "opening";
     Layout known = layout();
     claimFolder(known, granted.history());
-    try (LocalShard disk = new LocalShard(folders.of(shard).path(), known.shard(shard), world.network())) {
+    try (LocalShard disk =
+        new LocalShard(folders.of(shard).path(), known.shard(shard), world.network())) {
       Replica replica = begin(new Replica(world, known, shard, disk, granted), disk);
-try {
+      try {
         // Replicas that start together would otherwise all call on the ledger at once.
         long wait = ThreadLocalRandom.current().nextLong(ROUND_MILLIS);
         for (; !completes(replica.ended(), wait); wait = ROUND_MILLIS) {
@@ -197,24 +188,24 @@ try {
         life = null;
         replica.stop(new HindsightException(ErrorCode.NOT_READY, "the replica is starting again"));
         replica.ended().join();
-}
-} finally {
-folders.changed(shard);
-}
-}
+      }
+    } finally {
+      folders.changed(shard);
+    }
+  }
 
-private synchronized Layout layout() {
-return layout;
-}
+  private synchronized Layout layout() {
+    return layout;
+  }
 
   private synchronized Replica begin(Replica replica, LocalShard disk) {
-disk.failure().thenAccept(replica::stop);
+    disk.failure().thenAccept(replica::stop);
     life = new Life(replica, disk);
     if (stopping.isDone()) {
       replica.stop(stopping.join());
     }
     replica.place(layout);
-replica.start();
+    replica.start();
     return replica;
   }
 

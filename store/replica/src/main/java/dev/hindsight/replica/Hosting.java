@@ -1,28 +1,20 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.ledger.keeper.Keeper;
-import dev.hindsight.ledger.keeper.Notes;
-import dev.hindsight.ledger.Roster;
-import dev.hindsight.ledger.keeper.Standing;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Roster;
+import dev.hindsight.ledger.keeper.Keeper;
+import dev.hindsight.ledger.keeper.Notes;
+import dev.hindsight.ledger.keeper.Standing;
 import dev.hindsight.wire.Fiber;
-import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,17 +32,16 @@ final class Hosting implements AutoCloseable {
 
   private final Surroundings world;
   private final ShardFolders folders;
-private final Keeper keeper;
-private final SplitParents parents;
+  private final Keeper keeper;
+  private final SplitParents parents;
 
-  
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   /** By shard id. Replaced, never changed, so that readers need no lock. */
   private volatile @Nullable HostedShard[] shards = new HostedShard[0];
 
   private volatile int[] ids = {};
-private volatile @Nullable Layout followed;
+  private volatile @Nullable Layout followed;
 
   Hosting(Surroundings world, ShardFolders folders, Keeper keeper) {
     this.world = world;
@@ -60,10 +51,10 @@ private volatile @Nullable Layout followed;
   }
 
   void start() {
-Thread.ofPlatform().daemon().name("layout-watch").start(this::run);
+    Thread.ofPlatform().daemon().name("layout-watch").start(this::run);
   }
 
-/** What it waits for, or nothing once all its shards serve and its keeper counts. */
+  /** What it waits for, or nothing once all its shards serve and its keeper counts. */
   String awaited() {
     Layout layout = followed;
     Notes notes = keeper.notes();
@@ -77,8 +68,10 @@ Thread.ofPlatform().daemon().name("layout-watch").start(this::run);
         awaited.add("shard %d (%s)".formatted(shard.id(), hosted.status().state()));
       }
     }
-    if (awaited.isEmpty() && notes.standing() != Standing.CURRENT
-        && Roster.of(layout, 0).keepers().values().stream().anyMatch(keepers -> keepers.contains(world.network().self()))) {
+    if (awaited.isEmpty()
+        && notes.standing() != Standing.CURRENT
+        && Roster.of(layout, 0).keepers().values().stream()
+            .anyMatch(keepers -> keepers.contains(world.network().self()))) {
       return "the ledger's log, which it keeps";
     }
     return String.join(", ", awaited);
@@ -95,12 +88,12 @@ Thread.ofPlatform().daemon().name("layout-watch").start(this::run);
   }
 
   /** Of the shards that it hosts, and perhaps of some that it has stopped. Not to be changed. */
-int[] ids() {
-return ids;
-}
+  int[] ids() {
+    return ids;
+  }
 
-Stream<HostedShard> all() {
-return Arrays.stream(ids).boxed().flatMap(id -> Stream.ofNullable(get(id)));
+  Stream<HostedShard> all() {
+    return Arrays.stream(ids).boxed().flatMap(id -> Stream.ofNullable(get(id)));
   }
 
   /** Keeps what running requests read at these versions for another minute. It does not block. */
@@ -129,7 +122,7 @@ return Arrays.stream(ids).boxed().flatMap(id -> Stream.ofNullable(get(id)));
         if (awaited().isEmpty()) {
           unlessClosed(folders::deleteObsoleteFiles);
         }
-} catch (HindsightException unreachable) {
+      } catch (HindsightException unreachable) {
         LOG.debug("no layout yet: {}", unreachable.getMessage());
       } catch (IOException | RuntimeException failure) {
         LOG.warn("a dropped shard's folder stays for now: {}", failure.toString());
@@ -147,14 +140,12 @@ return Arrays.stream(ids).boxed().flatMap(id -> Stream.ofNullable(get(id)));
         stop(old.id());
       }
     }
-@Nullable HostedShard[] next = Arrays.copyOf(shards, layout.shards().size());
+    @Nullable HostedShard[] next = Arrays.copyOf(shards, layout.shards().size());
     for (Shard shard : layout.shardsOn(world.network().self())) {
       HostedShard hosted = next[shard.id()];
       if (hosted != null) {
         hosted.place(layout);
-      } else if (!shard.retired()
-          || folders.has(shard.id())
-          || !hasHeirHere(layout, shard)) {
+      } else if (!shard.retired() || folders.has(shard.id()) || !hasHeirHere(layout, shard)) {
         hosted = new HostedShard(world, folders, layout, shard.id());
         hosted.start();
 
@@ -164,7 +155,7 @@ return Arrays.stream(ids).boxed().flatMap(id -> Stream.ofNullable(get(id)));
     shards = next;
 
     ids = IntStream.range(0, next.length).filter(id -> next[id] != null).toArray();
-followed = layout;
+    followed = layout;
   }
 
   private boolean hasHeirHere(Layout layout, Shard shard) {
@@ -179,7 +170,6 @@ followed = layout;
   private List<Shard> unwanted(Layout layout) {
     return layout.shards().stream()
         .filter(shard -> get(shard.id()) != null || folders.has(shard.id()))
-        
         .filter(shard -> !isHere(shard) || isPastGrace(layout, shard))
         .toList();
   }
@@ -235,7 +225,8 @@ followed = layout;
   /** Nothing is touched on the word of another history, or while its store is out of service. */
   private boolean mayTouch(Shard shard, Catalog catalog) {
     Provenance found = folders.of(shard.id()).provenance();
-    String store = found == null ? catalog.layout().store(shard.store()).name() : found.shard().store();
+    String store =
+        found == null ? catalog.layout().store(shard.store()).name() : found.shard().store();
     return Admission.objection(keeper.notes(), store, catalog.history().name()).isEmpty()
         && !catalog.outages().covers(shard.store());
   }
@@ -252,7 +243,9 @@ followed = layout;
     }
   }
 
-  /** Whether the shard's store holds all that led to a catalog, so that no forced start undoes it. */
+  /**
+   * Whether the shard's store holds all that led to a catalog, so that no forced start undoes it.
+   */
   private boolean isHeld(Shard shard, Catalog catalog) {
     try {
       Fiber.await(world.barriers().pass(shard.store()));
@@ -272,7 +265,7 @@ followed = layout;
     }
   }
 
-@Override
+  @Override
   public synchronized void close() {
     closed.complete(true);
     all().map(HostedShard::stop).toList().forEach(CompletableFuture::join);

@@ -6,9 +6,6 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.ledger.Outcome;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.ShardView;
@@ -26,7 +23,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -214,10 +210,8 @@ final class LocalShard implements ShardDisk, AutoCloseable {
         });
   }
 
-
-
   private void storeAndLog(Commit commit, Decoded decoded) {
-    
+
     try {
       store(commit, decoded);
       logDecision(commit.link().id(), new LogEntry.Applied(commit));
@@ -271,10 +265,6 @@ final class LocalShard implements ShardDisk, AutoCloseable {
         : sync();
   }
 
-
-
-
-
   @Override
   public CompletableFuture<List<Commit>> history(long afterVersion) {
     return log.history(afterVersion).whenComplete((_, cause) -> noteDamage(cause));
@@ -318,10 +308,6 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     return Blocking.call(threads, () -> readings.read(request));
   }
 
-
-
-
-
   /** Looks for damage, and deletes what is no longer needed. It blocks; one thread at a time. */
   void maintain(boolean caughtUp) throws IOException {
     try {
@@ -347,15 +333,14 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     }
   }
 
-private void trimLog() {
+  private void trimLog() {
     for (LogParts.Span span : Fiber.await(log.surplus())) {
-      if (span.newestVersion() <= store().durableVersion() || span.newestVersion() <= store().flush()) {
+      if (span.newestVersion() <= store().durableVersion()
+          || span.newestVersion() <= store().flush()) {
         Fiber.await(log.delete(span));
       }
     }
   }
-
-
 
   /** Flushes only if it must, so that a full disk can shed the files of failed loads. */
   private void flushLoads() {

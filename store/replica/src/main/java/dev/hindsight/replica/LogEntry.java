@@ -47,8 +47,9 @@ sealed interface LogEntry {
       case 2 -> new Dropped(WriteId.decode(in));
       // Earlier releases wrote these. What some have after the batch is of no more use.
       case 3, 5, 7 -> new Staged(WriteId.decode(in), WritePart.decodeAfterKey(in));
-      case 4, 6, 8 -> new Applied(new Commit(ReplicaRequest.decodeLink(in), WritePart.decodeAfterKey(in)));
-default -> throw Decoder.malformed("unknown kind of log record");
+      case 4, 6, 8 ->
+          new Applied(new Commit(ReplicaRequest.decodeLink(in), WritePart.decodeAfterKey(in)));
+      default -> throw Decoder.malformed("unknown kind of log record");
     };
   }
 }

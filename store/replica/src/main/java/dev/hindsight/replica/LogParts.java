@@ -1,12 +1,10 @@
 package dev.hindsight.replica;
 
-import java.nio.file.Files;
-
-import dev.hindsight.core.RecordFile;
-
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.RecordFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The files of a staging log, oldest first, and what each is needed for. For one thread. */
 final class LogParts implements AutoCloseable {
   static final RecordFile.Format FORMAT = new RecordFile.Format("hindsight staging log", 4);
-static final long KEPT_BYTES = 16 << 20;
+  static final long KEPT_BYTES = 16 << 20;
 
   private static final int PART_BYTES = 2 << 20;
   private static final int MAX_PARTS = 64;
@@ -30,7 +28,7 @@ static final long KEPT_BYTES = 16 << 20;
   record Encoded(LogEntry entry, byte[] payload) {}
 
   /** A file, and the last of the commits in it; 0 if it has none. */
-  record Span(long part,  long newestVersion) {}
+  record Span(long part, long newestVersion) {}
 
   private static final class Part {
     final long number;
@@ -68,7 +66,8 @@ static final long KEPT_BYTES = 16 << 20;
           lastNumber = Long.parseLong(name.substring(0, 12));
           Part part = new Part(lastNumber);
           RecordFile file =
-              RecordFile.replay(FORMAT, 
+              RecordFile.replay(
+                  FORMAT,
                   path,
                   (offset, payload) -> {
                     LogEntry entry = LogEntry.decode(payload);
@@ -92,7 +91,8 @@ static final long KEPT_BYTES = 16 << 20;
     if (target == null || target.file().length() >= PART_BYTES) {
       Part part = new Part(++lastNumber);
       target =
-          new Stored(part, RecordFile.create(FORMAT, folder.resolve("%012d.log".formatted(part.number))));
+          new Stored(
+              part, RecordFile.create(FORMAT, folder.resolve("%012d.log".formatted(part.number))));
       parts.put(part.number, target);
     }
     int offset = target.file().length();
@@ -143,7 +143,7 @@ static final long KEPT_BYTES = 16 << 20;
     }
   }
 
-/** Passes on every record of a log that is not open. It changes no file. */
+  /** Passes on every record of a log that is not open. It changes no file. */
   static void read(Path folder, Consumer<LogEntry> reader) throws IOException {
     if (Files.isDirectory(folder)) {
       new LogParts(folder, reader).close();
@@ -162,9 +162,7 @@ static final long KEPT_BYTES = 16 << 20;
         break;
       }
       bytes -= stored.file().length();
-      surplus.add(
-          new Span(
-              part.number,  part.newestVersion));
+      surplus.add(new Span(part.number, part.newestVersion));
     }
     return surplus;
   }

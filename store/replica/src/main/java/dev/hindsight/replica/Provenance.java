@@ -1,11 +1,11 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.core.Decoder;
-import dev.hindsight.core.Encoder;
 import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
-import org.jspecify.annotations.Nullable;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard's folder is of.
@@ -18,7 +18,12 @@ record Provenance(Identity shard, long history, boolean mirror) {
   record Identity(int id, String store, long fromKey, long toKey, long bornVersion) {
     static Identity of(Layout layout, int id) {
       Shard shard = layout.shard(id);
-      return new Identity(id, layout.store(shard.store()).name(), shard.fromKey(), shard.toKey(), shard.bornVersion());
+      return new Identity(
+          id,
+          layout.store(shard.store()).name(),
+          shard.fromKey(),
+          shard.toKey(),
+          shard.bornVersion());
     }
 
     boolean isIn(Layout layout) {
@@ -27,7 +32,8 @@ record Provenance(Identity shard, long history, boolean mirror) {
   }
 
   static Provenance of(Layout layout, int shard, String node, History history) {
-    return new Provenance(Identity.of(layout, shard), history.name(), layout.shard(shard).isMirror(node));
+    return new Provenance(
+        Identity.of(layout, shard), history.name(), layout.shard(shard).isMirror(node));
   }
 
   /**
@@ -35,24 +41,39 @@ record Provenance(Identity shard, long history, boolean mirror) {
    *
    * @param noted null if the folder is from an earlier release, or its note is damaged
    */
-  static boolean isLeftBehind(@Nullable Provenance noted, int shard, long lastCommit, Layout layout, History history) {
-    return history.skipped(lastCommit) || isOfAnotherShard(noted, shard, lastCommit, layout, history);
+  static boolean isLeftBehind(
+      @Nullable Provenance noted, int shard, long lastCommit, Layout layout, History history) {
+    return history.skipped(lastCommit)
+        || isOfAnotherShard(noted, shard, lastCommit, layout, history);
   }
 
   /** Whether not even its first commits are the shard's. */
-  static boolean isOfAnotherShard(@Nullable Provenance noted, int shard, long lastCommit, Layout layout, History history) {
+  static boolean isOfAnotherShard(
+      @Nullable Provenance noted, int shard, long lastCommit, Layout layout, History history) {
     if (noted == null) {
-      return history.eras().stream().anyMatch(era -> era.isForced() && lastCommit < era.first() && shard >= era.shards());
+      return history.eras().stream()
+          .anyMatch(era -> era.isForced() && lastCommit < era.first() && shard >= era.shards());
     }
-    boolean related = noted.history == history.name() || history.ancestry().replaced().contains(noted.history);
-    return !noted.shard.isIn(layout) || (!related && lastCommit >= history.ancestry().firstVersion());
+    boolean related =
+        noted.history == history.name() || history.ancestry().replaced().contains(noted.history);
+    return !noted.shard.isIn(layout)
+        || (!related && lastCommit >= history.ancestry().firstVersion());
   }
 
   void encode(Encoder out) {
-    out.number(shard.id).string(shard.store).number(shard.fromKey).number(shard.toKey).number(shard.bornVersion).number(history).bool(mirror);
+    out.number(shard.id)
+        .string(shard.store)
+        .number(shard.fromKey)
+        .number(shard.toKey)
+        .number(shard.bornVersion)
+        .number(history)
+        .bool(mirror);
   }
 
   static Provenance decode(Decoder in) {
-    return new Provenance(new Identity(in.natural(), in.string(), in.number(), in.number(), in.number()), in.number(), in.bool());
+    return new Provenance(
+        new Identity(in.natural(), in.string(), in.number(), in.number(), in.number()),
+        in.number(),
+        in.bool());
   }
 }

@@ -19,7 +19,8 @@ record Pulled(long applied, boolean mirror, List<Commit> commits, List<LogEntry.
   static final int FULL_BYTES = 1 << 20;
 
   byte[] encode() {
-    Encoder out = new Encoder().number(applied).bool(mirror).list(commits, (to, commit) -> commit.encode(to));
+    Encoder out =
+        new Encoder().number(applied).bool(mirror).list(commits, (to, commit) -> commit.encode(to));
     for (LogEntry.Staged entry : staged) {
       entry.id().encode(out);
       entry.batch().encode(out);

@@ -1,17 +1,16 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Ancestry;
-import dev.hindsight.ledger.keeper.Delivery;
-import dev.hindsight.catalog.Shard;
-import dev.hindsight.ledger.ShardCommits;
-
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Command.Holder;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.ledger.keeper.Delivery;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.util.Comparator;
 import java.util.List;
@@ -29,17 +28,16 @@ import java.util.function.Supplier;
  *    either --stop, damage, a newer incarnation, a fence, or another history--> ENDED
  * </pre>
  *
- * <p>It answers only its own history, and peers also while it catches up. A start or a repair makes a new object.
+ * <p>It answers only its own history, and peers also while it catches up. A start or a repair makes
+ * a new object.
  */
 final class Replica {
   enum State {
-    
     CATCHING_UP,
     SERVING,
     ENDED
   }
 
-  
   private static final long READER_WAIT_MILLIS = 5_000;
   private static final int MAX_READERS = 16_384;
 
@@ -47,7 +45,7 @@ final class Replica {
   private static final long REPORTED_EVERY_BYTES = 1 << 20;
 
   /** A commit goes unheard only if its delivery was lost, and no other has followed. */
-private static final int TICKS_PER_POLL = 5;
+  private static final int TICKS_PER_POLL = 5;
 
   private record Reader(long commit, long deadlineMillis, CompletableFuture<Void> caughtUp) {}
 
@@ -59,7 +57,7 @@ private static final int TICKS_PER_POLL = 5;
   private final Evictions evictions;
   private final ShardCatchUp catchUp;
   private final String store;
-private final boolean mirror;
+  private final boolean mirror;
   private final PriorityQueue<Reader> readers =
       new PriorityQueue<>(Comparator.comparingLong(Reader::commit));
   private final CompletableFuture<HindsightException> ended = new CompletableFuture<>();
@@ -68,23 +66,24 @@ private final boolean mirror;
   private final AtomicLong durable = new AtomicLong();
 
   private final long incarnation;
-private final long servesFrom;
-private final Ancestry ancestry;
-private long reportedBytes;
-private long reported = -1;
+  private final long servesFrom;
+  private final Ancestry ancestry;
+  private long reportedBytes;
+  private long reported = -1;
   private long ticks;
   private long appliedAtTick = -1;
   private boolean doubtedSinceTick;
   private boolean reporting;
   private boolean syncing;
   private volatile State state = State.CATCHING_UP;
-private volatile boolean votes;
+  private volatile boolean votes;
 
   /** The last commit applied while serving, and otherwise -1. */
   private volatile long readable = -1;
 
   /** See {@link Admission} for the incarnation, and {@link Provenance} for the disk. */
-  Replica(Surroundings world, Layout layout, int shard, ShardDisk disk, Outcome.Incarnation granted) {
+  Replica(
+      Surroundings world, Layout layout, int shard, ShardDisk disk, Outcome.Incarnation granted) {
     this.world = world;
     this.shard = shard;
     this.disk = disk;
@@ -98,7 +97,8 @@ private volatile boolean votes;
     backlog = new Backlog(disk, world.timers());
     backlog.allow(mirror ? Long.MAX_VALUE : 0);
     evictions = new Evictions(world, backlog, serial, () -> passBarrier(placed.store()));
-    catchUp = new ShardCatchUp(world, layout, shard, history(), disk, backlog, serial, new Progress());
+    catchUp =
+        new ShardCatchUp(world, layout, shard, history(), disk, backlog, serial, new Progress());
   }
 
   private final class Progress implements ShardCatchUp.Listener {
@@ -123,18 +123,21 @@ private volatile boolean votes;
   }
 
   void start() {
-    whileAlive(() -> {
-      if (backlog.applied() > servesFrom) {
-        end(new HindsightException(ErrorCode.UNSUPPORTED,
-            "it holds commit %d, but the ledger's last is %d: its folder is of another cluster, or the ledger and its keepers have lost data"
-                .formatted(backlog.applied(), servesFrom)));
-        return;
-      }
-      backlog.heardOf(servesFrom);
-      publish();
-      catchUp.poll();
-      catchUp.advance(true);
-    });
+    whileAlive(
+        () -> {
+          if (backlog.applied() > servesFrom) {
+            end(
+                new HindsightException(
+                    ErrorCode.UNSUPPORTED,
+                    "it holds commit %d, but the ledger's last is %d: its folder is of another cluster, or the ledger and its keepers have lost data"
+                        .formatted(backlog.applied(), servesFrom)));
+            return;
+          }
+          backlog.heardOf(servesFrom);
+          publish();
+          catchUp.poll();
+          catchUp.advance(true);
+        });
   }
 
   long history() {
@@ -158,7 +161,8 @@ private volatile boolean votes;
   /** Fails as {@code NOT_READY} unless it {@link #answers} a history. */
   void require(long other) {
     if (!answers(other)) {
-      throw new HindsightException(ErrorCode.NOT_READY, describe() + " is of another history than the request");
+      throw new HindsightException(
+          ErrorCode.NOT_READY, describe() + " is of another history than the request");
     }
   }
 
@@ -166,7 +170,8 @@ private volatile boolean votes;
   void requireLendable(ReplicaRequest.Borrow request) {
     require(request.history());
     if (mirror && disk.applied() > request.held()) {
-      throw new HindsightException(ErrorCode.NOT_READY, describe() + " is a mirror, and ahead of its store");
+      throw new HindsightException(
+          ErrorCode.NOT_READY, describe() + " is a mirror, and ahead of its store");
     }
   }
 
@@ -175,7 +180,7 @@ private volatile boolean votes;
     return readable >= 0 && answers(history());
   }
 
-State state() {
+  State state() {
     return state;
   }
 
@@ -184,12 +189,18 @@ State state() {
     return ended;
   }
 
-  /** Only the history that gave an incarnation takes its report, so the barrier was not another's. */
+  /**
+   * Only the history that gave an incarnation takes its report, so the barrier was not another's.
+   */
   private CompletableFuture<Boolean> passBarrier(int storeId) {
-    return world.barriers().pass(storeId).thenCompose(_ -> submitApplied(0)).thenApply(outcome -> outcome instanceof Outcome.Done && state != State.ENDED);
+    return world
+        .barriers()
+        .pass(storeId)
+        .thenCompose(_ -> submitApplied(0))
+        .thenApply(outcome -> outcome instanceof Outcome.Done && state != State.ENDED);
   }
 
-private CompletableFuture<Outcome> submitApplied(long version) {
+  private CompletableFuture<Outcome> submitApplied(long version) {
     return world
         .ledger()
         .submit(
@@ -207,10 +218,10 @@ private CompletableFuture<Outcome> submitApplied(long version) {
       readable = backlog.applied();
       while (!readers.isEmpty() && readers.element().commit() <= backlog.applied()) {
         readers.remove().caughtUp().complete(null);
-}
-if (catchUp.carriedBytes() - reportedBytes >= REPORTED_EVERY_BYTES) {
-report();
-}
+      }
+      if (catchUp.carriedBytes() - reportedBytes >= REPORTED_EVERY_BYTES) {
+        report();
+      }
     }
   }
 
@@ -221,10 +232,6 @@ report();
       report();
     }
   }
-
-
-
-
 
   /** Whether a query that needs this commit can be answered now. It takes no lock. */
   boolean hasApplied(long commit) {
@@ -246,7 +253,7 @@ report();
     return caughtUp;
   }
 
-  private void await(long commit,  CompletableFuture<Void> caughtUp) {
+  private void await(long commit, CompletableFuture<Void> caughtUp) {
     if (state != State.SERVING || readers.size() >= MAX_READERS) {
       caughtUp.completeExceptionally(notReady());
     } else if (backlog.applied() >= commit) {
@@ -270,7 +277,8 @@ report();
   /** Gives the incarnation, once the batch is durable. */
   CompletableFuture<Long> stage(ReplicaRequest.Stage request) {
     require(request.history());
-return after(0,
+    return after(
+        0,
         () -> {
           CompletableFuture<Void> room = evictions.makeRoom();
           return room.isDone() ? hold(request) : room.thenComposeAsync(_ -> hold(request), serial);
@@ -295,15 +303,14 @@ return after(0,
   /** Gives the incarnation, once this commit is applied and that is durable. */
   CompletableFuture<Long> confirm(ReplicaRequest.Confirm request) {
     require(request.history());
-return confirm(request.version());
-}
+    return confirm(request.version());
+  }
 
-private CompletableFuture<Long> confirm(long commit) {
+  private CompletableFuture<Long> confirm(long commit) {
     return after(
         commit,
         () -> {
-          if (state != State.SERVING
-              ) {
+          if (state != State.SERVING) {
             throw notReady();
           }
           return commit <= durable.get() ? CompletableFuture.completedFuture(null) : sync();
@@ -320,9 +327,13 @@ private CompletableFuture<Long> confirm(long commit) {
     whileAlive(() -> catchUp.take(items));
   }
 
-  /** Gives whether it has applied and synced a commit. Nobody waits for a follower, so that says no. */
+  /**
+   * Gives whether it has applied and synced a commit. Nobody waits for a follower, so that says no.
+   */
   CompletableFuture<Boolean> secure(long commit) {
-    return votes ? confirm(commit).handle((_, failure) -> failure == null) : CompletableFuture.completedFuture(false);
+    return votes
+        ? confirm(commit).handle((_, failure) -> failure == null)
+        : CompletableFuture.completedFuture(false);
   }
 
   void discard(ReplicaRequest.Discard request) {
@@ -330,7 +341,7 @@ private CompletableFuture<Long> confirm(long commit) {
     whileAlive(
         () -> {
           evictions.condemn(request.id());
-// The write may have been refused because this incarnation is over: a report finds out.
+          // The write may have been refused because this incarnation is over: a report finds out.
           reported = -1;
           if (state == State.SERVING && !doubtedSinceTick) {
             doubtedSinceTick = true;
@@ -340,7 +351,7 @@ private CompletableFuture<Long> confirm(long commit) {
   }
 
   CompletableFuture<Pulled> pull(ReplicaRequest.Pull pull) {
-require(pull.history());
+    require(pull.history());
     return CompletableFuture.supplyAsync(
             () -> {
               if (state == State.ENDED) {
@@ -355,7 +366,8 @@ require(pull.history());
                     ? CompletableFuture.completedFuture(known)
                     : disk.history(pull.afterVersion())
                         .thenApply(
-                            commits -> new Pulled(known.applied(), mirror, commits, known.staged())));
+                            commits ->
+                                new Pulled(known.applied(), mirror, commits, known.staged())));
   }
 
   void place(Layout layout) {
@@ -364,7 +376,9 @@ require(pull.history());
           Shard placed = layout.shard(shard);
           String self = world.network().self();
           if (placed.nodes().contains(self) && placed.isMirror(self) != mirror) {
-            end(new HindsightException(ErrorCode.NOT_READY, "it has become, or ceased to be, a mirror"));
+            end(
+                new HindsightException(
+                    ErrorCode.NOT_READY, "it has become, or ceased to be, a mirror"));
             return;
           }
           votes = placed.voters().contains(self);
@@ -381,12 +395,12 @@ require(pull.history());
           failReaders(reader -> reader.deadlineMillis() <= now);
           doubtedSinceTick = false;
           if (answers(history())) {
-publish();
-evictions.sweep();
-boolean stalled = appliedAtTick == backlog.applied() && backlog.holdsBatches();
+            publish();
+            evictions.sweep();
+            boolean stalled = appliedAtTick == backlog.applied() && backlog.holdsBatches();
             appliedAtTick = backlog.applied();
             report();
-            if (stalled  || ticks++ % TICKS_PER_POLL == 0) {
+            if (stalled || ticks++ % TICKS_PER_POLL == 0) {
               catchUp.poll();
             }
           }
@@ -410,7 +424,7 @@ boolean stalled = appliedAtTick == backlog.applied() && backlog.holdsBatches();
             end(new HindsightException(ErrorCode.NOT_READY, refused.message()));
           }
         },
-_ -> reporting = false);
+        _ -> reporting = false);
   }
 
   /** Ends this incarnation. Readers are turned away from this call on. */

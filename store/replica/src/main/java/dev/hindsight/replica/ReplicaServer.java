@@ -1,23 +1,14 @@
 package dev.hindsight.replica;
 
-import java.util.Arrays;
-import dev.hindsight.ledger.keeper.Delivery;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import dev.hindsight.ledger.keeper.Keeper;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.hindsight.ledger.keeper.Replicas;
-import java.security.SecureRandom;
-import java.util.TreeMap;
-
-import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.keeper.Delivery;
+import dev.hindsight.ledger.keeper.Keeper;
+import dev.hindsight.ledger.keeper.Replicas;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.storage.ShardViews;
 import dev.hindsight.wire.Network;
@@ -25,17 +16,27 @@ import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.Timers;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
-/** Hosts whichever shards the ledger's layout gives this node, as a voter or a follower,
- and runs the node's {@link Keeper}. */
+/**
+ * Hosts whichever shards the ledger's layout gives this node, as a voter or a follower, and runs
+ * the node's {@link Keeper}.
+ */
 public final class ReplicaServer implements ShardViews, Replicas, AutoCloseable {
 
   static final String KEEPER_FOLDER = "keeper";
-private static final Executor ASIDE = task -> Thread.ofPlatform().daemon().name("replica-reader").start(task);
-private static final byte[] NOTHING = {};
+  private static final Executor ASIDE =
+      task -> Thread.ofPlatform().daemon().name("replica-reader").start(task);
+  private static final byte[] NOTHING = {};
   private static final CompletableFuture<byte[]> NO_REPLY =
       CompletableFuture.completedFuture(NOTHING);
 
@@ -44,14 +45,25 @@ private static final byte[] NOTHING = {};
   private final DiskWatch watch;
 
   private final ShardFolders folders;
-  private final ExecutorService keeperDisk = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("keeper").factory());
+  private final ExecutorService keeperDisk =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("keeper").factory());
   private final Keeper keeper;
 
   private ReplicaServer(Path folder, Network network, LedgerClient ledger, List<String> members) {
     self = network.self();
     folders = new ShardFolders(folder);
-    keeper = new Keeper(folder.resolve(KEEPER_FOLDER), network, members, this, keeperDisk, new SecureRandom(), Keeper.USUAL_LOG_BYTES);
-    hosting = new Hosting(new Surroundings(network, ledger, Timers.SYSTEM, keeper::notes), folders, keeper);
+    keeper =
+        new Keeper(
+            folder.resolve(KEEPER_FOLDER),
+            network,
+            members,
+            this,
+            keeperDisk,
+            new SecureRandom(),
+            Keeper.USUAL_LOG_BYTES);
+    hosting =
+        new Hosting(
+            new Surroundings(network, ledger, Timers.SYSTEM, keeper::notes), folders, keeper);
     watch = new DiskWatch(folder);
   }
 
@@ -61,7 +73,8 @@ private static final byte[] NOTHING = {};
    * @param folder gets the folder {@code keeper}, and a folder {@code shard-N} for each shard
    * @param members the ledger's
    */
-  public static ReplicaServer start(Path folder, Network network, LedgerClient ledger, List<String> members) {
+  public static ReplicaServer start(
+      Path folder, Network network, LedgerClient ledger, List<String> members) {
     ReplicaServer server = new ReplicaServer(folder, network, ledger, members);
     network.serve(Service.REPLICA, server::handle);
     network.serve(Service.KEEPER, server.keeper);
@@ -100,19 +113,21 @@ private static final byte[] NOTHING = {};
 
   @Override
   public CompletableFuture<Map<Integer, Long>> applied() {
-    return Blocking.call(ASIDE, () -> {
-      Map<Integer, Long> applied = new TreeMap<>();
-      for (int shard : folders.ids()) {
-        HostedShard.Life life = findLife(shard);
-        applied.put(shard, life == null ? folders.lastCommit(shard) : life.disk().applied());
-      }
-      return applied;
-    });
+    return Blocking.call(
+        ASIDE,
+        () -> {
+          Map<Integer, Long> applied = new TreeMap<>();
+          for (int shard : folders.ids()) {
+            HostedShard.Life life = findLife(shard);
+            applied.put(shard, life == null ? folders.lastCommit(shard) : life.disk().applied());
+          }
+          return applied;
+        });
   }
 
-/** False while the disk is full, failing or frozen. */
+  /** False while the disk is full, failing or frozen. */
   @Override
-public boolean diskTakesWrites() {
+  public boolean diskTakesWrites() {
     return watch.takesWrites();
   }
 
@@ -121,9 +136,10 @@ public boolean diskTakesWrites() {
   }
 
   @Override
-  public CompletableFuture<ShardView> open(int shard, long version, long lastCommit) {
+  public CompletableFuture<ShardView> open(int shard, long history, long version, long lastCommit) {
     try {
       HostedShard.Life life = lifeOf(shard);
+      life.replica().require(history);
       long applied = life.disk().applied();
       if (applied > lastCommit && applied <= version) {
         throw new HindsightException(
@@ -155,7 +171,7 @@ public boolean diskTakesWrites() {
     }
   }
 
-private HostedShard.@Nullable Life findLife(int shard) {
+  private HostedShard.@Nullable Life findLife(int shard) {
     HostedShard hosted = hosting.get(shard);
     return hosted == null ? null : hosted.life();
   }
@@ -169,8 +185,10 @@ private HostedShard.@Nullable Life findLife(int shard) {
     HostedShard.Life life = findLife(shard);
     if (life == null) {
       HostedShard hosted = hosting.get(shard);
-      throw new HindsightException(ErrorCode.NOT_READY,
-          "shard %d is not open on %s%s".formatted(shard, self, hosted == null ? "" : " (" + hosted.status().state() + ")"));
+      throw new HindsightException(
+          ErrorCode.NOT_READY,
+          "shard %d is not open on %s%s"
+              .formatted(shard, self, hosted == null ? "" : " (" + hosted.status().state() + ")"));
     }
     return life;
   }
@@ -180,18 +198,26 @@ private HostedShard.@Nullable Life findLife(int shard) {
     int shard = in.natural();
     ReplicaRequest request = ReplicaRequest.decode(in);
     return switch (request) {
-case ReplicaRequest.KeepVersions(List<Long> versions) -> {
+      case ReplicaRequest.KeepVersions(List<Long> versions) -> {
         hosting.keep(versions);
         yield NO_REPLY;
       }
       case ReplicaRequest.Count count ->
-          open(shard, count.version(), count.lastCommit())
+          open(shard, count.history(), count.version(), count.lastCommit())
               .thenCompose(view -> Blocking.call(ASIDE, () -> count(view, count.predicates())));
       case ReplicaRequest.Probe _ -> {
         Replica replica = lifeOf(shard).replica();
-        yield replica.probe().thenApply(applied -> new Encoder(32).number(applied).bool(diskTakesWrites()).number(replica.history()).toBytes());
+        yield replica
+            .probe()
+            .thenApply(
+                applied ->
+                    new Encoder(32)
+                        .number(applied)
+                        .bool(diskTakesWrites())
+                        .number(replica.history())
+                        .toBytes());
       }
-default -> handle(lifeOf(shard), request);
+      default -> handle(lifeOf(shard), request);
     };
   }
 
@@ -222,18 +248,22 @@ default -> handle(lifeOf(shard), request);
       case ReplicaRequest.ReadSegment read -> disk.read(read);
       case ReplicaRequest.Borrow borrow -> {
         life.replica().requireLendable(borrow);
-        yield life.replica().awaitApplied(borrow.leastVersion()).handle((_, _) -> borrow).thenCompose(disk::lend)
-            .thenApply(offer -> {
-              life.replica().requireLendable(borrow);
-              return offer;
-            });
+        yield life.replica()
+            .awaitApplied(borrow.leastVersion())
+            .handle((_, _) -> borrow)
+            .thenCompose(disk::lend)
+            .thenApply(
+                offer -> {
+                  life.replica().requireLendable(borrow);
+                  return offer;
+                });
       }
       case ReplicaRequest.ReadCheckpoint read -> disk.read(read);
       case ReplicaRequest.ReadKept read -> {
         life.replica().require(read.history());
         yield life.replica().awaitApplied(read.lastCommit()).thenCompose(_ -> disk.read(read));
       }
-default -> handle(life.replica(), request);
+      default -> handle(life.replica(), request);
     };
   }
 
@@ -253,7 +283,7 @@ default -> handle(life.replica(), request);
         return replica.pull(pull).thenApply(Pulled::encode);
       }
       case ReplicaRequest.Discard discard -> replica.discard(discard);
-default -> throw new IllegalArgumentException("a request for files: " + request);
+      default -> throw new IllegalArgumentException("a request for files: " + request);
     }
     return NO_REPLY;
   }
@@ -265,11 +295,11 @@ default -> throw new IllegalArgumentException("a request for files: " + request)
   /** Stops every shard, and waits until its folder is closed. */
   @Override
   public synchronized void close() {
-watch.close();
-hosting.close();
-if (!keeperDisk.isShutdown()) {
-keeper.close();
-keeperDisk.close();
-}
+    watch.close();
+    hosting.close();
+    if (!keeperDisk.isShutdown()) {
+      keeper.close();
+      keeperDisk.close();
+    }
   }
 }

@@ -1,13 +1,12 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.ledger.keeper.Delivery;
-import dev.hindsight.catalog.WriteId;
-
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.ledger.keeper.Delivery;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.ShardBatch;
@@ -30,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * <p>Commits normally come as deliveries, in order, so a gap among those is fetched at once. Unless
  * it is a mirror, it applies only what the store is known to hold. Every method runs on the
  * replica's {@link Serial}.
-*/
+ */
 final class ShardCatchUp {
   private static final Logger LOG = LoggerFactory.getLogger(ShardCatchUp.class);
 
@@ -50,7 +49,7 @@ final class ShardCatchUp {
   /** What the ledger counts for a write beyond its bytes. */
   private static final int CARRIED_OVERHEAD_BYTES = 128;
 
-private static final long LAST_RETRY_MILLIS = 500;
+  private static final long LAST_RETRY_MILLIS = 500;
   private static final long PULL_MILLIS = 5_000;
 
   /** The member that is asked may itself be a moment behind the reader who is waiting. */
@@ -61,7 +60,7 @@ private static final long LAST_RETRY_MILLIS = 500;
   private final Backlog backlog;
   private final Serial serial;
   private final Listener listener;
-private final long history;
+  private final long history;
   private final int shardId;
   private final Set<String> pulling = new HashSet<>();
   private Layout layout;
@@ -71,8 +70,8 @@ private final long history;
   private long truncatedThrough;
   private long forgottenAfter = -1;
   private long retryMillis = FIRST_RETRY_MILLIS;
-private long carriedBytes;
-private boolean askingLedger;
+  private long carriedBytes;
+  private boolean askingLedger;
   private boolean diskBusy;
   private boolean resting;
   private boolean retryDue;
@@ -81,7 +80,9 @@ private boolean askingLedger;
   ShardCatchUp(
       Surroundings world,
       Layout layout,
-      int shardId, long history, ShardDisk disk,
+      int shardId,
+      long history,
+      ShardDisk disk,
       Backlog backlog,
       Serial serial,
       Listener listener) {
@@ -92,9 +93,8 @@ private boolean askingLedger;
     this.backlog = backlog;
     this.serial = serial;
     this.listener = listener;
-this.history = history;
+    this.history = history;
     place(layout);
-    
   }
 
   void place(Layout next) {
@@ -109,10 +109,10 @@ this.history = history;
     return peers;
   }
 
-/** The room that all the writes which it has heard of took in the ledger. */
-long carriedBytes() {
-return carriedBytes;
-}
+  /** The room that all the writes which it has heard of took in the ledger. */
+  long carriedBytes() {
+    return carriedBytes;
+  }
 
   void stop() {
     stopped = true;
@@ -139,10 +139,10 @@ return carriedBytes;
     }
   }
 
-/** Applies all that can be applied, and sees to it that the rest is fetched. */
+  /** Applies all that can be applied, and sees to it that the rest is fetched. */
   void advance(boolean urgent) {
-applyAll();
-if (!backlog.isBehind()) {
+    applyAll();
+    if (!backlog.isBehind()) {
       return;
     }
     if (urgent && mayWork()) {
@@ -151,17 +151,13 @@ if (!backlog.isBehind()) {
     retryLater();
   }
 
-
-
-
-
   private boolean mayWork() {
     return !diskBusy && !resting && !stopped;
   }
 
   private void progressed() {
     retryMillis = FIRST_RETRY_MILLIS;
-listener.progressed();
+    listener.progressed();
   }
 
   private void apply(Commit commit) {
@@ -182,8 +178,9 @@ listener.progressed();
   }
 
   private void copy(String node, int source, long leastVersion) {
-    ReplicaRequest.Borrow request = new ReplicaRequest.Borrow(history, leastVersion, backlog.allowed());
-await(disk.copy(node, source, request), () -> backlog.jump(disk.applied()), _ -> {});
+    ReplicaRequest.Borrow request =
+        new ReplicaRequest.Borrow(history, leastVersion, backlog.allowed());
+    await(disk.copy(node, source, request), () -> backlog.jump(disk.applied()), _ -> {});
   }
 
   private void await(
@@ -248,7 +245,7 @@ await(disk.copy(node, source, request), () -> backlog.jump(disk.applied()), _ ->
   }
 
   /** Finds commits whose deliveries were lost, and batches that can never commit. */
-void poll() {
+  void poll() {
     askLedger(0, false);
   }
 
@@ -270,14 +267,20 @@ void poll() {
           truncatedThrough = Math.max(truncatedThrough, state.truncatedThrough());
           backlog.heardOf(state.lastCommit());
           backlog.allow(state.held());
-          state.links().forEach(link -> backlog.learn(link, batchIn(state.carried().get(link.id()))));
-          advance(urgent && (truncated || (!knewNext && backlog.knowsNextLink()) || backlog.next() != null));
+          state
+              .links()
+              .forEach(link -> backlog.learn(link, batchIn(state.carried().get(link.id()))));
+          advance(
+              urgent
+                  && (truncated
+                      || (!knewNext && backlog.knowsNextLink())
+                      || backlog.next() != null));
           backlog.orphans(state).forEach(listener::orphaned);
         },
-_ -> askingLedger &= !urgent);
+        _ -> askingLedger &= !urgent);
   }
 
-private @Nullable WritePart batchIn(byte @Nullable [] carried) {
+  private @Nullable WritePart batchIn(byte @Nullable [] carried) {
     if (carried == null) {
       return null;
     }
@@ -290,11 +293,11 @@ private @Nullable WritePart batchIn(byte @Nullable [] carried) {
   }
 
   private void askPeer() {
-    for (int tried = 0;  tried < peers.size(); tried++) {
+    for (int tried = 0; tried < peers.size(); tried++) {
       String peer = nextPeer();
       if (pulling.add(peer)) {
         long after = backlog.applied();
-            byte[] request = new ReplicaRequest.Pull(history, after, backlog.wanted()).encode(shardId);
+        byte[] request = new ReplicaRequest.Pull(history, after, backlog.wanted()).encode(shardId);
         serial.when(
             world
                 .network()
@@ -318,7 +321,7 @@ private @Nullable WritePart batchIn(byte @Nullable [] carried) {
       backlog.allow(answer.applied());
     }
     answer.commits().forEach(commit -> backlog.learn(commit.link(), commit.batch()));
-if (backlog.applied() == after) {
+    if (backlog.applied() == after) {
       answer.staged().forEach(staged -> backlog.hold(staged.id(), staged.batch()));
     }
     boolean helped = backlog.next() != null || backlog.applied() > after;
@@ -333,8 +336,6 @@ if (backlog.applied() == after) {
     }
     advance(helped);
   }
-
-
 
   /** Starts a shard that was split off: from its parent, here if possible, or from a peer. */
   private void inherit(Shard shard) {

@@ -1,8 +1,7 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.writer.protocol.ReplicaRequest;
-
 import dev.hindsight.catalog.WriteId;
+import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.WritePart;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +33,8 @@ interface ShardDisk {
   CompletableFuture<Void> sync();
 
   /**
-   * The same for a replica that has caught up.
-   * One that began empty first takes over the files of running loads from the peers.
+   * The same for a replica that has caught up. One that began empty first takes over the files of
+   * running loads from the peers.
    */
   CompletableFuture<Void> syncCaughtUp(List<String> peers);
 

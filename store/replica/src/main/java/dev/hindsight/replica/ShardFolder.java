@@ -1,20 +1,20 @@
 package dev.hindsight.replica;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
-import java.nio.file.Files;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.function.Predicate;
 import dev.hindsight.core.SealedFile;
 import dev.hindsight.storage.ShardStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A shard's folder that is not open. Reading it changes no file. Methods block. */
 record ShardFolder(Path path) {
@@ -53,11 +53,12 @@ record ShardFolder(Path path) {
   long lastCommit() {
     AtomicLong last = new AtomicLong(flushedVersion());
     try {
-      readLog(entry -> {
-        if (entry instanceof LogEntry.Applied(Commit commit)) {
-          last.accumulateAndGet(commit.link().version(), Math::max);
-        }
-      });
+      readLog(
+          entry -> {
+            if (entry instanceof LogEntry.Applied(Commit commit)) {
+              last.accumulateAndGet(commit.link().version(), Math::max);
+            }
+          });
     } catch (IOException | HindsightException unreadable) {
       LOG.warn("The log in {} cannot be read: {}", path, unreadable.getMessage());
     }
@@ -73,11 +74,12 @@ record ShardFolder(Path path) {
       link(part, Folders.create(target).resolve(part.getFileName()));
     }
     List<LogParts.Encoded> entries = new ArrayList<>();
-    readLog(entry -> {
-      if (wanted.test(entry)) {
-        entries.add(new LogParts.Encoded(entry, entry.encode()));
-      }
-    });
+    readLog(
+        entry -> {
+          if (wanted.test(entry)) {
+            entries.add(new LogParts.Encoded(entry, entry.encode()));
+          }
+        });
     try (LogParts log = new LogParts(target.resolve(StagingLog.FOLDER), _ -> {})) {
       log.append(entries);
     }

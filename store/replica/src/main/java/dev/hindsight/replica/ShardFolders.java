@@ -1,18 +1,18 @@
 package dev.hindsight.replica;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.nio.file.Files;
-import dev.hindsight.core.Folders;
 import dev.hindsight.catalog.History;
-import java.io.IOException;
 import dev.hindsight.catalog.Layout;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
+import dev.hindsight.core.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The folders of a node's shards. Methods block; one thread at a time changes a shard's. */
 final class ShardFolders {
@@ -21,7 +21,8 @@ final class ShardFolders {
   private static final String ASIDE = "aside";
 
   /** What releases up to 0.3.0 rebuilt a ledger from. */
-  private static final List<String> OBSOLETE = List.of("dossier", "proofs", "homes", "keys", "layout");
+  private static final List<String> OBSOLETE =
+      List.of("dossier", "proofs", "homes", "keys", "layout");
 
   private final Path root;
 
@@ -62,7 +63,8 @@ final class ShardFolders {
     finishRewind(shard);
     return has(shard)
         && history.eras().stream().anyMatch(History.Era::isForced)
-        && Provenance.isLeftBehind(of(shard).provenance(), shard, lastCommit(shard), layout, history);
+        && Provenance.isLeftBehind(
+            of(shard).provenance(), shard, lastCommit(shard), layout, history);
   }
 
   /**
@@ -73,8 +75,13 @@ final class ShardFolders {
     ShardFolder old = of(shard);
     Folders.delete(rewound(shard));
     if (!history.skipped(old.flushedVersion())
-        && !Provenance.isOfAnotherShard(old.provenance(), shard, lastCommit(shard), layout, history)) {
-      old.copyTo(rewound(shard), entry -> !(entry instanceof LogEntry.Applied(Commit commit) && history.skipped(commit.link().version())));
+        && !Provenance.isOfAnotherShard(
+            old.provenance(), shard, lastCommit(shard), layout, history)) {
+      old.copyTo(
+          rewound(shard),
+          entry ->
+              !(entry instanceof LogEntry.Applied(Commit commit)
+                  && history.skipped(commit.link().version())));
     }
     setAside(shard);
     finishRewind(shard);
@@ -94,14 +101,18 @@ final class ShardFolders {
 
   void setAside(int shard) throws IOException {
     Path aside = Folders.create(root.resolve(ASIDE));
-    Path target = Stream.iterate(1, number -> number + 1)
-        .map(number -> aside.resolve(PREFIX + shard + "." + number))
-        .filter(path -> !Files.exists(path)).findFirst().orElseThrow();
+    Path target =
+        Stream.iterate(1, number -> number + 1)
+            .map(number -> aside.resolve(PREFIX + shard + "." + number))
+            .filter(path -> !Files.exists(path))
+            .findFirst()
+            .orElseThrow();
     Files.move(of(shard).path(), target, StandardCopyOption.ATOMIC_MOVE);
     changed(shard);
     Folders.sync(aside);
     Folders.sync(root);
-    LOG.warn("A folder of shard {} that the ledger has gone on without is kept in {}", shard, target);
+    LOG.warn(
+        "A folder of shard {} that the ledger has gone on without is kept in {}", shard, target);
   }
 
   void delete(int shard) throws IOException {

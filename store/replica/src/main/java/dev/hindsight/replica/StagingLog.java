@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
  */
 final class StagingLog implements AutoCloseable {
   static final String FOLDER = "log";
-private static final long FULL_BYTES = 16 << 20;
+  private static final long FULL_BYTES = 16 << 20;
 
   private final LogParts parts;
   private final ExecutorService thread;
@@ -50,9 +50,9 @@ private static final long FULL_BYTES = 16 << 20;
     }
   }
 
-private synchronized CompletableFuture<Void> nextSync() {
-return nextSync;
-}
+  private synchronized CompletableFuture<Void> nextSync() {
+    return nextSync;
+  }
 
   /** Whether so much is unwritten that nothing should be added before a sync has succeeded. */
   synchronized boolean isFull() {
@@ -123,8 +123,6 @@ return nextSync;
           return chain.commits;
         });
   }
-
-
 
   private synchronized List<LogEntry> unwritten() {
     return buffer.stream().map(Encoded::entry).toList();

@@ -1,10 +1,8 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.core.Decoder;
-
-import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.Decoder;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -38,7 +36,7 @@ record Successors(Network network, Catalog catalog) {
     return serving.stream().filter(Fiber::await).count() >= shard.majority();
   }
 
-private boolean isOfThisHistory(byte[] reply) {
+  private boolean isOfThisHistory(byte[] reply) {
     Decoder in = new Decoder(reply);
     in.number();
     in.bool();

@@ -1,19 +1,25 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.wire.Network;
 import dev.hindsight.ledger.keeper.Notes;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
+import dev.hindsight.wire.Network;
 import dev.hindsight.writer.protocol.Timers;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The other nodes, the node's keeper and time, as a replica sees them. One serves a whole node.
  *
  * @param notes see {@link dev.hindsight.ledger.keeper.Keeper#notes}
  */
-record Surroundings(Network network, LedgerClient ledger, Timers timers, Supplier<@Nullable Notes> notes, Barriers barriers) {
-  Surroundings(Network network, LedgerClient ledger, Timers timers, Supplier<@Nullable Notes> notes) {
+record Surroundings(
+    Network network,
+    LedgerClient ledger,
+    Timers timers,
+    Supplier<@Nullable Notes> notes,
+    Barriers barriers) {
+  Surroundings(
+      Network network, LedgerClient ledger, Timers timers, Supplier<@Nullable Notes> notes) {
     this(network, ledger, timers, notes, new Barriers(ledger));
   }
 }

@@ -2,9 +2,9 @@
  * One node's copies of shards: staging, applying, catching up and repair. Start at {@link
  * dev.hindsight.replica.ReplicaServer}.
  *
- * <p>{@code Replica} and {@code ShardCatchUp} are the protocol and do no I/O of their own. They run one
- * task at a time, on whichever thread brought the event. {@code LocalShard} is their disk: a log
- * thread does the syncs, and pooled threads do the rest.
+ * <p>{@code Replica} and {@code ShardCatchUp} are the protocol and do no I/O of their own. They run
+ * one task at a time, on whichever thread brought the event. {@code LocalShard} is their disk: a
+ * log thread does the syncs, and pooled threads do the rest.
  *
  * <p>Invariants: commits apply in the ledger's order, with no gap. A replica acknowledges and
  * answers only after it has caught up to the start of its incarnation, but hands what it has to
@@ -26,7 +26,8 @@
  *       parent's files.
  *   <li>It is dropped from a shard: It deletes the shard's folder.
  *   <li>Its store is waived or fenced: It gets no incarnation, and does not open its folder.
- *   <li>It has commits that a forced start left behind: It sets the folder aside, and fills another.
+ *   <li>It has commits that a forced start left behind: It sets the folder aside, and fills
+ *       another.
  * </ul>
  *
  * <p>A query that needs a commit which the replica lacks waits up to 7 s while it is fetched.

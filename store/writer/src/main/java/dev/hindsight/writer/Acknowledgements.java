@@ -1,12 +1,9 @@
 package dev.hindsight.writer;
 
-import dev.hindsight.catalog.Catalog;
-
 import static dev.hindsight.writer.Committer.ANSWER_MILLIS;
 import static dev.hindsight.writer.Committer.PATIENCE_MILLIS;
 
-import dev.hindsight.catalog.Layout;
-import dev.hindsight.catalog.WriteId;
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
@@ -21,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Waits until a committed write, or a repeat of one, may be acknowledged. */
 record Acknowledgements(Network network, LedgerClient ledger, Timers timers, Laggards laggards) {
   private static final long LOAD_APPLYING_MILLIS = 300_000;
-private static final long RETRY_MILLIS = 100;
+  private static final long RETRY_MILLIS = 100;
 
   /**
    * The version of the write that had this idempotency key, if any, once that can be acknowledged.
@@ -40,13 +37,18 @@ private static final long RETRY_MILLIS = 100;
                   case Outcome.Refused(Outcome.Reason reason, String message)
                       when reason == Outcome.Reason.INVALID ->
                       throw new HindsightException(ErrorCode.BAD_REQUEST, message);
-                  case Outcome.Refused(Outcome.Reason reason, String message) when reason == Outcome.Reason.UNAVAILABLE -> {
-      if (timers.nowMillis() >= deadlineMillis) {
-        throw Committer.notApplied(new HindsightException(ErrorCode.STORE_UNREACHABLE, message));
-      }
-      yield CompletableFuture.completedFuture(idempotencyKey).thenComposeAsync(key -> recall(key, deadlineMillis), task -> timers.after(RETRY_MILLIS, task));
-    }
-default -> CompletableFuture.completedFuture(OptionalLong.empty());
+                  case Outcome.Refused(Outcome.Reason reason, String message)
+                      when reason == Outcome.Reason.UNAVAILABLE -> {
+                    if (timers.nowMillis() >= deadlineMillis) {
+                      throw Committer.notApplied(
+                          new HindsightException(ErrorCode.STORE_UNREACHABLE, message));
+                    }
+                    yield CompletableFuture.completedFuture(idempotencyKey)
+                        .thenComposeAsync(
+                            key -> recall(key, deadlineMillis),
+                            task -> timers.after(RETRY_MILLIS, task));
+                  }
+                  default -> CompletableFuture.completedFuture(OptionalLong.empty());
                 });
   }
 
@@ -57,11 +59,8 @@ default -> CompletableFuture.completedFuture(OptionalLong.empty());
   }
 
   CompletableFuture<Long> confirm(
-      long version,
-      
-      int[] shards,
-      @Nullable Catalog known,
-      long answerMillis) {
+      long version, int[] shards, @Nullable Catalog known, long answerMillis) {
+
     // A voter waits only some seconds for a commit, and may take longer to apply a load.
     long patienceMillis =
         answerMillis > ANSWER_MILLIS
@@ -69,7 +68,6 @@ default -> CompletableFuture.completedFuture(OptionalLong.empty());
             : PATIENCE_MILLIS;
     Majorities.Limits limits =
         new Majorities.Limits(timers.nowMillis() + patienceMillis, ANSWER_MILLIS);
-    return new Confirmation(network, ledger, timers, laggards, version, shards, limits)
-        .run(known);
+    return new Confirmation(network, ledger, timers, laggards, version, shards, limits).run(known);
   }
 }

@@ -1,12 +1,11 @@
 package dev.hindsight.writer;
 
-import dev.hindsight.catalog.Store;
-
 import static dev.hindsight.writer.Committer.ANSWER_MILLIS;
 import static dev.hindsight.writer.Committer.notApplied;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -15,7 +14,6 @@ import dev.hindsight.ledger.Command.Holder;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.NoMajority;
 import dev.hindsight.ledger.Outcome;
-import dev.hindsight.wire.Network;
 import dev.hindsight.writer.protocol.ShardBatch;
 import dev.hindsight.writer.protocol.Timers;
 import java.util.List;
@@ -36,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A write whose record carries all of it is not staged, and is confirmed only if the ledger's
  * leader could not see it delivered at once.
  *
-* <p>Each round has an id of its own, and the next begins only when the last one's id is certain
+ * <p>Each round has an id of its own, and the next begins only when the last one's id is certain
  * never to commit. So a write applies at most once. A load also outwaits a ledger that takes
  * nothing, and offers it the same commit again.
  */
@@ -49,7 +47,7 @@ final class Attempt {
       return catalog.layout().storesOf(command.record().shards());
     }
 
-void discard() {
+    void discard() {
       if (staging != null) {
         staging.discard();
       }
@@ -91,8 +89,6 @@ void discard() {
     lastOfferMillis = now + answerMillis - ANSWER_MILLIS;
   }
 
-
-
   private boolean isCancelled() {
     return write.cancelled().getAsBoolean();
   }
@@ -117,7 +113,7 @@ void discard() {
   }
 
   CompletableFuture<Long> start() {
-Catalog known = shared.catalogs.recent();
+    Catalog known = shared.catalogs.recent();
     if (known == null) {
       refresh();
     } else {
@@ -170,8 +166,10 @@ Catalog known = shared.catalogs.recent();
   }
 
   private void stage(SplitWrite split, WriteId id, Catalog catalog, List<ShardBatch> carried) {
-    Staging staging = new Staging(shared.network, timers, split, id, new Majorities.Limits(deadlineMillis, answerMillis));
-CompletableFuture<List<Holder>> staged = staging.start();
+    Staging staging =
+        new Staging(
+            shared.network, timers, split, id, new Majorities.Limits(deadlineMillis, answerMillis));
+    CompletableFuture<List<Holder>> staged = staging.start();
     if (carried.stream().anyMatch(part -> part.batch().hasFiles())) {
       CompletableFuture<?> expected = shared.copies.expect(carried);
       staged = staged.thenCompose(holders -> expected.thenApply(_ -> holders));
@@ -213,7 +211,8 @@ CompletableFuture<List<Holder>> staged = staging.start();
   }
 
   private void submit(Round round) {
-    ledger.submit(round.command)
+    ledger
+        .submit(round.command)
         .whenComplete(
             (outcome, failure) -> {
               if (failure == null) {
@@ -244,16 +243,18 @@ CompletableFuture<List<Holder>> staged = staging.start();
         .submit(new Command.Abort(round.command.record().id()))
         .whenComplete(
             (outcome, failure) -> {
-              if (outcome instanceof Outcome.Committed && round.command.stores(round.catalog.layout()) != round.writtenStores()) {
+              if (outcome instanceof Outcome.Committed
+                  && round.command.stores(round.catalog.layout()) != round.writtenStores()) {
                 awaitHolding(round, cause.getMessage());
-              } else if (outcome instanceof Outcome.Committed || isRefusal(outcome, Outcome.Reason.ABORTED)) {
+              } else if (outcome instanceof Outcome.Committed
+                  || isRefusal(outcome, Outcome.Reason.ABORTED)) {
                 conclude(round, outcome);
               } else if (isRefusal(outcome, Outcome.Reason.UNAVAILABLE)) {
                 HindsightException down = unavailable(round, ((Outcome.Refused) outcome).message());
                 if (!offersAgain(down, () -> settle(round, cause))) {
                   unknown(down.getMessage());
                 }
-} else if (failure == null
+              } else if (failure == null
                   || !offersAgain(reason(failure), () -> settle(round, cause))) {
                 unknown(cause.getMessage());
               }
@@ -266,9 +267,15 @@ CompletableFuture<List<Holder>> staged = staging.start();
 
   /** The ledger's words, and the write's stores if those name none of them. */
   private static HindsightException unavailable(Round round, String why) {
-    List<String> stores = Store.idsIn(round.writtenStores()).mapToObj(store -> "store " + round.catalog.layout().store(store).name()).toList();
-    boolean named = stores.isEmpty() || stores.stream().anyMatch(store -> why.contains(store + " "));
-    return new HindsightException(ErrorCode.STORE_UNREACHABLE, named ? why : why + " (the write is to " + String.join(", ", stores) + ")");
+    List<String> stores =
+        Store.idsIn(round.writtenStores())
+            .mapToObj(store -> "store " + round.catalog.layout().store(store).name())
+            .toList();
+    boolean named =
+        stores.isEmpty() || stores.stream().anyMatch(store -> why.contains(store + " "));
+    return new HindsightException(
+        ErrorCode.STORE_UNREACHABLE,
+        named ? why : why + " (the write is to " + String.join(", ", stores) + ")");
   }
 
   private static Throwable reason(Throwable failure) {
@@ -280,12 +287,16 @@ CompletableFuture<List<Holder>> staged = staging.start();
   private void conclude(Round round, Outcome outcome) {
     switch (outcome) {
       case Outcome.Delivered(long version) -> result.complete(version);
-      case Outcome.Committed commit -> endWith(shared.acknowledgements.confirm(commit.version(), round.command.record().shards(), round.catalog, answerMillis));
-case Outcome.Duplicate first -> {
+      case Outcome.Committed commit ->
+          endWith(
+              shared.acknowledgements.confirm(
+                  commit.version(), round.command.record().shards(), round.catalog, answerMillis));
+      case Outcome.Duplicate first -> {
         round.discard();
         endWith(shared.acknowledgements.confirm(first));
       }
-      case Outcome.Refused(Outcome.Reason reason, String message) when reason == Outcome.Reason.UNAVAILABLE -> {
+      case Outcome.Refused(Outcome.Reason reason, String message)
+          when reason == Outcome.Reason.UNAVAILABLE -> {
         HindsightException down = unavailable(round, message);
         if (isCancelled() || !offersAgain(down, () -> submit(round))) {
           round.discard();
@@ -306,8 +317,8 @@ case Outcome.Duplicate first -> {
   }
 
   /** It is in force, and only the answer to the same command can say that its stores hold it. */
-private void awaitHolding(Round round, String why) {
-if (timers.nowMillis() >= deadlineMillis || isCancelled()) {
+  private void awaitHolding(Round round, String why) {
+    if (timers.nowMillis() >= deadlineMillis || isCancelled()) {
       unknown(why);
       return;
     }
@@ -319,7 +330,8 @@ if (timers.nowMillis() >= deadlineMillis || isCancelled()) {
                 .whenComplete(
                     (outcome, _) -> {
                       if (outcome instanceof Outcome.Committed
-                          || outcome instanceof Outcome.Delivered || outcome instanceof Outcome.Duplicate) {
+                          || outcome instanceof Outcome.Delivered
+                          || outcome instanceof Outcome.Duplicate) {
                         conclude(round, outcome);
                       } else {
                         awaitHolding(round, why);
@@ -352,14 +364,12 @@ if (timers.nowMillis() >= deadlineMillis || isCancelled()) {
             (outcome, _) -> {
               if (outcome instanceof Outcome.Duplicate first) {
                 endWith(shared.acknowledgements.confirm(first));
-              
+
               } else {
                 giveUp(cause);
               }
             });
   }
-
-
 
   private void endWith(CompletableFuture<Long> confirmed) {
     confirmed.whenComplete(

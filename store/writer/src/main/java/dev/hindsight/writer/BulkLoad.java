@@ -130,8 +130,7 @@ public final class BulkLoad {
   public void insertKept(Shard shard, long version, Catalog now, Runnable check) {
     try {
       Path file = Files.createDirectories(folder).resolve("kept-" + shard.id());
-      new KeptReader(workshop.network(), shard, version, now, check)
-          .fetchInto(file);
+      new KeptReader(workshop.network(), shard, version, now, check).fetchInto(file);
       if (Files.size(file) == 0) {
         return;
       }

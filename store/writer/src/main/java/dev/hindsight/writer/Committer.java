@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 
 /**
  * Stages and commits writes. It does no I/O of its own, so a simulation can drive it.
@@ -32,12 +31,12 @@ public final class Committer {
   final Timers timers;
   final CopyHolders copies;
   final Laggards laggards = new Laggards();
-    final WritesInFlight admission = new WritesInFlight();
+  final WritesInFlight admission = new WritesInFlight();
   final KnownCatalog catalogs;
   final Acknowledgements acknowledgements;
-    private final long origin;
+  private final long origin;
   private final AtomicLong sequence = new AtomicLong();
-  
+
   /** The origin must be random. */
   public Committer(
       Network network, LedgerClient ledger, CopyHolders copies, Timers timers, long origin) {
@@ -46,16 +45,14 @@ public final class Committer {
     this.ledger = ledger;
     this.timers = timers;
     this.origin = origin;
-        catalogs = new KnownCatalog(ledger, timers);
+    catalogs = new KnownCatalog(ledger, timers);
     acknowledgements = new Acknowledgements(network, ledger, timers, laggards);
   }
-
-
 
   /** Commits a write whose batches fit in messages. See {@link Writer#write} for the outcomes. */
   public CompletableFuture<Long> commit(Write write) {
     return commit(write, _ -> {}, PATIENCE_MILLIS, ANSWER_MILLIS, Runnable::run);
-}
+  }
 
   /**
    * @param addition may add segments to the write, each time that it is split
@@ -71,12 +68,8 @@ public final class Committer {
       long answerMillis,
       Executor splitter) {
     return new Attempt(
-            this,
-            write,
-            addition,
-            patienceMillis,
-            Math.max(ANSWER_MILLIS, answerMillis),
-            splitter).start();
+            this, write, addition, patienceMillis, Math.max(ANSWER_MILLIS, answerMillis), splitter)
+        .start();
   }
 
   /** Commits a record that changes no data, with a load's patience. */

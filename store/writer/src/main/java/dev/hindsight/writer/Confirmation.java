@@ -1,9 +1,7 @@
 package dev.hindsight.writer;
 
 import dev.hindsight.catalog.Catalog;
-
 import dev.hindsight.catalog.Layout;
-import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
@@ -17,14 +15,14 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last step of a write that the ledger's leader has not seen to its end: a majority of each of its
- * shards applies and syncs it. A voter applies only what its store holds, so that proves both.
-*/
+ * The last step of a write that the ledger's leader has not seen to its end: a majority of each of
+ * its shards applies and syncs it. A voter applies only what its store holds, so that proves both.
+ */
 final class Confirmation {
   /** After this the other voters are asked too. One may first have to fetch earlier commits. */
-private static final long SPARE_MILLIS = 60;
+  private static final long SPARE_MILLIS = 60;
 
-private static final long RETRY_MILLIS = 100;
+  private static final long RETRY_MILLIS = 100;
 
   private final Network network;
   private final LedgerClient ledger;
@@ -41,7 +39,6 @@ private static final long RETRY_MILLIS = 100;
       Timers timers,
       Laggards laggards,
       long version,
-      
       int[] shards,
       Majorities.Limits limits) {
     this.network = network;
@@ -100,12 +97,15 @@ private static final long RETRY_MILLIS = 100;
       timers.after(RETRY_MILLIS, this::askCurrentVoters);
     } else {
       giveUp(HindsightException.of(failure).getMessage());
-}
-return null;
+    }
+    return null;
   }
 
-private void giveUp(String why) {
-    result.completeExceptionally(new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN,
-       "the write has version %d, but is not yet safe without the ledger: %s".formatted(version, why)));
+  private void giveUp(String why) {
+    result.completeExceptionally(
+        new HindsightException(
+            ErrorCode.WRITE_OUTCOME_UNKNOWN,
+            "the write has version %d, but is not yet safe without the ledger: %s"
+                .formatted(version, why)));
   }
 }

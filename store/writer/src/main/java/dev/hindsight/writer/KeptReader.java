@@ -1,9 +1,8 @@
 package dev.hindsight.writer;
 
-import dev.hindsight.catalog.Catalog;
-
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
@@ -43,7 +42,9 @@ record KeptReader(Network network, Shard shard, long version, Catalog now, Runna
       for (long page = 0; more; page++) {
         check.run();
         byte[] request =
-            new ReplicaRequest.ReadKept(now.history().name(), reading, page, version, now.lastCommit(shard.id())).encode(shard.id());
+            new ReplicaRequest.ReadKept(
+                    now.history().name(), reading, page, version, now.lastCommit(shard.id()))
+                .encode(shard.id());
         Decoder in =
             new Decoder(
                 Fiber.await(

@@ -1,7 +1,6 @@
 package dev.hindsight.writer;
 
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.core.UsualTime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -10,21 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
-/**
- * Remembers when each voter last failed to be in time. For any
- * thread.
- */
+/** Remembers when each voter last failed to be in time. For any thread. */
 final class Laggards {
   private final Map<String, Long> lastLapse = new ConcurrentHashMap<>();
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
   private final AtomicLong lapses = new AtomicLong();
-
-
-
-
 
   void note(String node) {
     lastLapse.put(node, lapses.incrementAndGet());

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * One request to the voters of each of some shards, until a majority of each has done it.
  *
  * <p>Some voters may be left as spares, which are asked only if another fails or is slow.
-*/
+ */
 final class Majorities {
   private static final long ASK_AGAIN_MILLIS = 100;
 
@@ -94,14 +94,11 @@ final class Majorities {
       voters(vote, Answer.AWAITED).forEach(voter -> ask(vote, voter));
     }
     return reached;
-}
+  }
 
-/** The same, and asks the spares after a time. */
-CompletableFuture<List<Holder>> start(long spareMillis) {
-Runnable cancel =
-        timers.after(
-            spareMillis,
-            () -> votes.forEach(this::askSpares));
+  /** The same, and asks the spares after a time. */
+  CompletableFuture<List<Holder>> start(long spareMillis) {
+    Runnable cancel = timers.after(spareMillis, () -> votes.forEach(this::askSpares));
     start().whenComplete((_, _) -> cancel.run());
     return reached;
   }
@@ -118,8 +115,6 @@ Runnable cancel =
     }
     return late;
   }
-
-
 
   private synchronized List<Integer> voters(Vote vote, Answer answer) {
     List<Integer> voters = new ArrayList<>(vote.answers.length);

@@ -119,7 +119,11 @@ public final class Recounts {
       Decoder counts =
           ask(
               shard,
-              new ReplicaRequest.Count(catalog.history().name(), catalog.version(), catalog.lastCommit(shard.id()), largest));
+              new ReplicaRequest.Count(
+                  catalog.history().name(),
+                  catalog.version(),
+                  catalog.lastCommit(shard.id()),
+                  largest));
       largest.forEach(predicate -> excesses.merge(predicate, -counts.number(), Long::sum));
     }
     excesses.values().removeIf(excess -> excess <= 0);

@@ -14,7 +14,6 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardChange;
-import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.ShardBatch;
 import dev.hindsight.writer.protocol.WritePart;
@@ -28,7 +27,6 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +46,7 @@ final class SplitWrite {
   /** A shard, as placed in that catalog, and its batch. */
   record Part(Shard shard, WritePart batch) {}
 
-private static final class Draft {
+  private static final class Draft {
     final List<Term> cleared = new ArrayList<>();
     final List<Quad> deletes = new ArrayList<>();
     final List<Quad> inserts = new ArrayList<>();
@@ -299,10 +297,10 @@ private static final class Draft {
   }
 
   long history() {
-return catalog.history().name();
-}
+    return catalog.history().name();
+  }
 
-Layout layout() {
+  Layout layout() {
     return layout;
   }
 
@@ -310,7 +308,7 @@ Layout layout() {
   List<Part> parts() {
     List<Part> parts = new ArrayList<>(drafts.size());
     drafts.forEach((shard, draft) -> parts.add(new Part(layout.shard(shard), draft.toBatch())));
-return parts;
+    return parts;
   }
 
   /** The batches that go to replicas and serving copies with the record. */
@@ -327,18 +325,13 @@ return parts;
   }
 
   /** Whether these batches are the whole write, so that it needs no staging. */
-boolean fitsInRecord(List<ShardBatch> carried) {
-return !carried.isEmpty()
+  boolean fitsInRecord(List<ShardBatch> carried) {
+    return !carried.isEmpty()
         && carried.size() == drafts.size()
-        
         && carried.stream().noneMatch(part -> part.batch().hasFiles())
         && carried.stream().mapToLong(part -> part.batch().change().length).sum() * carried.size()
             <= MOST_UNSTAGED_BYTES;
   }
-
-
-
-
 
   /** The mask of the stores that the write touches. */
   long stores() {

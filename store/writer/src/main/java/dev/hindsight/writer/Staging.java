@@ -1,13 +1,9 @@
 package dev.hindsight.writer;
 
-import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.ledger.Command.Holder;
-import dev.hindsight.ledger.Outcome;
-import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
-import dev.hindsight.writer.Majorities.Answer;
 import dev.hindsight.writer.Majorities.Vote;
 import dev.hindsight.writer.SplitWrite.Part;
 import dev.hindsight.writer.protocol.ReplicaRequest;
@@ -20,33 +16,33 @@ import java.util.concurrent.CompletableFuture;
 final class Staging {
   private final Network network;
   private final long history;
-private final WriteId id;
-private final List<Vote> votes = new ArrayList<>();
+  private final WriteId id;
+  private final List<Vote> votes = new ArrayList<>();
   private final Majorities majorities;
 
-  Staging(
-      Network network,
-      Timers timers,
-      
-      SplitWrite write,
-      WriteId id,
-      Majorities.Limits limits) {
+  Staging(Network network, Timers timers, SplitWrite write, WriteId id, Majorities.Limits limits) {
+
     this.network = network;
     this.id = id;
     history = write.history();
     for (Part part : write.parts()) {
       List<String> voters = part.shard().voters();
-      votes.add(new Vote(part.shard(), voters, voters.size(), new ReplicaRequest.Stage(history, id, part.batch())));
+      votes.add(
+          new Vote(
+              part.shard(),
+              voters,
+              voters.size(),
+              new ReplicaRequest.Stage(history, id, part.batch())));
     }
-majorities = new Majorities(network, timers, write.layout(), votes, limits);
+    majorities = new Majorities(network, timers, write.layout(), votes, limits);
   }
 
   /** Completes once a majority of every shard holds its batch, or fails once one cannot. */
   CompletableFuture<List<Holder>> start() {
     return majorities.start();
-}
+  }
 
-/** Frees the batches. Only for an id that is certain never to commit. */
+  /** Frees the batches. Only for an id that is certain never to commit. */
   void discard() {
     for (Vote vote : votes) {
       byte[] request = new ReplicaRequest.Discard(history, id).encode(vote.shard.id());

@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
 final class Uploads {
   private static final Logger LOG = LoggerFactory.getLogger(Uploads.class);
 
+  private static final long STRAGGLER_MILLIS = 250;
   private static final long CHUNK_MILLIS = 30_000;
   private static final long RETRY_MILLIS = 200;
 
@@ -284,9 +285,7 @@ final class Uploads {
         transfer ->
             layout.shard(transfer.segment.shard).voters().contains(transfer.node)
                 && !laggards.isSilent(transfer.node);
-    ended(awaited)
-        .completeOnTimeout(null, Laggards.MOST_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
-        .join();
+    ended(awaited).completeOnTimeout(null, STRAGGLER_MILLIS, TimeUnit.MILLISECONDS).join();
     unfinished.stream().map(Transfer::node).forEach(laggards::fellSilent);
   }
 

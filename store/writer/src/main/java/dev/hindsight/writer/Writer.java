@@ -27,7 +27,6 @@ public final class Writer implements AutoCloseable {
   private final Committer committer;
   private final LoadWorkshop workshop;
   private final PrefixClaims claims;
-  
 
   /**
    * @param scratch a folder for the writer alone, for the files of running loads. What an earlier
@@ -161,12 +160,10 @@ public final class Writer implements AutoCloseable {
     return new Recounts(workshop.network(), committer, workshop.waiters(), place);
   }
 
-
-
   /** Aborts the loads that are running. */
   @Override
   public void close() {
-    
+
     workshop.close();
   }
 }

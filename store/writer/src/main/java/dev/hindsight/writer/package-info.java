@@ -7,8 +7,8 @@
  *
  * <h2>Small writes</h2>
  *
- * <p>A write whose batches fit in its record travels in the ledger's log, and the leader delivers it
- * to the replicas. Any other, and any to a store that may not be copied, is first staged at its
+ * <p>A write whose batches fit in its record travels in the ledger's log, and the leader delivers
+ * it to the replicas. Any other, and any to a store that may not be copied, is first staged at its
  * shards' voters. Either way it is acknowledged only once each of its stores holds the log's entry,
  * and a majority of each shard has it on disk.
  *

@@ -30,6 +30,7 @@ public final class FragmentRequests {
   /**
    * What an OPEN says before its fragment.
    *
+   * @param history the name of the one that the version is of
    * @param quietEntries a pattern with more matches ends the page, and is announced before it is
    *     read
    * @param footprint whether to report what the fragment read
@@ -37,6 +38,7 @@ public final class FragmentRequests {
    */
   public record Header(
       int shard,
+      long history,
       long version,
       long lastCommit,
       int pageRows,
@@ -51,6 +53,7 @@ public final class FragmentRequests {
           in.natural(),
           in.number(),
           in.number(),
+          in.number(),
           in.natural(),
           in.bool() ? in.number() : Long.MAX_VALUE,
           in.number(),
@@ -61,7 +64,8 @@ public final class FragmentRequests {
 
     /** Writes the kind of request, and then this. */
     public Encoder write(Encoder out) {
-      out.number(Kind.OPEN.ordinal()).number(shard).number(version).number(lastCommit);
+      out.number(Kind.OPEN.ordinal()).number(shard);
+      out.number(history).number(version).number(lastCommit);
       out.number(pageRows).bool(quietEntries != Long.MAX_VALUE);
       if (quietEntries != Long.MAX_VALUE) {
         out.number(quietEntries);

@@ -110,7 +110,12 @@ public final class FragmentService implements Network.Handler {
           }
           try (entry;
               ShardView view =
-                  Fiber.await(shards.open(header.shard(), header.version(), header.lastCommit()))) {
+                  Fiber.await(
+                      shards.open(
+                          header.shard(),
+                          header.history(),
+                          header.version(),
+                          header.lastCommit()))) {
             FragmentRun run =
                 new FragmentRun(
                     view,

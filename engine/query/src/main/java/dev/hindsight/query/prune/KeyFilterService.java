@@ -42,6 +42,7 @@ public final class KeyFilterService {
         request -> {
           Decoder in = new Decoder(request);
           int shard = in.natural();
+          long history = in.number();
           long version = in.number();
           long lastCommit = in.number();
           Term predicate = in.term();
@@ -50,7 +51,8 @@ public final class KeyFilterService {
           return CompletableFuture.supplyAsync(
               () -> {
                 KeyFilter filter = new KeyFilter(words);
-                try (ShardView view = Fiber.await(shards.open(shard, version, lastCommit))) {
+                try (ShardView view =
+                    Fiber.await(shards.open(shard, history, version, lastCommit))) {
                   switch (kind) {
                     case SUBJECTS -> KeyHashes.ofSubjects(view, predicate, filter::add);
                     case OBJECTS -> KeyHashes.ofObjects(view, predicate, filter::add);
@@ -67,6 +69,7 @@ public final class KeyFilterService {
       Catalog catalog, int shard, Term predicate, KeyFilters.Kind kind, int words) {
     return new Encoder()
         .number(shard)
+        .number(catalog.history().name())
         .number(catalog.version())
         .number(catalog.lastCommit(shard))
         .term(predicate)

@@ -103,6 +103,7 @@ final class RemoteFragment {
           head,
           new FragmentRequests.Header(
               shard.id(),
+              catalog.history().name(),
               catalog.version(),
               catalog.lastCommit(shard.id()),
               firstPageRows(run),

@@ -244,6 +244,7 @@ class LostCopyTest implements Network {
     Header header =
         new Header(
             old.shard(),
+            old.history(),
             old.version(),
             old.lastCommit(),
             3,

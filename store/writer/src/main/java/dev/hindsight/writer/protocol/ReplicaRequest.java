@@ -6,8 +6,6 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.ShardCommits.Link;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A message of the {@code REPLICA} service: a shard's id, a tag and the fields in order. A {@code
@@ -18,13 +16,15 @@ public sealed interface ReplicaRequest {
   /** Asks a voter to hold a batch. After its sync, the reply is the voter's incarnation. */
   record Stage(long history, WriteId id, WritePart batch) implements ReplicaRequest {}
 
-  /** Asks a voter to apply its shard's commits up to this one, and sync. The reply is as to a stage. */
+  /**
+   * Asks a voter to apply its shard's commits up to this one, and sync. The reply is as to a stage.
+   */
   record Confirm(long history, long version) implements ReplicaRequest {}
 
   /** Says that a staged write can never commit. It has no reply. */
   record Discard(long history, WriteId id) implements ReplicaRequest {}
 
-/** A part of a segment. The reply to the last part comes once the file is checked and synced. */
+  /** A part of a segment. The reply to the last part comes once the file is checked and synced. */
   record Upload(SegmentFile file, long offset, byte[] chunk) implements ReplicaRequest {}
 
   /** Says that a bulk load still needs its uploads, or that it never will. It has no reply. */
@@ -36,7 +36,7 @@ public sealed interface ReplicaRequest {
   /** Asks a peer for a chunk of a bulk load's segment. */
   record ReadSegment(SegmentFile file, long offset) implements ReplicaRequest {}
 
-/**
+  /**
    * Asks a peer to pin a checkpoint at a version or later, and to describe it.
    *
    * @param held a mirror must lend nothing past this version, since its store may not hold that
@@ -67,14 +67,15 @@ public sealed interface ReplicaRequest {
   record KeepVersions(List<Long> versions) implements ReplicaRequest {}
 
   /** Asks how many quads of each predicate a shard has at a version. The reply is those numbers. */
-  record Count(long history, long version, long lastCommit, List<Term> predicates) implements ReplicaRequest {}
+  record Count(long history, long version, long lastCommit, List<Term> predicates)
+      implements ReplicaRequest {}
 
   /** Asks a peer for the files that it holds of loads that have yet to commit. */
   record ListUploads() implements ReplicaRequest {}
 
   /**
-   * Fails unless the replica is serving. The reply is the last commit that it has applied,
- * whether its disk takes writes, and its history.
+   * Fails unless the replica is serving. The reply is the last commit that it has applied, whether
+   * its disk takes writes, and its history.
    */
   record Probe() implements ReplicaRequest {}
 
@@ -88,7 +89,7 @@ public sealed interface ReplicaRequest {
         batch.encode(out);
       }
       case Discard(long history, WriteId id) -> id.encode(out.number(2).number(history));
-case Upload(SegmentFile file, long offset, byte[] chunk) -> {
+      case Upload(SegmentFile file, long offset, byte[] chunk) -> {
         file.encode(out.number(3));
         out.number(offset).bytes(chunk);
       }
@@ -99,26 +100,36 @@ case Upload(SegmentFile file, long offset, byte[] chunk) -> {
         file.encode(out.number(6));
         out.number(offset);
       }
-      case Borrow(long history, long leastVersion, long held) -> out.number(7).number(history).number(leastVersion).number(held);
+      case Borrow(long history, long leastVersion, long held) ->
+          out.number(7).number(history).number(leastVersion).number(held);
       case ReadCheckpoint(long loan, int file, long offset) ->
           out.number(8).fixed(loan).number(file).number(offset);
       case KeepVersions(List<Long> versions) -> out.number(31).list(versions, Encoder::number);
       case Count(long history, long version, long lastCommit, List<Term> predicates) ->
-          out.number(32).number(history).number(version).number(lastCommit).list(predicates, Encoder::term);
+          out.number(32)
+              .number(history)
+              .number(version)
+              .number(lastCommit)
+              .list(predicates, Encoder::term);
       case ListUploads _ -> out.number(33);
       case Probe _ -> out.number(9);
       case ReadKept(long history, long reading, long page, long version, long lastCommit) ->
-          out.number(30).number(history).fixed(reading).number(page).number(version).number(lastCommit);
-      }
-return out.toBytes();
+          out.number(30)
+              .number(history)
+              .fixed(reading)
+              .number(page)
+              .number(version)
+              .number(lastCommit);
+    }
+    return out.toBytes();
   }
 
   /** Reads what follows the shard's id. */
   static ReplicaRequest decode(Decoder in) {
     return switch (in.natural()) {
       case 0 -> new Stage(in.number(), WriteId.decode(in), WritePart.decode(in));
-case 2 -> new Discard(in.number(), WriteId.decode(in));
-case 3 -> new Upload(SegmentFile.decode(in), in.number(), in.bytes());
+      case 2 -> new Discard(in.number(), WriteId.decode(in));
+      case 3 -> new Upload(SegmentFile.decode(in), in.number(), in.bytes());
       case 4 -> new LoadState(in.fixed(), in.bool());
       case 5 -> new Pull(in.number(), in.number(), in.list(WriteId::decode));
       case 6 -> new ReadSegment(SegmentFile.decode(in), in.number());
@@ -130,7 +141,7 @@ case 3 -> new Upload(SegmentFile.decode(in), in.number(), in.bytes());
       case 32 -> new Count(in.number(), in.number(), in.number(), in.list(Decoder::term));
       case 33 -> new ListUploads();
       case 11 -> new Confirm(in.number(), in.number());
-default -> throw Decoder.malformed("unknown request to a replica");
+      default -> throw Decoder.malformed("unknown request to a replica");
     };
   }
 

@@ -23,7 +23,7 @@ public record ShardBatch(int shard, WritePart batch) {
     return batches;
   }
 
-/** A shard's batch among those that a record carries, or null. */
+  /** A shard's batch among those that a record carries, or null. */
   public static @Nullable WritePart partOf(int shard, byte[] carried) {
     for (ShardBatch each : decode(carried)) {
       if (each.shard == shard) {

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * @param added segments whose quads are inserted
  */
 public record WritePart(byte[] change, List<SegmentFile> subtracted, List<SegmentFile> added) {
-private static final int OVERHEAD_BYTES = 160;
+  private static final int OVERHEAD_BYTES = 160;
   private static final int FILE_BYTES = 48;
 
   public boolean hasFiles() {
@@ -27,13 +27,10 @@ private static final int OVERHEAD_BYTES = 160;
 
   /** About how much memory it takes to hold this. */
   public int weight() {
-    return OVERHEAD_BYTES
-        + change.length
-        
-        + FILE_BYTES * (subtracted.size() + added.size());
+    return OVERHEAD_BYTES + change.length + FILE_BYTES * (subtracted.size() + added.size());
   }
 
-public void encode(Encoder out) {
+  public void encode(Encoder out) {
     out.bytes(change);
     out.list(subtracted, (_, file) -> file.encode(out)).list(added, (_, file) -> file.encode(out));
   }
