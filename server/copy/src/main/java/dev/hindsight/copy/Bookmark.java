@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  * The file that lets a copy outlive its process: a format version, the fields in order, and a
  * CRC-32C. Without a sound one, the copy's folder is deleted.
  *
- * @param history see {@link Catalog#history}
+ * @param origin see {@link Catalog#origin}
  * @param position the copy's files hold every commit up to here, and perhaps later ones
  * @param ownVersion the least durable version of the copy's store for which that is true
  */
-record Bookmark(CopyScope scope, String history, Position position, long ownVersion) {
+record Bookmark(CopyScope scope, String origin, Position position, long ownVersion) {
   private static final int FORMAT = 1;
   private static final String NAME = "bookmark";
 
@@ -41,13 +41,13 @@ record Bookmark(CopyScope scope, String history, Position position, long ownVers
 
   /** Whether a catalog is a later state of the cluster that this copy was made of. */
   boolean leadsTo(Catalog later) {
-    return history.equals(later.history()) && position.leadsTo(later);
+    return origin.equals(later.origin()) && position.leadsTo(later);
   }
 
   /** It is synced, since a power cut would otherwise have every copy built anew at once. */
   void write(Path folder) throws IOException {
     byte[] body =
-        position.encode(scope.encode(new Encoder()).string(history)).number(ownVersion).toBytes();
+        position.encode(scope.encode(new Encoder()).string(origin)).number(ownVersion).toBytes();
     byte[] file =
         new Encoder().number(FORMAT).bytes(body).fixed(Checksums.of(body, body.length)).toBytes();
     Path draft = Files.write(folder.resolve(NAME + ".draft"), file);

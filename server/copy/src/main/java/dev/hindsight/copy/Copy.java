@@ -1,5 +1,7 @@
 package dev.hindsight.copy;
 
+import dev.hindsight.ledger.log.Entry;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -405,13 +407,13 @@ final class Copy {
   void save() throws IOException {
     Position position = positionIfCurrent();
     ShardStore open = store;
-    String history = heard().history();
+    String origin = heard().origin();
     synchronized (saving) {
       if (position != null
           && open != null
-          && history != null
+          && origin != null
           && position.version() > savedVersion) {
-        new Bookmark(scope, history, position, open.flush()).write(folder);
+        new Bookmark(scope, origin, position, open.flush()).write(folder);
         savedVersion = position.version();
       }
     }

@@ -13,9 +13,6 @@ import java.util.stream.IntStream;
  * @param lastCommits by shard, its last commit at or below the version
  */
 record Position(long version, long[] lastCommits) {
-  /** A longer jump is a rebuilt ledger, whose history may differ from the one that was applied. */
-  private static final long LONGEST_JUMP = 100_000_000;
-
   static Position of(Catalog catalog) {
     long[] lastCommits = new long[catalog.layout().shards().size()];
     Arrays.setAll(lastCommits, catalog::lastCommit);
@@ -23,8 +20,7 @@ record Position(long version, long[] lastCommits) {
   }
 
   /**
-   * Whether a catalog can come after this point in one history, by commits that can still be
-   * fetched.
+   * Whether a catalog can come after this point, with no forced start between, by commits that can still be fetched.
    */
   boolean leadsTo(Catalog later) {
     return sharesHistoryWith(later) && !later.wasEmptiedAfter(version);
@@ -33,7 +29,7 @@ record Position(long version, long[] lastCommits) {
   /** The same, though some of those commits may have emptied stores. */
   boolean sharesHistoryWith(Catalog later) {
     return later.version() >= version
-        && later.version() - version <= LONGEST_JUMP
+        && later.history().ancestry().firstVersion() <= version
         && later.layout().shards().size() >= lastCommits.length
         && later.layout().shards().stream()
             .noneMatch(shard -> shard.isDropped() && later.lastCommit(shard.id()) > version)

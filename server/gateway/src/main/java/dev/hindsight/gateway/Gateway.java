@@ -17,7 +17,7 @@ import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.WriteGate;
 import dev.hindsight.gateway.audit.AuditLog;
 import dev.hindsight.gateway.call.Backend;
-import dev.hindsight.gateway.call.LastingReads;
+import dev.hindsight.gateway.call.OutageGate;
 import dev.hindsight.gateway.call.RunningCalls;
 import dev.hindsight.gateway.call.ServedCounts;
 import dev.hindsight.gateway.call.SnapshotKeeper;
@@ -132,10 +132,8 @@ public final class Gateway implements AutoCloseable {
     writer = new Writer(network, ledger, copies.holders(), settings.scratch());
     ServedCounts served = new ServedCounts();
     learner = Learner.start(engine, network, network.loops(), ledger::snapshot, planners, gateways);
-    ledger.listen(writer.confirmations());
-    // A kept result passed this once, and no commit has touched it since.
-    QueryRunner lasting = new LastingReads(learner, writer.confirmations());
-    ResultCache results = new ResultCache(lasting, settings.copies()::uncopiedStores);
+    // A kept result has passed the gate, and ends when any store goes out of service.
+    ResultCache results = new ResultCache(new OutageGate(learner), settings.copies()::uncopiedStores);
     keepCurrent(engine.keyFilters(), results, admission.writes(), ledger);
     Callers callers =
         new Callers(

@@ -1,5 +1,7 @@
 package dev.hindsight.node;
 
+import dev.hindsight.catalog.Layout;
+
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
@@ -55,19 +57,28 @@ final class AddressWatch implements AutoCloseable {
                 return;
               }
               if (layout.epoch() > knownEpoch) {
-                layout.addresses().forEach(this::learn);
+                learn(layout);
               }
               ask(Math.max(knownEpoch, layout.epoch()));
             });
   }
 
-  private void learn(String node, String address) {
-    if (node.equals(self.name()) && !address.equals(self.address())) {
+  private void learn(Layout layout) {
+    String own = layout.addresses().getOrDefault(self.name(), self.address());
+    if (!own.equals(self.address())) {
       displaced.completeExceptionally(
-          new HindsightException(ErrorCode.CONFLICT, node + " has been replaced by " + address));
-    } else if (!self.peers().containsKey(node)) {
-      network.locate(node, Address.parse(address));
+          new HindsightException(ErrorCode.CONFLICT, self.name() + " has been replaced by " + own));
     }
+    locate(layout, self, network);
+  }
+
+  /** Gives the network a layout's addresses, but for those that the node has of its own. */
+  static void locate(Layout layout, NodeConfig self, NettyNetwork network) {
+    layout.addresses().forEach((node, address) -> {
+      if (!node.equals(self.name()) && !self.peers().containsKey(node)) {
+        network.locate(node, Address.parse(address));
+      }
+    });
   }
 
   @Override

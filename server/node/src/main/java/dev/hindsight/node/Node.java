@@ -9,7 +9,7 @@ import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.learning.log.PlannerServer;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.RemoteLedger;
-import dev.hindsight.ledger.member.LedgerServer;
+import dev.hindsight.ledger.raft.LedgerServer;
 import dev.hindsight.ledger.relay.Relay;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.NodeConfig;
@@ -201,16 +201,17 @@ public final class Node {
         listenHost != null ? listenHost : named ? "0.0.0.0" : known.host(), known.port());
   }
 
-  private void startLedger(Path folder, Network network) {
+  private void startLedger(Path folder, NettyNetwork network) {
     LedgerServer member =
         keep(
             LedgerServer.start(
                 folder,
-                config.namesWith(Role.LEDGER),
                 network,
+                Objects.requireNonNullElseGet(network.sideLoop(), network.loops()::next),
+                config.namesWith(Role.LEDGER),
+                config.namesWith(Role.REPLICA),
                 config.firstLayout(),
-                ReplicaServer.witnesses(network, config.namesWith(Role.REPLICA)),
-                new LeaderCourier(network)));
+                layout -> AddressWatch.locate(layout, self, network)));
     waits.add(() -> member.isServing() ? Stream.empty() : Stream.of(LEDGER_WAIT + member.state()));
   }
 
@@ -231,7 +232,7 @@ public final class Node {
   }
 
   private void startReplica(Path folder, NettyNetwork network, LedgerClient ledger) {
-    ReplicaServer replica = keep(ReplicaServer.start(folder, network, ledger));
+    ReplicaServer replica = keep(ReplicaServer.start(folder, network, ledger, config.namesWith(Role.LEDGER)));
 
     CountedViews counted = new CountedViews(replica);
     FragmentService.start(network, counted);
@@ -239,20 +240,7 @@ public final class Node {
     KeyFilterService.start(network, replica);
     keep(ExtractService.start(network, replica, folder.resolve("extracts")));
     shards = replica::status;
-    waits.add(
-        () ->
-            replica.ready()
-                ? Stream.empty()
-                : Stream.of(
-                    "replica: "
-                        + replica.status().stream()
-                            .filter(shard -> !shard.isServing())
-                            .map(ShardStatus::state)
-                            .findFirst()
-                            .orElse(
-                                replica.diskTakesWrites()
-                                    ? "waiting for the ledger"
-                                    : "waiting for its disk")));
+    waits.add(() -> replica.ready() ? Stream.empty() : Stream.of("replica: " + replica.awaited()));
   }
 
   private Gateway startGateway(

@@ -1,4 +1,6 @@
 package dev.hindsight.cli.admin;
+import dev.hindsight.gateway.call.OutageGate;
+import dev.hindsight.node.config.Secrets;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
@@ -12,7 +14,6 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.AccessNews;
 import dev.hindsight.gateway.access.Policy;
-import dev.hindsight.ledger.Waivers;
 import dev.hindsight.node.NodeControl;
 import dev.hindsight.node.NodeReport;
 import dev.hindsight.node.Polling;
@@ -78,7 +79,6 @@ final class Changer implements AutoCloseable {
 
   /** Has every gateway follow this policy. */
   void publish(Policy policy) {
-    // Even if it is in force, since an earlier try may have found no store to note it.
     Fiber.await(operator.ledger().amend(policy.asSetting()));
     AccessNews.tell(operator.network(), cluster.config().namesWith(Role.GATEWAY));
   }
@@ -92,7 +92,7 @@ final class Changer implements AutoCloseable {
   /** Starts a new process in a local cluster. */
   NodeConfig spawn(String namePrefix, Role role) throws IOException {
     Usage.require(cluster.isLocal(), "say which nodes with --on; 'cluster add-node' adds one");
-    operator.layout();
+    requireChangeable();
     NodeConfig node = cluster.addNode(namePrefix, role);
     announce(node);
     cluster.start(node.name());
@@ -100,22 +100,18 @@ final class Changer implements AutoCloseable {
     return node;
   }
 
-  /** Refuses a change that must wait for a waiver's end, before anything is done towards it. */
-  void requireAllowed(LayoutChange change) {
-    Waivers.requireAllowed(Fiber.await(operator.ledger().snapshot()), change);
+  /** Has the ledger take a change of nothing, so that a command which it would refuse never begins. */
+  void requireChangeable() throws IOException {
+    amend(new LayoutChange.SetAddress(Secrets.OPERATOR, ""));
   }
 
-  /** No copy of a waived store would catch up. */
-  private void requireNotWaived(Shard shard) {
-    Catalog catalog = Fiber.await(operator.ledger().snapshot());
-    Store store = catalog.layout().store(shard.store());
-    if ((Waivers.in(catalog) & store.mask()) != 0) {
-      throw new HindsightException(ErrorCode.STORE_UNREACHABLE, Waivers.explain(store));
-    }
+  /** No copy of a waived or fenced store would catch up. */
+  private void requireInService(Shard shard) {
+    OutageGate.requireInService(Fiber.await(operator.ledger().snapshot()), 1L << shard.store());
   }
 
   String spawnFor(Shard shard) throws IOException {
-    requireNotWaived(shard);
+    requireInService(shard);
     Layout layout = operator.layout();
     String store = layout.store(shard.store()).name();
     return spawn(RolePlacement.replicaPrefix(store, numberOf(shard, layout)), Role.REPLICA).name();
@@ -134,7 +130,7 @@ final class Changer implements AutoCloseable {
   /** The node starts to fetch the shard. Many copies can be on their way at once. */
   void beginCopy(Shard shard, String node) throws IOException {
     requireReplicaNode(node);
-    requireNotWaived(shard);
+    requireInService(shard);
     if (!shard.nodes().contains(node)) {
       place(new LayoutChange.AddFollower(shard.id(), node), List.of(node));
     }

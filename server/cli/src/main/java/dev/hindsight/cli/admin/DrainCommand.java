@@ -83,7 +83,6 @@ final class DrainCommand extends ChangeCommand {
   private void moveAll(Changer changer) throws IOException {
     for (Shard shard : held(changer)) {
       if (shard.voters().contains(name)) {
-        changer.requireAllowed(new LayoutChange.DropNode(shard.id(), name));
         String target = target(changer, shard, shard.voters());
         Usage.require(target != null, "no other node can take a copy; add one");
         changer.beginCopy(current(changer, shard), requireNonNull(target));

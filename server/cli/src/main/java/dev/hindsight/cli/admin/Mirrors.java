@@ -1,5 +1,7 @@
 package dev.hindsight.cli.admin;
 
+import dev.hindsight.ledger.LastingSettings;
+
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
@@ -7,7 +9,6 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.cli.local.AdminClient;
-import dev.hindsight.ledger.Dossier;
 import dev.hindsight.node.config.ClusterConfig.Mirror;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
  * catalog's settings.
  */
 final class Mirrors {
-  private static final String PREFIX = Dossier.MIRROR_PREFIX;
+  private static final String PREFIX = LastingSettings.MIRROR_PREFIX;
 
   private Mirrors() {}
 

@@ -43,7 +43,7 @@ final class RootTokens {
       String token = GatewaySettings.newToken();
       TextFiles.writePrivate(issued, token + "\n");
       for (String secret : List.of(operator.rootToken(), token)) {
-        note(changer, RootHashes.issuing(GatewaySettings.hashToken(secret)));
+        Fiber.await(changer.operator().ledger().amend(RootHashes.issuing(GatewaySettings.hashToken(secret))));
       }
       System.out.printf(
           "No running gateway has taken %s, so %s holds a new root token. If you have the current one, put it in both.%n",
@@ -52,18 +52,21 @@ final class RootTokens {
   }
 
   /**
-   * Of the root tokens in the cluster's folder and on its running gateways. The dossiers lack those
-   * that no gateway has had while the ledger worked.
+   * Of the root tokens in the cluster's folder and on its running gateways. The ledger lacks those
+   * that no gateway has had while it worked.
+   *
+   * @param lost the nodes that are not waited for
    */
-  static Set<String> hashes(Changer changer) throws IOException {
+  static Set<String> hashes(Changer changer, List<String> lost) throws IOException {
     Secrets operator = new Secrets(changer.cluster().folder());
     Set<String> hashes = new TreeSet<>();
     hashes.add(GatewaySettings.hashToken(operator.rootToken()));
     List<String> gateways = changer.cluster().config().namesWith(Role.GATEWAY);
+    List<String> awaited = gateways.stream().filter(name -> !lost.contains(name)).toList();
     Polling.await(
         STARTING,
         () ->
-            changer.operator().reports(gateways).values().stream()
+            changer.operator().reports(awaited).values().stream()
                 .allMatch(report -> report.state().answers()));
     Map<String, CompletableFuture<byte[]>> asked = new TreeMap<>();
     for (String gateway : gateways) {
@@ -93,17 +96,6 @@ final class RootTokens {
           }
         });
     return hashes;
-  }
-
-  /** With every store down a setting is in force, though not acknowledged. */
-  private static void note(Changer changer, Change.Setting setting) {
-    try {
-      Fiber.await(changer.operator().ledger().amend(setting));
-    } catch (HindsightException failure) {
-      if (failure.code() != ErrorCode.WRITE_OUTCOME_UNKNOWN) {
-        throw failure;
-      }
-    }
   }
 
   /** Asks until one gateway has judged it. */

@@ -3,7 +3,6 @@ package dev.hindsight.cli.admin;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.ledger.NewStores;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.RolePlacement;
@@ -56,10 +55,8 @@ final class StoreCommands {
       // A trial on a copy of the layout refuses a bad name before any process starts.
       LayoutChange trial = new LayoutChange.AddStore(name, List.of(List.of("trial")));
       changer.operator().layout().with(trial);
-      changer.requireAllowed(trial);
       Usage.require(on.isEmpty() || on.size() >= replicas, "--on needs a node for each replica");
       on.forEach(changer::requireReplicaNode);
-      NewStores.requireWitness(changer.operator().ledger(), name);
       List<List<String>> voters = new ArrayList<>();
       for (int shard = 0; shard < shards; shard++) {
         voters.add(new ArrayList<>());
@@ -72,8 +69,7 @@ final class StoreCommands {
                       : on.get((shard * replicas + copy) % on.size()));
         }
       }
-      LayoutChange.AddStore store = new LayoutChange.AddStore(name, voters);
-      NewStores.add(changer.operator().ledger(), store, () -> changer.place(store, on));
+      changer.place(new LayoutChange.AddStore(name, voters), on);
       changer.awaitStore(name);
       System.out.println("Store " + name + " is ready.");
     }

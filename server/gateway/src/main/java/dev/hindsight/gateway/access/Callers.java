@@ -25,7 +25,6 @@ public final class Callers {
   private final Tokens tokens;
   private final Policies policies;
   private final Users users;
-  private final AccessMark mark;
   private final @Nullable RootToken root;
 
   /**
@@ -36,7 +35,6 @@ public final class Callers {
   public Callers(LedgerClient ledger, @Nullable String rootHash, Policies policies, Path folder) {
     this.ledger = ledger;
     this.policies = policies;
-    mark = new AccessMark(folder.resolve("access-mark"), ledger);
     root = rootHash == null ? null : new RootToken(ledger, rootHash, folder);
     tokens = new Tokens(ledger, root);
     users = new Users(ledger);
@@ -47,7 +45,6 @@ public final class Callers {
     if (root != null) {
       root.heard(catalog);
     }
-    mark.note(catalog);
   }
 
   /** Whether the gateway has reached the ledger, which has yet to note its root token. */
@@ -157,7 +154,6 @@ public final class Callers {
       return EVERYTHING;
     }
     Catalog catalog = snapshot.get();
-    mark.check(catalog);
     Provider.User user = caller.user();
     if (user != null) {
       SignOn signOn = signOnAt(catalog);
@@ -176,7 +172,6 @@ public final class Callers {
   /** For monitoring while the ledger is down. */
   public Rights lastKnownRights(Caller caller) {
     if (caller.isRoot()) {
-      Optional.ofNullable(ledger.latest()).ifPresent(mark::check);
       requireNonNull(root).requireAsLastKnown();
       return EVERYTHING;
     }

@@ -58,7 +58,7 @@ final class RootToken {
         || (RootHashes.isIssued(hash, catalog) && !term.isOver(catalog));
   }
 
-  /** Gives a later catalog. With every store down, the note is in force though not acknowledged. */
+  /** Gives a later catalog, which says whether the note was taken. */
   private synchronized CompletableFuture<Catalog> note(Catalog catalog) {
     Catalog latest = ledger.latest();
     if (latest != null && isNoted(latest)) {

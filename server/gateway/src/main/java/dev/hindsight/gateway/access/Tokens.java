@@ -227,8 +227,6 @@ public final class Tokens {
     }
     NavigableMap<String, Token> named = named(name, rights, catalog);
     if (named.isEmpty()) {
-      // An earlier try may have removed it with no store to note that.
-      witnessEarlierChanges();
       throw new HindsightException(ErrorCode.NOT_FOUND, "there is no token named " + name);
     }
     Token own = find(caller.identity(), catalog);
@@ -261,8 +259,7 @@ public final class Tokens {
   }
 
   /**
-   * Settings under which only one new token works, named {@code admin}. A ledger that has lost
-   * commits starts with these, since any of the earlier tokens may have been revoked.
+   * Settings under which only one new token works, named {@code admin}. A forced start goes on with these, since a lost entry may have revoked any of the earlier tokens.
    */
   public static List<Change.Setting> startingOver(Set<String> rootHashes, String newSecret) {
     Grant heir = new Grant("admin", List.of(), List.of(), Grant.ROOT.admin());
@@ -270,6 +267,13 @@ public final class Tokens {
             RootToken.ending(rootHashes.stream()),
             Stream.of(storing(TokenSecrets.hash(newSecret), new Token(heir, null, REBUILD, null))))
         .toList();
+  }
+
+  /** Whether a token that {@link #startingOver} made still works. */
+  public static boolean isInForce(String secret, Catalog catalog) {
+    String hash = TokenSecrets.hash(secret);
+    return catalog.settings().containsKey(KEY_PREFIX + hash)
+        && !catalog.settings().containsKey(ENDED_PREFIX + hash);
   }
 
   private static Change.Setting storing(String hash, Token token) {
@@ -280,32 +284,19 @@ public final class Tokens {
     return new Change.Setting(KEY_PREFIX + hash, "");
   }
 
-  /** A change, even one of nothing, is acknowledged only once a store has noted all before it. */
-  private void witnessEarlierChanges() {
-    set(new Change.Setting(KEY_PREFIX, ""));
-  }
-
-  /**
-   * In order. With every store down each is in force though not acknowledged, so the rest must
-   * follow before that is told.
-   */
+  /** In order. */
   private void setAll(Stream<Change.Setting> settings) {
-    HindsightException unknown = null;
+    boolean begun = false;
     for (Change.Setting setting : settings.toList()) {
       try {
         set(setting);
       } catch (HindsightException failure) {
-        if (failure.code() != ErrorCode.WRITE_OUTCOME_UNKNOWN) {
-          throw unknown == null
-              ? failure
-              : new HindsightException(
-                  ErrorCode.WRITE_OUTCOME_UNKNOWN, "it may be in force in part", failure);
-        }
-        unknown = failure;
+        throw begun
+            ? new HindsightException(
+                ErrorCode.WRITE_OUTCOME_UNKNOWN, "it may be in force in part", failure)
+            : failure;
       }
-    }
-    if (unknown != null) {
-      throw unknown;
+      begun = true;
     }
   }
 

@@ -89,8 +89,9 @@ final class KeyRoutes {
             call.backend()
                 .ledger()
                 .submit(new Command.Remember(RestoredKeys.ofBare(keys, stores))));
-    if (outcome instanceof Outcome.Unwitnessed unsafe) {
-      throw new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN, unsafe.message());
+    if (outcome instanceof Outcome.Refused refused) {
+      call.exchange().outcomeIfFailed(ErrorCode.WRITE_NOT_APPLIED);
+      throw new HindsightException(ErrorCode.WRITE_NOT_APPLIED, refused.message());
     }
     return Map.of("version", ((Outcome.Committed) outcome).version());
   }

@@ -1,4 +1,5 @@
 package dev.hindsight.gateway.write;
+import dev.hindsight.gateway.call.OutageGate;
 
 import static java.util.Objects.requireNonNull;
 
@@ -16,7 +17,6 @@ import dev.hindsight.core.Term;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.http.Exchange;
-import dev.hindsight.ledger.Waivers;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;
 import dev.hindsight.sparql.ParsedQuery;
@@ -205,12 +205,9 @@ public final class StrayGraphs {
    * even as empty.
    */
   private void repair(Store store, List<Term> strays, Catalog catalog) {
-    long waived = Waivers.in(catalog);
-    if (waived != 0 && !strays.isEmpty()) {
+    if (!strays.isEmpty()) {
       // The ledger would change no home, and a load would ask it for a minute.
-      throw new HindsightException(
-          ErrorCode.STORE_UNREACHABLE,
-          Waivers.explain(catalog.layout().store(Long.numberOfTrailingZeros(waived))));
+      OutageGate.requireInService(catalog, Query.ALL_STORES);
     }
     Map<Term, String> homes = new HashMap<>();
     Map<Term, Term> renamed = new HashMap<>();
