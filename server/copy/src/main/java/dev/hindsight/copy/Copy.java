@@ -143,7 +143,7 @@ final class Copy {
 
   synchronized void jumped(Catalog to) {
     if (!Position.of(heard).sharesHistoryWith(to) || !Abandoned.canFollow(heard, to)) {
-      end("the ledger was rebuilt, or a store dropped or emptied");
+      end("a start was forced, or a store dropped or emptied");
     }
     if (ended) {
       return;

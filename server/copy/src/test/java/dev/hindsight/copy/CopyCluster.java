@@ -1,5 +1,7 @@
 package dev.hindsight.copy;
 
+import dev.hindsight.wire.NettyNetwork;
+
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -14,7 +16,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.RemoteLedger;
-import dev.hindsight.ledger.member.LedgerServer;
+import dev.hindsight.ledger.raft.LedgerServer;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.replica.ReplicaServer;
 import dev.hindsight.storage.ShardView;
@@ -136,22 +138,15 @@ final class CopyCluster implements AutoCloseable {
         Layout.EMPTY
             .with(new LayoutChange.AddStore("a", Collections.nCopies(2, List.of("a"))))
             .with(new LayoutChange.AddStore("b", List.of(List.of("b"))));
-    Network hub = networks.start("hub");
-    keep(LedgerServer.start(
-            folder.resolve("ledger"),
-            HUB,
-            hub,
-            layout,
-            ReplicaServer.witnesses(hub),
-            new LeaderCourier(hub)))
-        .ready()
-        .join();
-    for (String store : List.of("a", "b")) {
-      Network network = networks.start(store);
+    NettyNetwork hub = networks.start("hub");
+    List<String> stores = List.of("a", "b");
+    keep(LedgerServer.start(folder.resolve("ledger"), hub, hub.loops().next(), HUB, stores, layout, _ -> {}));
+    for (String store : stores) {
+      NettyNetwork network = networks.start(store);
       ReplicaServer replica =
           keep(
               ReplicaServer.start(
-                  folder.resolve(store), network, keep(RemoteLedger.connect(network, HUB))));
+                  folder.resolve(store), network, keep(RemoteLedger.connect(network, HUB)), HUB));
       ShardViews views =
           (shard, version, last) ->
               refusing.contains(store)
@@ -160,7 +155,7 @@ final class CopyCluster implements AutoCloseable {
                   : replica.open(shard, version, last);
       keep(ExtractService.start(network, views, folder.resolve(store + "-extracts")));
     }
-    // The ledger serves once the replicas have confirmed that it has lost nothing.
+    // The ledger serves once it has heard the stores.
     LedgerClient ledger = keep(RemoteLedger.connect(hub, HUB));
     while (ledger.snapshot().handle((_, failure) -> failure != null).join()) {
       pause();

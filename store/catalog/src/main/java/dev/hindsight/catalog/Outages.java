@@ -10,6 +10,10 @@ package dev.hindsight.catalog;
 public record Outages(long waived, long fenced) {
   public static final Outages NONE = new Outages(0, 0);
 
+  /** Why a write to other stores may be refused. */
+  public static final String HOMES_UNKNOWN =
+      "while a store is waived or fenced, no graph can be given a home, or be known to have none";
+
   public long stores() {
     return waived | fenced;
   }

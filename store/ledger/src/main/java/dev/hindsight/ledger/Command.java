@@ -1,5 +1,7 @@
 package dev.hindsight.ledger;
 
+import java.util.ArrayList;
+
 import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
@@ -41,16 +43,19 @@ public sealed interface Command {
       String idempotencyKey,
       List<Term> homeless)
       implements Command {
-    /** Parts a key from another, under which an earlier try may have been recorded. */
+    /** Parts a key from others, under which an earlier try may have been recorded. */
     public static final String ALIAS = "|";
 
-    /** A key and then its {@linkplain #ALIAS alias}, each with the fingerprint. */
+    /** A key and then its {@linkplain #ALIAS aliases}, each with the fingerprint. */
     public static List<String> formsOf(String key) {
-      int alias = key.indexOf(ALIAS);
+      List<String> forms = new ArrayList<>(2);
       int end = key.indexOf(' ');
-      return alias < 0 || alias > end
-          ? List.of(key)
-          : List.of(key.substring(0, alias) + key.substring(end), key.substring(alias + 1));
+      int start = 0;
+      for (int at; (at = key.indexOf(ALIAS, start)) >= 0 && at < end; start = at + 1) {
+        forms.add(key.substring(start, at) + key.substring(end));
+      }
+      forms.add(key.substring(start));
+      return forms;
     }
 
     public Commit(

@@ -15,6 +15,16 @@ public final class KeyTable {
 
   private KeyTable() {}
 
+  /** Gives each of some bare keys a mask of stores. */
+  public static byte[] ofBare(byte[] bare, long stores) {
+    Encoder out = new Encoder();
+    for (int at = 0; at < bare.length; at += BARE_KEY_BYTES) {
+      out.raw(bare, at, BARE_KEY_BYTES);
+      out.fixed(stores);
+    }
+    return out.toBytes();
+  }
+
   /** The masks of some keys' stores, in order. */
   public static long[] storesOf(byte[] keys) {
     return IntStream.range(0, keys.length / KEY_BYTES)

@@ -12,6 +12,9 @@ public final class LastingSettings {
   /** Of the settings that say which store mirrors which. */
   public static final String MIRROR_PREFIX = "mirror/v1/";
 
+  /** Of those that say how earlier releases hashed each name's idempotency keys. */
+  public static final String KEY_SALT_PREFIX = "key-salt/v1/";
+
   static final String REVOKED_PREFIX = "revoked-root/";
 
   private LastingSettings() {}
@@ -23,7 +26,7 @@ public final class LastingSettings {
         .filter(
             setting ->
                 Catalog.describesData(setting.key())
-                    || Stream.of(MIRROR_PREFIX, REVOKED_PREFIX)
+                    || Stream.of(MIRROR_PREFIX, KEY_SALT_PREFIX, REVOKED_PREFIX)
                         .anyMatch(setting.key()::startsWith));
   }
 }

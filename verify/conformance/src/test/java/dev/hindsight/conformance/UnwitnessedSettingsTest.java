@@ -13,7 +13,7 @@ class UnwitnessedSettingsTest {
       cluster.command("stop", cluster.local().config().namesWith(Role.REPLICA).getFirst());
       for (int attempt = 0; attempt < 2; attempt++) {
         Shell.failsWith(
-            "no store answers",
+            "over half of the stores are unreachable",
             "cluster",
             "set",
             "--dir",

@@ -1,4 +1,6 @@
 package dev.hindsight.cli.admin;
+
+import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.gateway.call.OutageGate;
 import dev.hindsight.node.config.Secrets;
 
@@ -182,7 +184,18 @@ final class Changer implements AutoCloseable {
     requireOthers(operator.layout().shard(shard.id()), node);
     Mirrors.noteAll(operator);
     amend(new LayoutChange.DropNode(shard.id(), node));
+    awaitHandover(node);
     System.out.println(node + " no longer holds " + nameOf(shard) + ".");
+  }
+
+  /** A node that has left a store keeps the ledger's log for it until its heirs have that. */
+  void awaitHandover(String node) {
+    long version = Fiber.await(operator.ledger().snapshot()).version();
+    LedgerAdmin members = operator.members();
+    await(
+        node + " to hand the ledger's log over, which needs most of its store's old replicas, and of the new",
+        SETTLE_LIMIT,
+        () -> members.hasHandedOver(node, version));
   }
 
   void awaitStore(String store) throws IOException {
@@ -282,7 +295,7 @@ final class Changer implements AutoCloseable {
   /** The ledger puts off a change until enough of the new voters hold everything. */
   void amend(LayoutChange change) throws IOException {
     await(
-        "the shard's replicas to settle",
+        "the replicas to hold all writes, and the ledger's log",
         SETTLE_LIMIT,
         () -> {
           try {

@@ -56,6 +56,8 @@ final class DrainCommand extends ChangeCommand {
       for (Shard shard : changer.operator().layout().shards()) {
         note(changer).end(shard);
       }
+      // An earlier run may have been cut short after its last change.
+      changer.awaitHandover(name);
       Mirrors.complete(changer);
       TextFiles.writePrivate(drainedMark(changer, name), "");
     }

@@ -62,7 +62,7 @@ final class LedgerStart {
   /** Gives members that have only just started the time to answer, so that they count. */
   static LedgerAdmin awaitMembers(Changer changer) {
     List<String> members = changer.cluster().config().namesWith(Role.LEDGER);
-    LedgerAdmin admin = new LedgerAdmin(changer.operator().network(), members);
+    LedgerAdmin admin = changer.operator().members();
     long running =
         changer.operator().reports(members).values().stream()
             .filter(report -> report.state().answers())
@@ -190,9 +190,11 @@ final class LedgerStart {
   private void report(StartOrder order, Catalog catalog) throws IOException {
     Optional<String> token =
         keptTokens().lines().filter(secret -> Tokens.isInForce(secret, catalog)).findAny();
-    if (forced || token.isPresent()) {
+    if (forced) {
       System.out.println("The ledger has resumed, by a forced start.");
       costsOf(order).forEach(System.out::println);
+    } else if (token.isPresent()) {
+      System.out.println("The ledger serves, since an earlier forced start.");
     } else {
       System.out.println("The ledger serves. Nothing was forced, so its writes and tokens stand.");
     }

@@ -1,5 +1,7 @@
 package dev.hindsight.cli.admin;
 
+import dev.hindsight.catalog.Catalog;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.LayoutChange;
@@ -59,7 +61,7 @@ final class NodeCommands {
       if (host == null) {
         throw Usage.error("give the node's --host");
       }
-      changer.operator().layout();
+      changer.requireChangeable();
       ClusterConfig config = cluster.config();
       NodeConfig model = former == null ? config.nodes().getFirst() : former;
       Address.Tcp usual = (Address.Tcp) Address.parse(model.address());
@@ -179,12 +181,13 @@ final class NodeCommands {
     }
   }
 
-  /** Refuses unless every group that the node is in has a ready majority without it. */
+  /** Refuses unless every group that the node is in has a ready majority without it. No replica of a waived or fenced store is ready, so there is no service to keep. */
   private static void requireSpare(Changer changer, NodeConfig node) throws IOException {
     List<List<String>> groups = new ArrayList<>();
     groups.add(changer.cluster().config().namesWith(Role.LEDGER));
-    changer.operator().layout().shardsOn(node.name()).stream()
-        .filter(shard -> !shard.retired())
+    Catalog catalog = Fiber.await(changer.operator().ledger().snapshot());
+    catalog.layout().shardsOn(node.name()).stream()
+        .filter(shard -> !shard.retired() && !catalog.outages().covers(shard.store()))
         .forEach(shard -> groups.add(shard.voters()));
     groups.removeIf(group -> !group.contains(node.name()));
     for (List<String> group : groups) {
@@ -238,6 +241,7 @@ final class NodeCommands {
             Usage.require(
                 !present.namesWith(Role.GATEWAY).equals(List.of(name)),
                 name + " is the only gateway");
+            changer.awaitHandover(name);
             changer.amend(new LayoutChange.SetAddress(name, ""));
             if (cluster.isLocal()) {
               cluster.stop(List.of(name));
@@ -276,6 +280,7 @@ final class NodeCommands {
         if (node.has(Role.GATEWAY)) {
           Fiber.sleepNanos(Math.max(0, nextGatewayNanos - System.nanoTime()));
         }
+        changer.awaitHandover(node.name());
         requireSpare(changer, node);
         requireAnotherGateway(changer, node);
         long formerLife = 0;

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  *     writes. Formats before 4 have none
  * @param othersUnder for the stores that are not saved, their graphs whose names are under these
  *     prefixes. Formats before 5 have none
+ * @param salts what releases before 0.3.0 hashed keys with. Formats before 6 have none
  */
 record Backup(
     int format,
@@ -50,9 +51,10 @@ record Backup(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<String, byte[]> keysOf,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<String, List<String>> othersUnder) {
+        Map<String, List<String>> othersUnder,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> salts) {
 
-  private static final int FORMAT = 5;
+  private static final int FORMAT = 6;
   static final String DATA = "data.nq.gz";
   private static final String MANIFEST = "backup.json";
   private static final String SUMS = "SHA256SUMS";
@@ -71,7 +73,7 @@ record Backup(
     try {
       JsonNode tree = ConfigJson.MAPPER.readTree(TextFiles.read(file));
       Usage.require(
-          Set.of(1, 2, 3, 4, FORMAT).contains(tree.path("format").asInt()),
+          Set.of(1, 2, 3, 4, 5, FORMAT).contains(tree.path("format").asInt()),
           file + " is not of format 1 to " + FORMAT);
       requireIntact(folder, DATA, sums);
       return ConfigJson.MAPPER.treeToValue(tree, Backup.class);
@@ -150,15 +152,16 @@ record Backup(
           prefixes.put(name, texts(store.path("prefixes")));
         });
     prefixes.values().removeIf(List::isEmpty);
+    List<String> salts = keys.length == 0 ? List.of() : texts(keyList.path("salts"));
     return new Backup(
-        !keysOf.isEmpty() ? 4 : keys.length > 0 ? 3 : prefixes.isEmpty() ? 1 : 2,
+        !salts.isEmpty() ? FORMAT : !keysOf.isEmpty() ? 4 : keys.length > 0 ? 3 : prefixes.isEmpty() ? 1 : 2,
         version,
         bytes,
         graphs,
         prefixes,
         keys,
         keysOf,
-        Map.of());
+        Map.of(), salts);
   }
 
   /** With the names that its prefixes must leave to the other stores of a listing. */
@@ -176,7 +179,7 @@ record Backup(
     others.values().removeIf(List::isEmpty);
     return others.isEmpty()
         ? this
-        : new Backup(FORMAT, version, bytes, graphs, prefixes, keys, keysOf, others);
+        : new Backup(Math.max(format, 5), version, bytes, graphs, prefixes, keys, keysOf, others, salts);
   }
 
   /** The keys of one store's writes. */

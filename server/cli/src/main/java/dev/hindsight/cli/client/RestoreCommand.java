@@ -147,6 +147,7 @@ public final class RestoreCommand implements Callable<Integer> {
    */
   private void restoreKeys(GatewayClient client, Backup backup) throws IOException {
     if (store == null) {
+      postSalts(client, backup.salts());
       post(client, backup.keys(), null);
       for (String each : backup.keysOf().keySet()) {
         post(client, backup.keys(each), each);
@@ -154,6 +155,7 @@ public final class RestoreCommand implements Callable<Integer> {
       return;
     }
     try {
+      postSalts(client, backup.salts());
       post(client, backup.keys(store), store);
       post(client, backup.unplacedKeys(), store);
     } catch (HindsightException failure) {
@@ -161,6 +163,16 @@ public final class RestoreCommand implements Callable<Integer> {
         throw failure;
       }
       System.err.println("The backup's idempotency keys are left out: they take admin on '*'.");
+    }
+  }
+
+  private static void postSalts(GatewayClient client, List<String> salts) throws IOException {
+    if (!salts.isEmpty()) {
+      client.json(
+          client
+              .request("/keys/salts")
+              .header("Content-Type", "text/plain")
+              .POST(HttpRequest.BodyPublishers.ofString(String.join("\n", salts))));
     }
   }
 

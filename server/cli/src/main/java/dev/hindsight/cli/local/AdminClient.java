@@ -1,5 +1,7 @@
 package dev.hindsight.cli.local;
 
+import dev.hindsight.ledger.client.LedgerAdmin;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Layout;
@@ -53,6 +55,10 @@ public final class AdminClient implements AutoCloseable {
 
   public LedgerClient ledger() {
     return ledger;
+  }
+
+  public LedgerAdmin members() {
+    return new LedgerAdmin(network, config.namesWith(Role.LEDGER));
   }
 
   /** Asks all the nodes at once. */

@@ -1,5 +1,8 @@
 package dev.hindsight.gateway.access;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -25,6 +28,7 @@ public final class Callers {
   private final Tokens tokens;
   private final Policies policies;
   private final Users users;
+  private final KeySalts salts;
   private final @Nullable RootToken root;
 
   /**
@@ -38,6 +42,7 @@ public final class Callers {
     root = rootHash == null ? null : new RootToken(ledger, rootHash, folder);
     tokens = new Tokens(ledger, root);
     users = new Users(ledger);
+    salts = new KeySalts(ledger, tokens, rootHash);
   }
 
   /** Keeps what must outlast the gateway's process. It blocks. */
@@ -45,6 +50,7 @@ public final class Callers {
     if (root != null) {
       root.heard(catalog);
     }
+    salts.noteEarlierTokens(catalog);
   }
 
   /** Whether the gateway has reached the ledger, which has yet to note its root token. */
@@ -62,6 +68,10 @@ public final class Callers {
 
   public long failedSignOnFetches() {
     return users.failedFetches();
+  }
+
+  public KeySalts salts() {
+    return salts;
   }
 
   public Tokens tokens() {
@@ -133,7 +143,7 @@ public final class Callers {
   /**
    * Whose idempotency keys a caller uses, and under whom an earlier try may have been recorded. A
    * token's go with its name, so that they outlive its secret, but releases before 0.3.0 kept them
-   * by its identity. The token that a rebuild makes has the root token's, and those of its name,
+   * by its identity: see {@link KeySalts}. The token that a forced start makes has the root token's, and those of its name,
    * which the token of an earlier release's rebuild had.
    */
   public List<String> keyHolders(Caller caller) {
@@ -142,10 +152,17 @@ public final class Callers {
     }
     Catalog latest = ledger.latest();
     Token token = latest == null ? null : tokens.find(caller.identity(), latest);
-    String named = "token:" + caller.name();
-    return token != null && Tokens.REBUILD.equals(token.madeBy())
-        ? List.of("token:" + Grant.ROOT.name(), named)
-        : List.of(named, caller.identity());
+    List<String> names =
+        token != null && Tokens.REBUILD.equals(token.madeBy())
+            ? List.of(Grant.ROOT.name(), caller.name())
+            : List.of(caller.name());
+    Set<String> holders = new LinkedHashSet<>();
+    names.forEach(name -> holders.add("token:" + name));
+    holders.add(caller.identity());
+    if (latest != null) {
+      names.forEach(name -> holders.addAll(KeySalts.of(name, latest)));
+    }
+    return List.copyOf(holders);
   }
 
   /** The caller's rights at a snapshot, which an anonymous caller does not need. */
@@ -169,14 +186,33 @@ public final class Callers {
     return tokens.require(caller.identity(), catalog).grant().rights(catalog.layout());
   }
 
-  /** For monitoring while the ledger is down. */
+  /**
+   * Whether a request has a token, and the gateway has never heard which ones hold. It refuses a
+   * root token that it knows to have been revoked.
+   */
+  public boolean cannotCheck(Exchange exchange) {
+    String header = exchange.header(HttpHeaderNames.AUTHORIZATION);
+    if (header == null || ledger.latest() != null) {
+      return false;
+    }
+    if (root != null && root.has(TokenSecrets.hash(secretIn(header)))) {
+      root.requireAsLastKnown();
+    }
+    return true;
+  }
+
+  /** For monitoring while the ledger is down. It fails if the gateway has never reached that. */
   public Rights lastKnownRights(Caller caller) {
+    Catalog latest = ledger.latest();
     if (caller.isRoot()) {
       requireNonNull(root).requireAsLastKnown();
-      return EVERYTHING;
     }
-    // No other token is recognised before the first snapshot.
-    return rights(caller, () -> requireNonNull(ledger.latest()));
+    if (latest == null && !caller.isAnonymous()) {
+      throw new HindsightException(
+          ErrorCode.LEDGER_UNREACHABLE,
+          "the ledger is unreachable, so no token can be checked; 'hindsight cluster status' says why");
+    }
+    return caller.isRoot() ? EVERYTHING : rights(caller, () -> requireNonNull(latest));
   }
 
   /**

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param madeBy the name of its maker
  * @param parent the hash of the token that made it, and that it ends with. The root token and a
  *     provider's users are nobody's parents.
+ * @param keysByName false for a token of an earlier release, which may have {@link KeySalts}
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record Token(
@@ -24,7 +25,8 @@ record Token(
     List<String> admin,
     @Nullable Long endSecond,
     @Nullable String madeBy,
-    @Nullable String parent) {
+    @Nullable String parent,
+    boolean keysByName) {
   Token {
     read = List.copyOf(read);
     write = List.copyOf(write);
@@ -32,7 +34,7 @@ record Token(
   }
 
   Token(Grant grant, @Nullable Long endSecond, @Nullable String madeBy, @Nullable String parent) {
-    this(grant.name(), grant.read(), grant.write(), grant.admin(), endSecond, madeBy, parent);
+    this(grant.name(), grant.read(), grant.write(), grant.admin(), endSecond, madeBy, parent, true);
   }
 
   Grant grant() {
@@ -44,7 +46,7 @@ record Token(
   }
 
   Token withoutRights() {
-    return new Token(name, List.of(), List.of(), List.of(), endSecond, madeBy, parent);
+    return new Token(name, List.of(), List.of(), List.of(), endSecond, madeBy, parent, keysByName);
   }
 
   boolean hasExpired() {

@@ -1,5 +1,7 @@
 package dev.hindsight.gateway.access;
 
+import java.util.stream.Collectors;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -83,6 +85,13 @@ public final class Tokens {
     }
     Token token = parse(json);
     return catalog.settings().containsKey(ENDED_PREFIX + hash) ? token.withoutRights() : token;
+  }
+
+  /** By hash, the names of the tokens that an earlier release made. */
+  Map<String, String> earlier(Catalog catalog) {
+    return all(catalog).entrySet().stream()
+        .filter(entry -> !entry.getValue().keysByName())
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().name()));
   }
 
   private Token parse(String json) {

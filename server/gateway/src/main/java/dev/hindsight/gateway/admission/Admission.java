@@ -80,7 +80,8 @@ public final class Admission {
           loop,
           List.of(
               new Lane("requests", QUICK, own),
-              new Lane("writes", QUICK, own),
+              // A write mostly waits for its commit, and the writer bounds the bytes of those.
+new Lane("writes", QUICK.stretching(), own),
               heavy,
               loads,
               new Lane("forwarded queries", QUICK, own)));

@@ -75,8 +75,17 @@ public final class Lane {
    * @param slowWidth how many more may run because they are slow; if any, the lane sheds
    * @param room how many may wait
    * @param waitShare the most of its time that a request should be expected to wait for
+   * @param stretches whether more may run while they end briskly. Their bytes must then be bounded
    */
-  public record Size(int width, int slowWidth, int room, double waitShare) {
+  public record Size(int width, int slowWidth, int room, double waitShare, boolean stretches) {
+    public Size(int width, int slowWidth, int room, double waitShare) {
+      this(width, slowWidth, room, waitShare, false);
+    }
+
+    Size stretching() {
+      return new Size(width, slowWidth, room, waitShare, true);
+    }
+
     boolean sheds() {
       return slowWidth > 0;
     }
@@ -446,7 +455,7 @@ public final class Lane {
       }
       quick += now - ticket.sinceNanos <= SLOW_NANOS ? 1 : 0;
       width.finished(
-          ticket.isHeldUp() || (size.sheds() && now - ticket.sinceNanos > ticket.lateAfterNanos));
+          ticket.isHeldUp() || (size.sheds() && now - ticket.sinceNanos > ticket.lateAfterNanos), size.stretches() && width.holdsBack(running.size(), now - ticket.sinceNanos, now));
     }
   }
 

@@ -76,7 +76,17 @@ final class Width {
         && behindNanos(now) - behindBefore > ranNanos / 4;
   }
 
-  void finished(boolean heldUp) {
-    current = Math.min(most, heldUp ? Math.max(LEAST, current - 1) : current + 1);
+  /** Whether the lane is well filled with requests that are brisk, on a loop with time to spare. */
+  boolean holdsBack(int running, long ranNanos, long now) {
+    return 2 * running > current && ranNanos <= BRISK_NANOS && lateNanos(now) == 0;
+  }
+
+  /** Past its usual most, it narrows again unless it is to stretch. */
+  void finished(boolean heldUp, boolean stretch) {
+    if (heldUp || (current > most && !stretch)) {
+      current = Math.max(Math.min(LEAST, most), current - 1);
+    } else if (current < most || stretch) {
+      current++;
+    }
   }
 }

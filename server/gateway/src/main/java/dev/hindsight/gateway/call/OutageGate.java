@@ -33,33 +33,24 @@ import org.jspecify.annotations.Nullable;
  * The catalog may lack such a store's last writes, so no summary, copy or mirror can stand in for
  * it. Only the graphs that the query names, and the caller's rights, can rule it out.
  */
-public final class OutageGate implements QueryRunner {
-  private static final int MOST_PATTERNS = 40_000;
-
-  private final QueryRunner next;
-  private final Cache<String, List<Reach>> reaches =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(MOST_PATTERNS)
-          .<String, List<Reach>>weigher((_, patterns) -> 1 + patterns.size())
-          .build();
-
-  public OutageGate(QueryRunner next) {
-    this.next = next;
-  }
-
+public record OutageGate(QueryRunner next) implements QueryRunner {
   @Override
   public void run(Query query, ResultSink sink) {
+    next.run(checked(query), sink);
+  }
+
+  /** The query, if it may run. */
+  public static Query checked(Query query) {
     Catalog catalog = query.catalog();
     long out = catalog.outages().stores();
     long unrepaired = Strays.putOff(catalog);
     if ((out | unrepaired) != 0) {
-      for (Reach reach : reaches.get(query.shape().id(), _ -> Reach.of(query.shape()))) {
+      for (Reach reach : Reach.of(query.shape())) {
         requireInService(catalog, reach.stores(query, out));
         Strays.requireNone(catalog, reach.strayStores(query, unrepaired), query.stores());
       }
     }
-    next.run(query, sink);
+    return query;
   }
 
   /** Fails, with its name, if any store in a mask is waived or fenced. */

@@ -1,4 +1,5 @@
 package dev.hindsight.gateway.forward;
+import dev.hindsight.gateway.call.OutageGate;
 
 import static java.util.Objects.requireNonNull;
 
@@ -125,7 +126,8 @@ public final class HolderService implements Network.Handler {
       }
       long version = query.catalog().version();
       if (kind != Forward.Kind.RUN) {
-        byte[] report = Json.write(learner.explain(query, kind == Forward.Kind.ANALYZE));
+        boolean runs = kind == Forward.Kind.ANALYZE;
+byte[] report = Json.write(learner.explain(runs ? OutageGate.checked(query) : query, runs));
         return reply(Outcome.ANSWERED).number(version).bytes(report).toBytes();
       }
       Encoder packed = Encoder.SPARES.borrow();

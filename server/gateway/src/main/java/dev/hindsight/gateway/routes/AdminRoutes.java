@@ -121,6 +121,7 @@ record AdminRoutes(Learner learner, Runnable tellGateways) {
     List<String> path = Route.segments(exchange, 1);
     if (!path.isEmpty()) {
       exchange.allow("DELETE");
+      call.backend().callers().salts().noteEarlierTokens(call.catalog());
       try {
         String name = path.getFirst();
         boolean keepMade = call.parameters().flag("keep-made");

@@ -1,4 +1,5 @@
 package dev.hindsight.gateway.routes;
+import dev.hindsight.gateway.call.OutageGate;
 
 import static java.util.Objects.requireNonNull;
 
@@ -18,7 +19,7 @@ final class Explanations {
 
   static Map<String, Object> of(
       Call call, Learner learner, ParsedQuery parsed, Query query, boolean runs) {
-    Map<String, Object> report = learner.explain(query, runs);
+    Map<String, Object> report = learner.explain(runs ? OutageGate.checked(query) : query, runs);
 
     if (runs && parsed.form() == ParsedQuery.Form.DESCRIBE) {
       // The plan only finds the resources. The rows are their triples, which other queries fetch.

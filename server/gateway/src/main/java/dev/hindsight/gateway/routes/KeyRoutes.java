@@ -1,4 +1,6 @@
 package dev.hindsight.gateway.routes;
+import dev.hindsight.gateway.access.KeySalts;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Store;
@@ -27,6 +29,11 @@ final class KeyRoutes {
 
   static void serve(Call call) {
     Exchange exchange = call.exchange();
+    if (exchange.path().equals("/keys/salts")) {
+      exchange.allow("POST");
+      rememberSalts(call);
+      return;
+    }
     Route.segments(exchange, 0);
     exchange.allow("GET", "POST");
     exchange.response().json(200, exchange.method().equals("GET") ? list(call) : remember(call));
@@ -68,7 +75,17 @@ final class KeyRoutes {
       places.put(store.name(), own.toByteArray());
     }
     return Map.of(
-        "keys", KeyTable.select(keys, KeyTable.KEY_BYTES, IntStream.of(given)), "stores", places);
+        "keys", KeyTable.select(keys, KeyTable.KEY_BYTES, IntStream.of(given)), "stores", places, "salts", KeySalts.shownTo(call.rights(), catalog));
+  }
+
+  private static void rememberSalts(Call call) {
+    call.rights().requireAdmin();
+    WriteKind.OTHER_ADMINISTRATION.check(call.exchange());
+    List<String> salts = new String(call.exchange().bytes(), UTF_8).lines().toList();
+    KeySalts.requireWellFormed(salts);
+    call.exchange().outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
+    call.backend().callers().salts().add(salts);
+    call.exchange().response().json(200, Map.of("salts", salts.size()));
   }
 
   private static Map<String, Long> remember(Call call) {

@@ -88,32 +88,55 @@ public final class Metrics {
     }
   }
 
-  void serve(Call call) {
-    Route.segments(call.exchange(), 0);
-    call.exchange().allow("GET", "HEAD");
+  /**
+   * A gateway that has never reached the ledger can check no token. It then shows only that it is
+   * not ready and why, as its other answers do to anyone.
+   */
+  void serve(Backend backend, Exchange exchange) {
+    boolean blind =
+        backend.callers().cannotCheck(exchange) && Fiber.await(readiness.survey()).catalog() == null;
+    String text;
+    if (blind) {
+      requirePlainGet(exchange);
+      text = textOf(clusterAt(Readiness.Survey.NO_LEDGER));
+    } else {
+      try (Call call = new Call(backend, exchange)) {
+        requirePlainGet(exchange);
+        text = everything(call);
+      }
+    }
+    exchange.response().send(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.getBytes(UTF_8));
+  }
+
+  private static void requirePlainGet(Exchange exchange) {
+    Route.segments(exchange, 0);
+    exchange.allow("GET", "HEAD");
+  }
+
+  private String everything(Call call) {
     CompletableFuture<List<Fleet.Member>> members = probes.members();
     Readiness.Survey survey = Fiber.await(readiness.survey());
     Rights rights = Probes.rightsDuring(survey, call);
     rights.require(rights.read() == Rights.ALL, "read every store");
-    PrometheusRegistry registry = new PrometheusRegistry();
+    PrometheusRegistry registry = clusterAt(survey);
     registry.register(failures);
     registry.register(durations);
-    addCluster(registry, survey);
     addNodes(registry, Fiber.await(members));
     addLanes(registry, "running", Lane::running);
     addLanes(registry, "waiting", Lane::waiting);
     gauge(registry, "heap_used_bytes", "Heap in use, garbage included.")
         .set((double) (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()));
+    return textOf(registry) + described(others.get());
+  }
+
+  private static String textOf(PrometheusRegistry registry) {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(text, registry.scrape());
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
     }
-    text.writeBytes(described(others.get()).getBytes(UTF_8));
-    call.exchange()
-        .response()
-        .send(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+    return text.toString(UTF_8);
   }
 
   /** Puts a help text and a type before each metric's first sample. */
@@ -162,7 +185,8 @@ public final class Metrics {
     }
   }
 
-  private void addCluster(PrometheusRegistry registry, Readiness.Survey survey) {
+  private PrometheusRegistry clusterAt(Readiness.Survey survey) {
+    PrometheusRegistry registry = new PrometheusRegistry();
     Catalog catalog = survey.catalog();
     gauge(registry, "ready", "Whether /ready succeeds.")
         .set(readiness.problem(survey) == null ? 1 : 0);
@@ -172,16 +196,20 @@ public final class Metrics {
     }
     Gauge readable = gauge(registry, "store_readable", "Whether each shard answers.", "store");
     Gauge writable =
-        gauge(registry, "store_writable", "Whether each shard has a majority.", "store");
+        gauge(registry, "store_writable", "Whether it takes writes.", "store");
     Gauge voters = gauge(registry, "store_voters", "Serving voters of the worst shard.", "store");
     Gauge missing =
         gauge(registry, "store_missing_voters", "Silent voters of the worst shard.", "store");
+    Gauge out =
+        gauge(registry, "store_out_of_service", "Whether it is waived or fenced.", "store");
     for (Store store : survey.stores()) {
+      out.labelValues(store.name()).set(survey.isOut(store) ? 1 : 0);
       missing.labelValues(store.name()).set(survey.missingVoters(store));
       readable.labelValues(store.name()).set(survey.isReadable(store) ? 1 : 0);
       writable.labelValues(store.name()).set(survey.isWritable(store) ? 1 : 0);
       voters.labelValues(store.name()).set(survey.servingVoters(store));
     }
+    return registry;
   }
 
   private void addLanes(PrometheusRegistry registry, String state, ToDoubleFunction<Lane> count) {

@@ -118,11 +118,12 @@ public final class Probes {
     }
   }
 
-  /** Monitoring must go on while the ledger is down, so the last known rights count then. */
+  /** Monitoring must go on while the ledger is down or takes no writes, by what was last known. */
   static Rights rightsDuring(Readiness.Survey survey, Call call) {
-    return survey.catalog() != null
-        ? call.rights()
-        : call.backend().callers().lastKnownRights(call.caller());
+    if (survey.catalog() != null) {
+      var _ = call.catalog(); // The survey may have begun before a revocation.
+    }
+    return call.backend().callers().lastKnownRights(call.caller());
   }
 
   /** Nodes are often named after their stores, so not everyone may see them. */

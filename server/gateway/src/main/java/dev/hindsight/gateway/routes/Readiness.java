@@ -1,5 +1,7 @@
 package dev.hindsight.gateway.routes;
 
+import dev.hindsight.ledger.Roster;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -59,11 +61,36 @@ public final class Readiness {
     }
 
     boolean isReadable(Store store) {
-      return shards(store).noneMatch(shard -> serving(shard).isEmpty());
+      return !isOut(store) && shards(store).noneMatch(shard -> serving(shard).isEmpty());
     }
 
     boolean isWritable(Store store) {
-      return shards(store).allMatch(shard -> writingVoters(shard) >= shard.majority());
+      return !isOut(store) && shards(store).allMatch(this::takesWrites) && isSettling();
+    }
+
+    /** Whether a forced start has left it waived or fenced. */
+    boolean isOut(Store store) {
+      return requireNonNull(catalog).outages().covers(store.id());
+    }
+
+    /** Whether half of the stores can keep the ledger's log. A fenced one is taken to. */
+    private boolean isSettling() {
+      Catalog known = requireNonNull(catalog);
+      long down =
+          stores().stream()
+              .filter(store -> !isOut(store) && !shards(store).limit(1).allMatch(this::takesWrites))
+              .count();
+      return !Roster.of(known.layout(), known.outages().waived()).isQuorum(down);
+    }
+
+    private boolean takesWrites(Shard shard) {
+      return writingVoters(shard) >= shard.majority();
+    }
+
+    private String trouble(Store store) {
+      return isOut(store)
+          ? requireNonNull(catalog).outages().explain(store)
+          : "store " + store.name() + (isReadable(store) ? " takes no writes" : " is unreachable");
     }
 
     /** Whether this gateway can answer from at least one store. */
@@ -83,12 +110,10 @@ public final class Readiness {
       String down =
           stores().stream()
               .filter(store -> !isReadable(store) || !isWritable(store))
-              .map(
-                  store ->
-                      store.name() + (isReadable(store) ? " takes no writes" : " is unreachable"))
-              .collect(Collectors.joining("; store "));
+              .map(this::trouble)
+              .collect(Collectors.joining("; "));
       if (!down.isEmpty()) {
-        return "store " + down;
+        return down;
       }
       return Strays.suspects(catalog).stream()
           .findFirst()

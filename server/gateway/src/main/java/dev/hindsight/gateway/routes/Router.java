@@ -112,6 +112,7 @@ public final class Router implements Consumer<Exchange> {
         exchange.allow("GET", "HEAD", "OPTIONS");
         probes.ready(exchange);
       }
+      case METRICS -> metrics.serve(backend, exchange);
       default -> {
         dataRequests.increment();
         if (route.writes(exchange)) {
@@ -146,8 +147,7 @@ public final class Router implements Consumer<Exchange> {
       case PREDICATES -> AdminRoutes.predicates(call);
       case NODES -> probes.nodes(call);
       case COPIES -> copies.serve(call);
-      case METRICS -> metrics.serve(call);
-      case CONSOLE, HEALTH, READY -> throw new IllegalArgumentException(route + " needs no call");
+      case CONSOLE, HEALTH, READY, METRICS -> throw new IllegalArgumentException(route + " needs no call");
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.hindsight.gateway.write;
 
+import dev.hindsight.catalog.Outages;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -145,8 +147,8 @@ public final class Commits {
         Command.Commit.formsOf(request).stream()
             .map(form -> TermRules.iri(prefix + UUID.nameUUIDFromBytes(form.getBytes(UTF_8))))
             .toList();
-    // An earlier release may have made it, under the key's alias.
-    return names.size() > 1 && wasMade(names.getLast()) ? names.getLast() : names.getFirst();
+    // An earlier release may have made it, under an alias of the key.
+    return names.stream().skip(1).filter(this::wasMade).findFirst().orElse(names.getFirst());
   }
 
   /** Only its store knows a graph under a prefix. The upload's size is not known yet. */
@@ -231,7 +233,6 @@ public final class Commits {
         });
   }
 
-  /** It does not wait for a store to note the target, since the end must come into force. */
   private boolean hadOtherTarget(String target) {
     String intent = TokenSecrets.hash(Command.Commit.formsOf(request).getFirst()) + " " + target;
     Catalog catalog = call.catalog();
@@ -353,8 +354,9 @@ public final class Commits {
           ErrorCode.CONFLICT,
           "what replaces store %s has a graph that now lives in another".formatted(store.name()));
     }
+    // Nothing can be read of a fenced store. The ledger knows whether it is being salvaged.
     Write rest =
-        (new Reads(call, pending).graphNames(store.mask()).claimants() & store.mask()) != 0
+        (call.catalog().outages().fenced() & store.mask()) != 0 || (new Reads(call, pending).graphNames(store.mask()).claimants() & store.mask()) != 0
             ? Write.EMPTY.emptying(store.mask())
             : Write.of(graphsOf(store, call.catalog()), List.of(), List.of());
     return commit(load, rest.withHomes(homes).bulkIn(store.mask()), pending);
@@ -440,6 +442,10 @@ public final class Commits {
       if (failure.code() != ErrorCode.WRITE_OUTCOME_UNKNOWN
           && failure.code() != ErrorCode.INTERNAL) {
         exchange.outcomeIfFailed(ErrorCode.WRITE_NOT_APPLIED);
+      }
+      if (failure.getMessage().contains(Outages.HOMES_UNKNOWN)) {
+        // The ledger names no store, since it does not know who may hear of one.
+        OutageGate.requireInService(call.catalog(), call.rights().read());
       }
       throw failure;
     }

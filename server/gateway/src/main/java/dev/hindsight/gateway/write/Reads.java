@@ -1,4 +1,5 @@
 package dev.hindsight.gateway.write;
+import dev.hindsight.gateway.call.OutageGate;
 
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.GraphHomes;
@@ -56,6 +57,7 @@ final class Reads {
    * clearing in part.
    */
   GraphHomes graphNames(long stores) {
+    OutageGate.requireInService(call.catalog(), stores & call.rights().read());
     Strays.requireNone(
         call.catalog(), Strays.putOff(call.catalog()) & stores, call.rights().read());
     if (stores == Rights.ALL) {
@@ -80,6 +82,9 @@ final class Reads {
       return true;
     }
     Strays.requireNone(call.catalog(), Strays.mayHold(call.catalog(), graph), call.rights().read());
+    if (home == GraphHomes.NONE) {
+      OutageGate.requireInService(call.catalog(), call.rights().read());
+    }
     Quad proof = home == GraphHomes.NONE ? null : new Lookups(call, null).anyQuad(graph);
     ReadSet.Entry read =
         proof == null

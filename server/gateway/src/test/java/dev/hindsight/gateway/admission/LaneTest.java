@@ -70,6 +70,10 @@ class LaneTest implements Lane.Clock {
   }
 
   private void arrive(String client) {
+    arrive(lane, client, 0);
+  }
+
+  private void arrive(Lane lane, String client, long delayNanos) {
     long arrival = now;
     try {
       lane.enter(client, 0, timeoutNanos)
@@ -79,7 +83,7 @@ class LaneTest implements Lane.Clock {
                 mostWaitNanos = Math.max(mostWaitNanos, now - arrival);
                 serverFreeNanos = Math.max(now, serverFreeNanos) + costNanos;
                 promptlyAfter(
-                    serverFreeNanos - now,
+                    serverFreeNanos - now + delayNanos,
                     () -> {
                       served.add(new Served(client, arrival, now - arrival));
                       ticket.leave();
@@ -172,6 +176,31 @@ class LaneTest implements Lane.Clock {
     assertTrue(latencies("a", 3, 10).getMax() < 50 * MILLI);
     assertTrue(latencies("a", 11, 13).getMax() < 5 * MILLI);
     assertEquals(0, lane.waiting() + lane.running());
+  }
+
+  /** Offers 20,000 a second, each of which waits for others for 25 ms and then for the server. */
+  private void offerWrites() {
+    Lane writes = new Lane("writes", new Lane.Size(96, 192, 4096, 0.125).stretching(), this);
+    for (long at = 0; at < 6 * SECOND; at += SECOND / 20_000) {
+      after(at, () -> arrive(writes, "a", 25 * MILLI));
+    }
+    run();
+  }
+
+  @Test
+  void writesInFlightAreAsManyAsTheLedgerTakes() {
+    costNanos = SECOND / 50_000;
+    offerWrites();
+    assertEquals(3 * 20_000, latencies("a", 3, 6).getCount());
+    assertTrue(latencies("a", 3, 6).getMax() < 30 * MILLI);
+  }
+
+  @Test
+  void writesBeyondWhatTheLedgerTakesAreRefusedAndNotQueued() {
+    costNanos = SECOND / 10_000;
+    offerWrites();
+    assertEquals(3 * 10_000.0, (double) latencies("a", 3, 6).getCount(), 1500);
+    assertTrue(latencies("a", 3, 6).getMax() < 500 * MILLI);
   }
 
   @Test

@@ -39,6 +39,14 @@ public final class LedgerAdmin {
         != 0;
   }
 
+  /** Whether a node has handed the log over, for each store that it had left by a version. */
+  public boolean hasHandedOver(String node, long version) {
+    return statuses().stream()
+        .anyMatch(
+            member ->
+                member.serves() && member.version() >= version && !member.leaving().contains(node));
+  }
+
   /**
    * Lets the running members start cold without the others. It does nothing to a ledger that works.
    */

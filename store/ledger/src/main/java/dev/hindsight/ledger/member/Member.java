@@ -1,5 +1,7 @@
 package dev.hindsight.ledger.member;
 
+import dev.hindsight.ledger.leader.View;
+
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -113,8 +115,9 @@ public final class Member implements Network.Handler {
   public MemberStatus status() {
     boolean able = consensus.isWritable();
     return switch (state) {
-      case Inside(Tenure it) ->
-          new MemberStatus(
+      case Inside(Tenure it) -> {
+          View view = it.machine.view();
+          yield new MemberStatus(
               setup.self(),
               it.group.life(),
               it.era,
@@ -123,13 +126,10 @@ public final class Member implements Network.Handler {
               able,
               it.group.leader(),
               it.group.term(),
-              it.machine.view().lastIndex(),
-              it.machine.catalog().version(),
-              it.state(),
-              false);
+              view.lastIndex(), view.catalog().version(), view.keeping().leaving(view.layout()), it.state(), false);}
       case Entering(long era, boolean founder) ->
           new MemberStatus(
-              setup.self(), 0, era, founder, false, able, "", 0, 0, 0, "starting", false);
+              setup.self(), 0, era, founder, false, able, "", 0, 0, 0, List.of(), "starting", false);
       case Outside _ -> {
         Starter.Wait wait = starter.awaited();
         yield new MemberStatus(
@@ -143,6 +143,7 @@ public final class Member implements Network.Handler {
             0,
             0,
             0,
+            List.of(),
             able ? wait.state() : AWAITS_DISK,
             wait.forStores());
       }
@@ -203,6 +204,9 @@ public final class Member implements Network.Handler {
         leave();
       } else {
         tenure.tend();
+        if (tenure.isSound()) {
+          starter.endOverride();
+        }
       }
     }
     if (!(state instanceof Entering)

@@ -52,6 +52,11 @@ final class Starter {
     return awaited;
   }
 
+  /** An override that came as the ledger was resuming anyway must not count for a later start. */
+  void endOverride() {
+    overridden = false;
+  }
+
   /** For a member that has entered an era. */
   void stand() {
     overridden = false;

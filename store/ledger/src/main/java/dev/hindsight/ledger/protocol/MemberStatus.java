@@ -17,6 +17,7 @@ import java.util.List;
  * @param leader whom it takes for the leader, or the empty string
  * @param index of the last entry that it knows to be committed
  * @param version the last that it has executed
+ * @param leaving the nodes that still keep the log for a store whose keepers are changing
  * @param state in words, for an operator
  * @param awaitsStores whether it is only replica nodes that a cold start is waiting for
  */
@@ -31,6 +32,7 @@ public record MemberStatus(
     long term,
     long index,
     long version,
+    List<String> leaving,
     String state,
     boolean awaitsStores) {
   /** The era in which so many of them vote, or 0. */
@@ -54,6 +56,7 @@ public record MemberStatus(
         .number(term)
         .number(index)
         .number(version)
+        .list(leaving, Encoder::string)
         .string(state)
         .bool(awaitsStores)
         .toBytes();
@@ -71,6 +74,7 @@ public record MemberStatus(
         in.number(),
         in.number(),
         in.number(),
+        in.list(Decoder::string),
         in.string(),
         in.bool());
   }

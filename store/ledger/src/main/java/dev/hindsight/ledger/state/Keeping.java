@@ -98,6 +98,17 @@ public record Keeping(
     return new Outages(Store.maskOf(waived.keySet()), Store.maskOf(fenced.keySet()));
   }
 
+  /** The nodes that a store has lost as keepers, by a change that is not complete. */
+  public List<String> leaving(Layout layout) {
+    return handovers.entrySet().stream()
+        .flatMap(
+            open ->
+                open.getValue().former.stream()
+                    .filter(node -> !Roster.keepersOf(layout, open.getKey()).contains(node)))
+        .distinct()
+        .toList();
+  }
+
   public boolean isSalvaged(int store, Position lost) {
     return !lost.equals(Position.NONE)
         && salvaged.getOrDefault(store, List.of()).stream().anyMatch(log -> log.contains(lost));

@@ -1,5 +1,7 @@
 package dev.hindsight.ledger.state;
 
+import dev.hindsight.catalog.Outages;
+
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
@@ -123,8 +125,7 @@ final class WriteRules {
     if (out != 0
         && !salvages
         && (next.homes() != books.catalog.homes() || !commit.homeless().isEmpty())) {
-      // That store may be the home of a graph that seems to have none.
-      return books.outage(Reason.NOT_SETTLED, Long.numberOfTrailingZeros(out));
+      return new Refused(Reason.NOT_SETTLED, Outages.HOMES_UNKNOWN);
     }
     advanceTo(next);
     long version = books.catalog.version();

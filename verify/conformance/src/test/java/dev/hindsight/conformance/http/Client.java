@@ -100,4 +100,10 @@ record Client(String url, List<String> headers) {
         .map(row -> row.replace("urn:", ""))
         .toList();
   }
+
+  /** Repeats a query until a serving copy answers it. */
+  void awaitCopy(String query) {
+    SmallCluster.await(
+        () -> "copy".equals(get("/sparql?cache=off&query=" + encode(query)).header("Hindsight-Served")));
+  }
 }

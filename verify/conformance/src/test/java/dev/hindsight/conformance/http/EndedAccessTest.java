@@ -141,10 +141,14 @@ class EndedAccessTest {
     cluster.close();
     cluster = new SmallCluster(folder, List.of("a"));
     Client gateway = cluster.unreadyGateway(ROOT, List.of(), List.of());
-    await(() -> gateway.token(ROOT).query(ASK).body().contains("store b"));
-    Client.Reply reply = gateway.token("made-up").query(ASK);
-    assertEquals("503 LEDGER_UNREACHABLE", reply.problem());
-    assertFalse(reply.body().contains("store b"), reply.body());
+    Client open = cluster.unreadyGateway(null, List.of(), List.of());
+    await(() -> open.query(ASK).body().contains("store b"));
+    // The gateway cannot know whether its root token has been revoked.
+    for (String token : List.of("made-up", ROOT)) {
+      Client.Reply reply = gateway.token(token).query(ASK);
+      assertEquals("503 LEDGER_UNREACHABLE", reply.problem());
+      assertFalse(reply.body().contains("store b"), reply.body());
+    }
   }
 
   @Test

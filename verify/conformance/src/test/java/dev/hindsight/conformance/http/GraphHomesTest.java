@@ -17,7 +17,6 @@ import dev.hindsight.cli.Main;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
-import dev.hindsight.ledger.Waivers;
 import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -326,8 +325,10 @@ class GraphHomesTest {
     client.quads();
     insert(client, "", "urn:doc:1").ok();
     insert(client, "", "urn:other").ok();
-    ledger.amend(new LayoutChange.AddStore("gone", List.of(List.of("nobody")))).join();
-    ledger.amend(Waivers.setting(ledger.snapshot().join(), 2, true)).join();
+    cluster.startReplica("c");
+    ledger.amend(new LayoutChange.AddStore("gone", List.of(List.of("c")))).join();
+    cluster.networks.stop("c");
+    cluster.waive("gone");
 
     Client later = cluster.unreadyGateway(null, List.of(), List.of());
 

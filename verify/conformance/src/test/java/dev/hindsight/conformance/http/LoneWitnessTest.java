@@ -1,6 +1,11 @@
 package dev.hindsight.conformance.http;
 
-import static dev.hindsight.conformance.http.LostHistoryTest.admin;
+import java.util.concurrent.CompletableFuture;
+import dev.hindsight.ledger.RootHashes;
+import dev.hindsight.catalog.Store;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import static dev.hindsight.conformance.http.LostHistoryTest.catalog;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -14,9 +19,7 @@ import dev.hindsight.conformance.TestFolders;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
-import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.ledger.Waivers;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.replica.LedgerRebuild;
@@ -38,28 +41,30 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What one store alone has noted, when the ledger is lost and that store is waived. */
+/**
+ * What one store alone has kept, when the ledger is lost and that store is waived. It comes back
+ * whole, or it is fenced with its files. It is never served without a write.
+ */
 @Timeout(240)
 class LoneWitnessTest {
   private static final String UPDATE = "application/sparql-update";
   private static final String CLAIM = "/claim?store=b&prefix=urn:patient:";
-  private static final Change.Setting REVOKED =
-      new Change.Setting(Dossier.LASTING_PREFIX + "v1/hash", "revoked");
+  private static final String ALL = "SELECT ?o { ?s <urn:p> ?o } ORDER BY ?o";
+  private static final List<String> ONLY_A = List.of("a");
 
   @TempDir Path folder;
 
-  private static void rebuild(SmallCluster cluster, String... waived) {
-    LedgerRebuild.run(
-        cluster.networks.start("rebuilder"),
-        List.of("hub"),
-        SmallCluster.LAYOUT,
-        new LedgerRebuild.Absent(Set.of(), Set.of(waived)),
-        List.of(new Change.Setting("new", "set")));
+  /** Once it is acknowledged, the only stores that are up hold all before it. */
+  private static void haveKept(SmallCluster cluster) {
+    cluster.ledger().amend(new Change.Setting("kept", "yes")).join();
   }
 
-  /** Once it is acknowledged, that store's dossier is of the present ledger. */
-  private static void haveNoted(SmallCluster cluster) {
-    cluster.ledger().amend(new Change.Setting("noted", "yes")).join();
+  /** What follows reaches node b alone, and not the copy that {@link #putLedgerBack} takes. */
+  private void branchOff(SmallCluster cluster, Client client) throws IOException {
+    client.update("INSERT DATA { <urn:s> <urn:before> 0 }").ok();
+    cluster.networks.isolate("a");
+    haveKept(cluster);
+    TestFolders.copy(folder.resolve("ledger"), folder.resolve("old"));
   }
 
   private void putLedgerBack() throws IOException {
@@ -67,35 +72,31 @@ class LoneWitnessTest {
     Files.move(folder.resolve("old"), folder.resolve("ledger"));
   }
 
-  private void loseLedgerAndWaiveB() throws Exception {
-    Folders.delete(folder.resolve("ledger"));
-    try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
-      rebuild(cluster, "b");
-      haveNoted(cluster);
+  private void waiveB() throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder, ONLY_A)) {
+      cluster.waive("b");
     }
   }
 
-  /** Does what the ledger asks for, if anything, and says whether that was a rebuild. */
-  private static boolean endWaiver(SmallCluster cluster) {
-    LedgerAdmin admin = admin(cluster);
+  private void loseLedgerAndWaiveB() throws Exception {
+    Folders.delete(folder.resolve("ledger"));
+    waiveB();
+  }
+
+  /** Waits until no store is waived, and names those that are fenced. */
+  private static List<String> endWaiver(SmallCluster cluster) {
     LedgerClient ledger = cluster.ledger();
-    BooleanSupplier asks =
-        () ->
-            admin.statuses().stream()
-                .map(MemberStatus::state)
-                .anyMatch(state -> state.contains("a rebuild"));
     SmallCluster.await(
-        () ->
-            asks.getAsBoolean()
-                || ledger
-                    .snapshot()
-                    .handle((now, _) -> now != null && Waivers.in(now) == 0)
-                    .join());
-    boolean asked = asks.getAsBoolean();
-    if (asked) {
-      rebuild(cluster);
-    }
-    return asked;
+        () -> ledger.snapshot().handle((now, _) -> now != null && now.outages().waived() == 0).join());
+    Catalog catalog = ledger.snapshot().join();
+    return Store.idsIn(catalog.outages().fenced())
+        .mapToObj(id -> catalog.layout().store(id).name())
+        .toList();
+  }
+
+  private static void assertRefused(String cause, Client.Reply reply) {
+    assertEquals(503, reply.status(), reply::body);
+    assertTrue(reply.body().contains(cause), reply::body);
   }
 
   private static List<Integer> homes(Catalog catalog, String... graphs) {
@@ -103,43 +104,34 @@ class LoneWitnessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"one rebuild", "two rebuilds", "an old ledger"})
-  void whatOnlyAWaivedStoreNotedComesBackWithIt(String way) throws Exception {
-    String mark =
-        "INSERT { <urn:s> <urn:marked> 1 } WHERE { GRAPH <urn:store:b> { ?s <urn:p> 1 } }";
+  @ValueSource(strings = {"one forced start", "two forced starts", "an old ledger"})
+  void aStoreThatAloneKeptItsHomesIsFencedAndNoOtherTakesThem(String way) throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client client = cluster.gateway();
+      cluster.ledger().amend(RootHashes.issuing("hash")).join();
       client.send("POST", "/claim?store=a&prefix=urn:public:").ok();
-      cluster.networks.isolate("a");
-      haveNoted(cluster);
-      TestFolders.copy(folder.resolve("ledger"), folder.resolve("old"));
+      branchOff(cluster, client);
       client.send("POST", CLAIM).ok();
       client.send("POST", "/update?store=b", UPDATE, "CREATE GRAPH <urn:created>").ok();
-      client.with("Idempotency-Key", "matches nothing").update(mark).ok();
-      cluster.ledger().amend(REVOKED).join();
+      cluster.ledger().amend(RootHashes.revoking("hash")).join();
     }
     if (way.equals("an old ledger")) {
       putLedgerBack();
-      try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
-        admin(cluster).override(Set.of("b"));
-        haveNoted(cluster);
-      }
+      waiveB();
     } else {
       loseLedgerAndWaiveB();
     }
-    if (way.equals("two rebuilds")) {
+    if (way.equals("two forced starts")) {
       loseLedgerAndWaiveB();
     }
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      endWaiver(cluster);
-      Catalog catalog = catalog(cluster);
-      assertEquals(
-          List.of(0, 1, 1), homes(catalog, "urn:public:9", "urn:patient:9", "urn:created"));
-      assertEquals(REVOKED.value(), catalog.settings().get(REVOKED.key()));
-      Client client = cluster.gateway();
-      client.update("INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:p> 1 } }").ok();
-      client.with("Idempotency-Key", "matches nothing").update(mark).ok();
-      assertEquals(List.of(), client.rows("SELECT ?o { ?s <urn:marked> ?o }"));
+      assertEquals(List.of("b"), endWaiver(cluster));
+      assertTrue(RootHashes.isRevoked("hash", catalog(cluster)));
+      Client client = cluster.partlyReadyGateway();
+      String insert = "INSERT DATA { GRAPH <%s> { <urn:s> <urn:p> 1 } }";
+      client.update(insert.formatted("urn:public:9")).ok();
+      assertRefused("cluster salvage b", client.update(insert.formatted("urn:patient:9")));
+      assertRefused("cluster salvage b", client.get("/data?graph=urn:created"));
     }
   }
 
@@ -157,181 +149,160 @@ class LoneWitnessTest {
       Folders.delete(folder.resolve("ledger"));
     }
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      assertEquals(lostAgain, endWaiver(cluster));
+      assertEquals(List.of(), endWaiver(cluster));
       assertEquals(List.of(0, 1), homes(catalog(cluster), "urn:public:9", "urn:patient:9"));
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aSplitThatOnlyAWaivedStoreNotedKeepsItsWrites(boolean rebuilt) throws Exception {
-    List<String> numbers = IntStream.range(10, 30).mapToObj(Integer::toString).toList();
+  /** The other branch gives the same ids to the halves of another shard. */
+  @Test
+  void aSplitThatOnlyAWaivedStoreKeptFencesItWithItsWrites() throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client client = cluster.gateway();
-      cluster.networks.isolate("a");
-      haveNoted(cluster);
-      TestFolders.copy(folder.resolve("ledger"), folder.resolve("old"));
+      branchOff(cluster, client);
       LostHistoryTest.amend(cluster.ledger(), new LayoutChange.SplitShard(2));
-      for (String number : numbers) {
-        String text = "INSERT DATA { <urn:s%1$s> <urn:p> %1$s }".formatted(number);
-        SmallCluster.await(
-            () -> client.send("POST", "/update?store=b", UPDATE, text).status() == 200);
-      }
+      IntStream.range(10, 30).forEach(number -> insertInto("b", client, number));
     }
     putLedgerBack();
-    try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
-      if (rebuilt) {
-        rebuild(cluster, "b");
-      } else {
-        admin(cluster).override(Set.of("b"));
-      }
+    try (SmallCluster cluster = new SmallCluster(folder, ONLY_A)) {
+      cluster.waive("b");
       cluster.ledger().amend(new LayoutChange.SetAddress("far", "127.0.0.1:1")).join();
+      LostHistoryTest.amend(cluster.ledger(), new LayoutChange.SplitShard(0));
+      insertInto("a", cluster.partlyReadyGateway(), 1);
     }
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      endWaiver(cluster);
+      assertEquals(List.of("b"), endWaiver(cluster));
       assertEquals(Set.of("far"), catalog(cluster).layout().addresses().keySet());
-      assertEquals(numbers, cluster.gateway().rows("SELECT ?o { ?s <urn:p> ?o }"));
+      Client client = cluster.partlyReadyGateway();
+      assertRefused("cluster salvage b", client.query(ALL));
+      assertEquals(List.of("1"), client.rows("SELECT ?o FROM <urn:store:a> { ?s <urn:p> ?o }"));
     }
+    IntStream.range(10, 30).forEach(number -> assertOnDisk("b", number));
   }
 
-  @Test
-  void aStoreThatWasDroppedAndAddedAgainKeepsItsWrites() throws Exception {
-    assertEquals(List.of("1"), rowsOfAStoreAddedAgainBeforeAWaiver(false));
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void andThoseThatTheDroppedOneTookInTheWaiver() throws Exception {
-    assertEquals(List.of("1", "2"), rowsOfAStoreAddedAgainBeforeAWaiver(true));
-  }
-
-  private List<String> rowsOfAStoreAddedAgainBeforeAWaiver(boolean writesInIt) throws Exception {
-    try (SmallCluster cluster = new SmallCluster(folder)) {
-      Client client = cluster.gateway();
-      LostHistoryTest.amend(cluster.ledger(), addingC("a"));
-      insertIntoC(client, 0);
-      cluster.networks.isolate("a");
-      haveNoted(cluster);
-      TestFolders.copy(folder.resolve("ledger"), folder.resolve("old"));
-      LostHistoryTest.amend(cluster.ledger(), new LayoutChange.DropStore("c"));
-      LostHistoryTest.amend(cluster.ledger(), addingC("b"));
-      insertIntoC(client, 1);
-    }
-    putLedgerBack();
-    try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
-      admin(cluster).override(Set.of("b"));
-      haveNoted(cluster);
-      if (writesInIt) {
-        insertIntoC(cluster.unreadyGateway(null, List.of(), List.of()), 2);
-      }
-    }
-    try (SmallCluster cluster = new SmallCluster(folder)) {
-      endWaiver(cluster);
-      return cluster.gateway().rows("SELECT ?o { ?s <urn:p> ?o } ORDER BY ?o");
-    }
-  }
-
-  /** A write that was acknowledged in the waiver outweighs the drop. */
+  /** Both branches have a store c. Neither's writes go until an operator has chosen. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aDropThatOnlyAWaivedStoreNotedComesBackWithIt(boolean writesInIt) throws Exception {
+  void aStoreThatWasDroppedAndAddedAgainKeepsTheWritesOfBoth(boolean writesInWaiver) throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      Client client = cluster.gateway();
-      LostHistoryTest.amend(cluster.ledger(), addingC("a"));
-      insertIntoC(client, 0);
-      cluster.networks.isolate("a");
-      haveNoted(cluster);
-      TestFolders.copy(folder.resolve("ledger"), folder.resolve("old"));
-      LostHistoryTest.amend(cluster.ledger(), new LayoutChange.DropStore("c"));
+      Client client = dropCInABranch(cluster);
+      LostHistoryTest.amend(cluster.ledger(), adding("c", "b"));
+      insertInto("c", client, 1);
     }
+    waiveNodeB(writesInWaiver);
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      assertEquals(List.of("c"), endWaiver(cluster));
+      assertRefused("cluster salvage c", cluster.partlyReadyGateway().query(ALL));
+    }
+    assertOnDisk("b", 1);
+    assertOnDisk("a", writesInWaiver ? 2 : 0);
+  }
+
+  /** The drop lies in the branch that was left behind, so it deletes nothing in this one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDropThatOnlyAWaivedStoreKeptTakesNoWriteAway(boolean writesInWaiver) throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      dropCInABranch(cluster);
+    }
+    waiveNodeB(writesInWaiver);
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      assertEquals(List.of(), endWaiver(cluster));
+      assertEquals(writesInWaiver ? List.of("0", "2") : List.of("0"), cluster.gateway().rows(ALL));
+    }
+  }
+
+  /** With store d, node b has half of the stores. */
+  private Client dropCInABranch(SmallCluster cluster) throws IOException {
+    Client client = cluster.gateway();
+    LostHistoryTest.amend(cluster.ledger(), adding("c", "a"));
+    LostHistoryTest.amend(cluster.ledger(), adding("d", "b"));
+    insertInto("c", client, 0);
+    branchOff(cluster, client);
+    LostHistoryTest.amend(cluster.ledger(), new LayoutChange.DropStore("c"));
+    return client;
+  }
+
+  private void waiveNodeB(boolean writes) throws Exception {
     putLedgerBack();
-    try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
-      admin(cluster).override(Set.of("b"));
-      haveNoted(cluster);
-      if (writesInIt) {
-        insertIntoC(cluster.unreadyGateway(null, List.of(), List.of()), 2);
+    try (SmallCluster cluster = new SmallCluster(folder, ONLY_A)) {
+      cluster.waive("b", "d");
+      if (writes) {
+        insertInto("c", cluster.partlyReadyGateway(), 2);
       }
     }
-    try (SmallCluster cluster = new SmallCluster(folder)) {
-      endWaiver(cluster);
-      assertEquals(writesInIt, catalog(cluster).layout().store("c") != null);
-      assertEquals(
-          writesInIt ? List.of("0", "2") : List.of(),
-          cluster.gateway().rows("SELECT ?o { ?s <urn:p> ?o } ORDER BY ?o"));
+  }
+
+  private static LayoutChange adding(String store, String node) {
+    return new LayoutChange.AddStore(store, List.of(List.of(node)));
+  }
+
+  private static void insertInto(String store, Client client, int number) {
+    String text = "INSERT DATA { <urn:s%1$d.> <urn:p> %1$d }".formatted(number);
+    SmallCluster.await(() -> client.send("POST", "/update?store=" + store, UPDATE, text).status() == 200);
+  }
+
+  /** Finds the subject that {@link #insertInto} wrote in one of a node's files. */
+  private void assertOnDisk(String node, int number) {
+    try (Stream<Path> files = assertDoesNotThrow(() -> Files.walk(folder.resolve(node)))) {
+      assertTrue(
+          files
+              .filter(Files::isRegularFile)
+              .map(file -> assertDoesNotThrow(() -> Files.readString(file, ISO_8859_1)))
+              .anyMatch(text -> text.contains("urn:s" + number + ".")),
+          node + " has lost " + number);
     }
-  }
-
-  private static LayoutChange addingC(String node) {
-    return new LayoutChange.AddStore("c", List.of(List.of(node)));
-  }
-
-  private static void insertIntoC(Client client, int number) {
-    String text = "INSERT DATA { <urn:s> <urn:p> " + number + " }";
-    SmallCluster.await(() -> client.send("POST", "/update?store=c", UPDATE, text).status() == 200);
   }
 
   @Test
-  void theLayoutOfAStoreThatWasWaivedAndDroppedMisleadsNoRebuild() throws Exception {
-    Layout lost;
+  void theLayoutOfAStoreThatWasWaivedAndDroppedMisleadsNoColdStart() throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      cluster.gateway();
-      cluster.networks.isolate("a");
-      haveNoted(cluster);
-      TestFolders.copy(folder.resolve("ledger"), folder.resolve("old"));
+      branchOff(cluster, cluster.gateway());
       for (int shard : List.of(2, 3, 4)) {
         LostHistoryTest.amend(cluster.ledger(), new LayoutChange.SplitShard(shard));
       }
       SmallCluster.await(() -> Files.exists(folder.resolve("b/shard-9")));
-      lost = catalog(cluster).layout();
     }
     putLedgerBack();
     Layout present;
-    try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
-      admin(cluster).override(Set.of("b"));
+    try (SmallCluster cluster = new SmallCluster(folder, ONLY_A)) {
+      cluster.waive("b");
       LostHistoryTest.amend(cluster.ledger(), new LayoutChange.DropStore("b"));
       LostHistoryTest.amend(cluster.ledger(), new LayoutChange.SplitShard(0));
-      haveNoted(cluster);
       SmallCluster.await(() -> Files.exists(folder.resolve("a/shard-5")));
       present = catalog(cluster).layout();
     }
     Folders.delete(folder.resolve("ledger"));
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      Network operator = cluster.networks.start("rebuilder");
-      Layout newest = NewestLayout.among(operator, List.of("a", "b"), SmallCluster.LAYOUT);
-      LedgerRebuild.run(operator, List.of("hub"), lost, LedgerRebuild.Absent.NONE, List.of());
-      assertEquals(present.shards(), newest.shards());
       assertEquals(present.liveStores(), catalog(cluster).layout().liveStores());
-      assertEquals(present.shards().size(), catalog(cluster).layout().shards().size());
+      assertEquals(present.shards(), catalog(cluster).layout().shards());
     }
   }
 
-  /** The waived store may have given out the next ids, and may need the others' logs. */
   @Test
-  void noShardIsMadeAndNoVoterLeavesDuringAWaiver() throws Exception {
+  void duringAWaiverOnlyTheOtherStoresChange() throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      cluster.gateway();
-      LostHistoryTest.amend(cluster.ledger(), new LayoutChange.AddFollower(1, "b"));
-      LostHistoryTest.amend(cluster.ledger(), new LayoutChange.AddVoter(1, "b"));
-      cluster.ledger().amend(new LayoutChange.AddStore("c", List.of(List.of("c")))).join();
+      Client client = cluster.gateway();
+      insertInto("b", client, 1);
+      insertInto("a", client, 2);
     }
-    try (SmallCluster cluster = new SmallCluster(folder)) {
-      admin(cluster).override(Set.of("c"));
+    try (SmallCluster cluster = new SmallCluster(folder, ONLY_A)) {
+      cluster.waive("b");
       LedgerClient ledger = cluster.ledger();
-      LayoutChange added = new LayoutChange.AddStore("d", List.of(List.of("a")));
-      for (LayoutChange change :
-          List.of(added, new LayoutChange.SplitShard(0), new LayoutChange.DropNode(1, "a"))) {
-        String refusal =
-            assertThrows(HindsightException.class, () -> Fiber.await(ledger.amend(change)))
-                .getMessage();
-        assertTrue(refusal.contains("drop-store c"), refusal);
-      }
-      ledger.amend(new LayoutChange.DropStore("c")).join();
-      ledger.amend(added).join();
+      CompletableFuture<Long> split = ledger.amend(new LayoutChange.SplitShard(2));
+      String refusal = assertThrows(HindsightException.class, () -> Fiber.await(split)).getMessage();
+      assertTrue(refusal.contains("store b is unreachable: it was waived"), refusal);
+      LostHistoryTest.amend(ledger, adding("d", "a"));
+      LostHistoryTest.amend(ledger, new LayoutChange.SplitShard(0));
+      insertInto("d", cluster.partlyReadyGateway(), 3);
+    }
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      assertEquals(List.of("1", "2", "3"), cluster.gateway().rows(ALL));
     }
   }
 
   @Test
-  void aRollbackAfterARebuildClaimsItsPrefixAgain() throws Exception {
+  void aRollbackAfterAForcedStartClaimsItsPrefixAgain() throws Exception {
     Change.Setting mirror = new Change.Setting("mirror/v1/a/b", "yes");
     long before;
     try (SmallCluster cluster = new SmallCluster(folder)) {
@@ -346,64 +317,56 @@ class LoneWitnessTest {
               .asLong();
       client.send("POST", "/load?store=b&replace=true", "text/turtle", "<urn:s> <urn:p> 2 .").ok();
       cluster.ledger().amend(mirror).join();
+      insertInto("a", client, 3);
     }
-    Folders.delete(folder.resolve("ledger"));
+    loseLedgerAndWaiveB();
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      rebuild(cluster);
       cluster.gateway().send("POST", "/rollback?store=b&to=" + before).ok();
       assertEquals(List.of(1), homes(catalog(cluster), "urn:patient:2"));
       assertEquals(mirror.value(), catalog(cluster).settings().get(mirror.key()));
     }
   }
 
-  /** Its replica has nothing that the surviving log lacks, so only the proofs tell. */
-  @Test
-  void aWaivedStoreGetsTheWriteThatAnotherProved() throws Exception {
+  /** Store b dies amid a write, which a query sees in a copy. Then the ledger is lost. */
+  private void keepAWriteToBInAAlone() throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      cluster.gateway().update("INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:p> 1 } }").ok();
-      cluster.networks.stop("b");
-      haveNoted(cluster);
-      TestFolders.copy(folder.resolve("ledger"), folder.resolve("old"));
-      commitAndProve(cluster);
-    }
-    putLedgerBack();
-    try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
-      rebuild(cluster, "b");
-      haveNoted(cluster);
-    }
-    assertTheWriteIsThereAfterTheWaiver();
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aWriteThatOnlyAWaivedStoreProvedComesBackWithIt() throws Exception {
-    try (SmallCluster cluster = new SmallCluster(folder)) {
-      cluster.gateway().update("INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:p> 1 } }").ok();
-      cluster.networks.stop("b");
-      commitAndProve(cluster);
+      Client client = cluster.gateway();
+      insertInto("b", client, 1);
+      client.awaitCopy(ALL);
+      cluster.fromLedger =
+          (node, _, request) -> !(node.equals("b") && new String(request, ISO_8859_1).contains("urn:s2."));
+      assertEquals(
+          "503 WRITE_OUTCOME_UNKNOWN",
+          client.send("POST", "/update?store=b&timeout=1", UPDATE, "INSERT DATA { <urn:s2.> <urn:p> 2 }").problem());
+      assertEquals(List.of("1", "2"), client.rows(ALL));
     }
     Folders.delete(folder.resolve("ledger"));
-    try (SmallCluster cluster = new SmallCluster(folder, List.of("b"))) {
-      rebuild(cluster, "a");
-      Client client = cluster.unreadyGateway(null, List.of(), List.of());
-      SmallCluster.await(() -> client.get("/ready?stores=any").status() == 200);
-      client.update("INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:q> 2 } }").ok();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStoreGetsTheWriteThatAnotherKept(boolean waived) throws Exception {
+    keepAWriteToBInAAlone();
+    if (waived) {
+      waiveB();
     }
-    assertTheWriteIsThereAfterTheWaiver();
-  }
-
-  /** From then on a query may see the write. */
-  private static void commitAndProve(SmallCluster cluster) {
-    LostHistoryTest.commitInTheLedgerAlone(cluster);
-    cluster.ledger().amend(Dossier.PROVE).join();
-  }
-
-  private void assertTheWriteIsThereAfterTheWaiver() throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      endWaiver(cluster);
-      assertEquals(
-          List.of("1", "urn:unsafe"), cluster.gateway().rows("SELECT ?o { ?s <urn:p> ?o }"));
+      assertEquals(List.of("1", "2"), cluster.gateway().rows(ALL));
     }
+  }
+
+  /** Histories are never merged, and the write was never acknowledged. */
+  @Test
+  void aWriteThatOnlyAnotherStoreKeptIsSetAsideIfThatIsWaived() throws Exception {
+    keepAWriteToBInAAlone();
+    try (SmallCluster cluster = new SmallCluster(folder, List.of("b"))) {
+      cluster.waive("a");
+      insertInto("b", cluster.partlyReadyGateway(), 3);
+    }
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      assertEquals(List.of("1", "3"), cluster.gateway().rows(ALL));
+    }
+    assertOnDisk("a", 2);
   }
 
   /** The other store could be lost for good with the ledger, while this one has lost nothing. */

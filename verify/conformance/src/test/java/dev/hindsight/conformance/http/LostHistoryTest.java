@@ -1,5 +1,14 @@
 package dev.hindsight.conformance.http;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.wire.LocalNetworks;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import dev.hindsight.cli.Main;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -24,9 +33,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.ledger.NewStores;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.replica.LedgerRebuild;
@@ -58,7 +65,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Timeout(240)
 class LostHistoryTest {
   private static final String ALL = "SELECT ?o { ?s <urn:p> ?o } ORDER BY ?o";
-  private static final List<String> HUB = List.of("hub");
 
   @TempDir Path folder;
 
@@ -73,29 +79,6 @@ class LostHistoryTest {
   private void putLedgerBack() throws IOException {
     loseLedger();
     Files.move(folder.resolve("old"), folder.resolve("ledger"));
-  }
-
-  static LedgerAdmin admin(SmallCluster cluster) {
-    return new LedgerAdmin(cluster.networks.start("admin"), HUB);
-  }
-
-  /** Whether the ledger asks for a rebuild, rather than serve. */
-  private static boolean asksForRebuild(SmallCluster cluster) {
-    LedgerAdmin admin = admin(cluster);
-    SmallCluster.await(
-        () ->
-            admin.statuses().stream()
-                .anyMatch(member -> member.confirmed() || member.state().contains("a rebuild")));
-    return !admin.statuses().getFirst().confirmed();
-  }
-
-  private static void rebuild(SmallCluster cluster, Layout known) {
-    LedgerRebuild.run(
-        cluster.networks.start("rebuilder"), HUB, known, LedgerRebuild.Absent.NONE, List.of());
-  }
-
-  private static void rebuild(SmallCluster cluster) {
-    rebuild(cluster, SmallCluster.LAYOUT);
   }
 
   static Catalog catalog(SmallCluster cluster) {
@@ -122,7 +105,6 @@ class LostHistoryTest {
     }
     loseLedger();
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      rebuild(cluster);
       Catalog catalog = catalog(cluster);
       assertEquals(
           List.of(1, 1, 1),
@@ -145,21 +127,20 @@ class LostHistoryTest {
     }
     loseLedger();
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      rebuild(cluster);
       assertEquals(dropped, catalog(cluster).lastCommit(2));
     }
   }
 
   @Test
-  void aSecondRebuildSkipsPastTheFirst() throws Exception {
+  void aSecondForcedStartSkipsPastTheFirst() throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       cluster.gateway().update("INSERT DATA { <urn:s> <urn:p> 1 }").ok();
     }
     long last = 0;
     for (int round = 0; round < 2; round++) {
       loseLedger();
-      try (SmallCluster cluster = new SmallCluster(folder)) {
-        rebuild(cluster);
+      try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
+        cluster.waive("b");
         long resumed = catalog(cluster).version();
         assertTrue(resumed >= last + 1_000_000_000, resumed + " after " + last);
         last = resumed;
@@ -169,7 +150,7 @@ class LostHistoryTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"a", "b"})
-  void aSettingIsWitnessedByWhicheverStoreIsUp(String up) throws Exception {
+  void aSettingIsKeptByWhicheverStoreIsUp(String up) throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       cluster.gateway().update("INSERT DATA { <urn:s> <urn:p> 1 }").ok();
       saveLedger();
@@ -178,21 +159,15 @@ class LostHistoryTest {
     }
     putLedgerBack();
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      assertTrue(asksForRebuild(cluster));
+      assertEquals("yes", catalog(cluster).settings().get("withdrawn"));
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRevocationThatOnlyAWaivedStoreNotedIsStillKnownToTheGateway(boolean notedBefore)
-      throws Exception {
+  @Test
+  void aTokenWhoseRevocationOnlyAWaivedStoreKeptStaysEnded() throws Exception {
     Client.Reply made;
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      Client client = cluster.gateways(List.of("door"), null, 1 << 20).getFirst();
-      if (notedBefore) {
-        // The gateway notes the settings to which the revocation will return.
-        assertEquals(404, client.send("DELETE", "/tokens/ann").status());
-      }
+      Client client = cluster.gateway();
       made =
           client
               .send("POST", "/tokens", "application/json", "{\"name\": \"ann\", \"read\": [\"a\"]}")
@@ -202,44 +177,32 @@ class LostHistoryTest {
       client.send("DELETE", "/tokens/ann").ok();
     }
     putLedgerBack();
-
     try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
-      LedgerAdmin admin = admin(cluster);
-      admin.override(Set.of("b"));
-      Client ann =
-          cluster
-              .unreadyGateway("door")
-              .with("Authorization", "Bearer " + made.json().path("token").asText());
-      assertEquals(503, ann.query(ALL).status());
-      SmallCluster.await(() -> admin.statuses().getFirst().state().contains("a rebuild"));
+      cluster.waive("b");
+      Client ann = cluster.partlyReadyGateway().token(made.json().path("token").asText());
+      assertEquals(401, ann.query(ALL).status());
     }
   }
 
   @Test
-  void aStoreIsAddedOnlyOnceAnotherHasNotedThat() throws Exception {
+  void aStoreIsAddedOnlyOnceOthersHoldThat() throws Exception {
+    LayoutChange store = new LayoutChange.AddStore("c", List.of(List.of("a")));
     try (SmallCluster cluster = new SmallCluster(folder)) {
       cluster.gateway();
+      saveLedger();
       LedgerClient ledger = cluster.ledger();
-      LayoutChange.AddStore store = new LayoutChange.AddStore("c", List.of(List.of("a")));
-      NewStores.Addition addition =
-          () -> {
-            assertEquals(List.of(store), NewStores.underWay(ledger.snapshot().join()));
-            ledger.amend(store).join();
-          };
-      List.of("a", "b").forEach(cluster.networks::isolate);
+      SmallCluster.NODES.forEach(cluster.networks::isolate);
       assertEquals(
-          ErrorCode.STORE_UNREACHABLE,
-          assertThrows(HindsightException.class, () -> NewStores.add(ledger, store, addition))
-              .code());
+          ErrorCode.WRITE_NOT_APPLIED,
+          assertThrows(HindsightException.class, () -> Fiber.await(ledger.amend(store))).code());
       assertEquals(2, ledger.snapshot().join().layout().stores().size());
-      assertEquals(List.of(), NewStores.underWay(ledger.snapshot().join()));
 
       cluster.networks.heal();
-      SmallCluster.await(
-          () -> ledger.amend(Dossier.PROVE).handle((_, cause) -> cause == null).join());
-      NewStores.add(ledger, store, addition);
-      ledger.amend(new LayoutChange.DropStore("c")).join();
-      assertEquals(List.of(), NewStores.underWay(ledger.snapshot().join()));
+      amend(ledger, store);
+    }
+    putLedgerBack();
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      assertEquals(3, catalog(cluster).layout().stores().size());
     }
   }
 
@@ -331,32 +294,78 @@ class LostHistoryTest {
 
   @Test
   void aKeyThatAnEarlierReleaseRecordedStillBindsItsToken() throws Exception {
-    assertEquals(400, statusOfReusingAnOldKey(false));
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      assertEquals(400, statusOfReusingTheKey(annWithAnOldKey(cluster, cluster.gateway())));
+    }
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void andTheNextTokenOfItsName() throws Exception {
-    assertEquals(400, statusOfReusingAnOldKey(true));
-  }
-
-  private int statusOfReusingAnOldKey(boolean withNewToken) throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client client = cluster.gateway();
-      Client ann = oldHolder(cluster, client, "ann");
-      Catalog catalog = cluster.ledger().snapshot().join();
-      CommitRecord record = CommitRecord.builder().build(new WriteId(catalog.version(), 1, 0));
-      String key = oldKeyOfAnn("another request");
-      cluster
-          .ledger()
-          .submit(new Command.Commit(record, catalog.layout().epoch(), List.of(), null, key))
-          .join();
-      if (withNewToken) {
-        client.send("DELETE", "/tokens/ann").ok();
-        ann = holderOf(client, "ann");
-      }
-      return ann.with("Idempotency-Key", "once").update("INSERT DATA { [] <urn:p> 1 }").status();
+      annWithAnOldKey(cluster, client);
+      client.send("DELETE", "/tokens/ann").ok();
+      assertEquals(400, statusOfReusingTheKey(holderOf(client, "ann")));
+      assertEquals(200, statusOfReusingTheKey(holderOf(client, "bob")));
     }
+  }
+
+  @Test
+  void alsoAfterAForcedStart() throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      annWithAnOldKey(cluster, client);
+      SmallCluster.await(() -> !client.get("/keys?version=0").json().path("salts").isEmpty());
+      cluster.networks.stop("b");
+      cluster.waive("b");
+      assertEquals(400, statusOfReusingTheKey(holderOf(cluster.partlyReadyGateway(), "ann")));
+    }
+  }
+
+  @Test
+  void andInAnotherClusterThatIsRestoredFromABackup() throws Exception {
+    String backup = folder.resolve("backup").toString();
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      annWithAnOldKey(cluster, client).update("INSERT DATA { <urn:s> <urn:p> 1 }").ok();
+      client.send("DELETE", "/tokens/ann").ok();
+      assertEquals(0, Main.run("backup", "--url=" + client.url(), backup));
+    }
+    try (SmallCluster cluster = new SmallCluster(Folders.create(folder.resolve("another")))) {
+      Client client = cluster.gateway();
+      assertEquals(0, Main.run("restore", "--url=" + client.url(), backup));
+      assertEquals(400, statusOfReusingTheKey(holderOf(client, "ann")));
+    }
+  }
+
+  @Test
+  void onlyAnAdminIsShownTheHashOfARootToken() throws Exception {
+    String salt = GatewaySettings.hashToken("root").substring(0, 16) + ":" + GatewaySettings.hashToken("guessable");
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      Client ann = holderOf(client, "ann");
+      assertEquals(403, ann.send("POST", "/keys/salts", "text/plain", salt).status());
+      assertEquals(400, client.send("POST", "/keys/salts", "text/plain", "x").status());
+      client.send("POST", "/keys/salts", "text/plain", salt).ok();
+      assertTrue(client.get("/keys?version=0&store=a").ok().body().contains(salt));
+      assertFalse(ann.get("/keys?version=0&store=a").ok().body().contains(salt));
+    }
+  }
+
+  private static Client annWithAnOldKey(SmallCluster cluster, Client client) {
+    Client ann = oldHolder(cluster, client, "ann");
+    Catalog catalog = cluster.ledger().snapshot().join();
+    CommitRecord record = CommitRecord.builder().build(new WriteId(catalog.version(), 1, 0));
+    String key = oldKeyOfAnn("another request");
+    cluster
+        .ledger()
+        .submit(new Command.Commit(record, catalog.layout().epoch(), List.of(), null, key))
+        .join();
+    return ann;
+  }
+
+  private static int statusOfReusingTheKey(Client client) {
+    return client.with("Idempotency-Key", "once").update("INSERT DATA { [] <urn:p> 1 }").status();
   }
 
   /** As releases before 0.3.0 made it: from the token's secret, and not from its name. */
@@ -415,8 +424,18 @@ class LostHistoryTest {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client client = cluster.gateway();
       holderOf(client, "ann");
-      List.of("a", "b").forEach(cluster.networks::stop);
-      assertEquals(503, client.with("Idempotency-Key", "k").send("DELETE", "/tokens/ann").status());
+      // The gateway loses the ledger once the token has ended, and so cannot record the key.
+      LedgerClient ledger = cluster.ledger();
+      AtomicBoolean ended = new AtomicBoolean();
+      cluster.toLedger =
+          network ->
+              LocalNetworks.filtered(
+                  network,
+                  (_, _, request) ->
+                      LedgerRequest.of(new Decoder(request)) == LedgerRequest.READ
+                          || !ended.compareAndExchange(false, new String(request, ISO_8859_1).contains("token/v1/")));
+      assertEquals(503, cluster.gateway().with("Idempotency-Key", "k").send("DELETE", "/tokens/ann").status());
+      assertFalse(ledger.snapshot().join().settings().keySet().toString().contains("token/v1/"));
     }
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client client = cluster.gateway();
@@ -429,7 +448,7 @@ class LostHistoryTest {
   }
 
   @Test
-  void aQueryWaitsForAWaivedStoreOnlyWhereItSharesAnUndecidedWrite() throws Exception {
+  void halfOfAStagedWriteDoesNotShowWhileItsOtherStoreIsWaived() throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       cluster.gateway().update("INSERT DATA { <urn:s> <urn:p> 1 . <urn:t> <urn:p> 2 }").ok();
       Quad quad =
@@ -455,50 +474,45 @@ class LostHistoryTest {
     UnaryOperator<String> of =
         subject -> "SELECT ?o FROM <urn:store:a> { <" + subject + "> <urn:p> ?o }";
     try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
-      admin(cluster).override(Set.of("b"));
-      Client client = cluster.unreadyGateway(null, List.of(), List.of());
-      SmallCluster.await(() -> client.query(of.apply("urn:t")).status() == 200);
-      assertEquals("503 STORE_UNREACHABLE", client.query(of.apply("urn:s")).problem());
+      cluster.waive("b");
+      Client client = cluster.partlyReadyGateway();
+      assertEquals(List.of("2"), client.rows(of.apply("urn:t")));
+      assertEquals(List.of("1"), client.rows(of.apply("urn:s")));
       cluster.ledger().amend(new LayoutChange.DropStore("b")).join();
       assertEquals(List.of("1"), client.rows(of.apply("urn:s")));
     }
   }
 
   @Test
-  void aSettingThatNoStoreCouldNoteIsNotAcknowledged() throws Exception {
+  void aSettingThatNoStoreCanKeepIsRefusedAndNotShown() throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       cluster.gateway();
       List.of("a", "b").forEach(cluster.networks::stop);
       CompletableFuture<Long> set = cluster.ledger().amend(new Change.Setting("withdrawn", "yes"));
       assertEquals(
-          ErrorCode.WRITE_OUTCOME_UNKNOWN,
+          ErrorCode.WRITE_NOT_APPLIED,
           assertThrows(HindsightException.class, () -> Fiber.await(set)).code());
-      assertEquals("yes", catalog(cluster).settings().get("withdrawn"));
+      assertNull(catalog(cluster).settings().get("withdrawn"));
     }
   }
 
   @Test
-  void aRevokedRootTokenStaysSoThroughARebuild() throws Exception {
+  void aRevokedRootTokenStaysSoThroughAForcedStart() throws Exception {
     Change.Setting revoked = new Change.Setting("revoked-root/v1/hash", "revoked");
     try (SmallCluster cluster = new SmallCluster(folder)) {
       cluster.gateway().update("INSERT DATA { <urn:s> <urn:p> 1 }").ok();
+      cluster.networks.isolate("b");
       cluster.ledger().amend(revoked).join();
     }
     loseLedger();
-    try (SmallCluster cluster = new SmallCluster(folder)) {
-      LedgerRebuild.run(
-          cluster.networks.start("rebuilder"),
-          HUB,
-          SmallCluster.LAYOUT,
-          LedgerRebuild.Absent.NONE,
-          List.of(new Change.Setting("new", "set")));
+    try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
+      cluster.waive("b");
       assertEquals(revoked.value(), catalog(cluster).settings().get(revoked.key()));
     }
   }
 
   @Test
   void aRebuildDoesNotNeedANodeThatLeftAfterASplit() throws Exception {
-    Layout known;
     try (SmallCluster cluster = new SmallCluster(folder)) {
       cluster.gateway().update("INSERT DATA { <urn:s> <urn:p> 1 }").ok();
       LedgerClient ledger = cluster.ledger();
@@ -508,18 +522,20 @@ class LostHistoryTest {
         amend(ledger, new LayoutChange.AddVoter(shard, "b"));
         amend(ledger, new LayoutChange.DropNode(shard, "a"));
       }
-      known = ledger.snapshot().join().layout();
+      long left = ledger.snapshot().join().version();
+      LedgerAdmin admin = cluster.admin();
+      SmallCluster.await(() -> admin.hasHandedOver("a", left));
+      ledger.amend(new Change.Setting("later", "entry")).join();
     }
     loseLedger();
     try (SmallCluster cluster = new SmallCluster(folder, List.of("b"))) {
-      rebuild(cluster, known);
       assertEquals(List.of("1"), cluster.gateway().rows(ALL));
     }
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aWaivedStoreIsNeitherSkippedNorWrittenUntilItHasConfirmedTheLedger(boolean old)
+  void aWaivedStoreIsNeitherSkippedNorWrittenUntilItHasBeenHeard(boolean old)
       throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client client = cluster.gateway();
@@ -529,14 +545,15 @@ class LostHistoryTest {
       Client client = cluster.gateway();
       saveLedger();
       client.update("INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:p> 2 } }").ok();
+      // A store that holds a write holds all before it.
+      client.update("INSERT DATA { <urn:s> <urn:q> 1 }").ok();
     }
     if (old) {
       putLedgerBack();
     }
     try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
-      admin(cluster).override(Set.of("b"));
-      Client client = cluster.unreadyGateway(null, List.of(), List.of());
-      SmallCluster.await(() -> client.get("/ready?stores=any").status() == 200);
+      cluster.waive("b");
+      Client client = cluster.partlyReadyGateway();
       assertEquals("503 STORE_UNREACHABLE", client.query(ALL).problem());
       assertEquals(List.of("1"), client.rows("SELECT ?o FROM <urn:store:a> { ?s <urn:p> ?o }"));
       client.update("INSERT DATA { <urn:s> <urn:p> 3 }").ok();
@@ -545,11 +562,6 @@ class LostHistoryTest {
           client.update("INSERT DATA { GRAPH <urn:perhaps-of-b> { <urn:s> <urn:p> 5 } }").status());
     }
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      if (old) {
-        LedgerAdmin admin = admin(cluster);
-        SmallCluster.await(() -> admin.statuses().getFirst().state().contains("a rebuild"));
-        rebuild(cluster);
-      }
       Client client = cluster.gateway();
       SmallCluster.await(() -> client.query(ALL).status() == 200);
       client.update("INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:p> 4 } }").ok();
@@ -558,13 +570,14 @@ class LostHistoryTest {
   }
 
   @Test
-  void aLedgerThatTheReplicasHaveNotConfirmedTellsThemOfNoFloor() throws Exception {
+  void aLedgerThatHasHeardTooFewStoresTellsThemOfNoFloor() throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       cluster.gateway().update("INSERT DATA { <urn:s> <urn:p> 1 }").ok();
     }
     loseLedger();
-    try (SmallCluster cluster = new SmallCluster(folder)) {
-      assertTrue(asksForRebuild(cluster));
+    try (SmallCluster cluster = new SmallCluster(folder, List.of("b"))) {
+      LedgerAdmin admin = cluster.admin();
+      SmallCluster.await(() -> admin.statuses().getFirst().state().contains("store a to be heard"));
       assertThrows(
           HindsightException.class, () -> Fiber.await(cluster.ledger().commits(2, 0, 0, 0)));
     }
@@ -583,7 +596,6 @@ class LostHistoryTest {
     }
     loseLedger();
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      rebuild(cluster);
       Client client = cluster.gateway();
       client.with("Idempotency-Key", "matches-nothing").update(count).ok();
       client.with("Idempotency-Key", "once").update(count).ok();
@@ -591,8 +603,8 @@ class LostHistoryTest {
     }
   }
 
-  /** Adds the object {@code urn:unsafe} to store b, and tells no replica. */
-  static void commitInTheLedgerAlone(SmallCluster cluster) {
+  /** Offers the ledger the object {@code urn:unsafe} for store b, and tells no replica. */
+  private static Outcome offerToTheLedgerAlone(SmallCluster cluster) {
     LedgerClient ledger = cluster.ledger();
     Layout layout = SmallCluster.LAYOUT;
     Quad quad =
@@ -611,14 +623,10 @@ class LostHistoryTest {
                         new ShardBatch(
                             shard.id(),
                             new WritePart(change.toBytes(), List.of(), List.of(), "")))));
-    assertInstanceOf(
-        Outcome.Committed.class,
-        ledger.submit(new Command.Commit(record, layout.epoch(), List.of(), null, "")).join());
+    return ledger.submit(new Command.Commit(record, layout.epoch(), List.of(), null, "")).join();
   }
 
-  /**
-   * The write is in the ledger and in the serving copy, and its one replica has not heard of it.
-   */
+  /** The store's one replica is down, and a serving copy answers for it. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aQuerySeesNoWriteThatOnlyTheLedgerKnows(boolean anotherStoreIsUp) throws Exception {
@@ -628,28 +636,14 @@ class LostHistoryTest {
           .update(
               "INSERT DATA { <urn:s> <urn:q> 0 . GRAPH <urn:store:b> { <urn:s> <urn:p> 1; <urn:r> 1 } }")
           .ok();
-      SmallCluster.await(
-          () ->
-              "copy"
-                  .equals(
-                      client
-                          .get("/sparql?cache=off&query=" + Client.encode(ALL))
-                          .header("Hindsight-Served")));
+      client.awaitCopy(ALL);
       (anotherStoreIsUp ? List.of("b") : List.of("a", "b")).forEach(cluster.networks::stop);
-      commitInTheLedgerAlone(cluster);
-      if (!anotherStoreIsUp) {
-        assertEquals("503 STORE_UNREACHABLE", client.query(ALL).problem());
-        assertEquals(List.of("1"), client.rows("SELECT ?o { ?s <urn:r> ?o }"));
-        return;
-      }
-      SmallCluster.await(() -> client.query(ALL).status() == 200);
-      assertEquals(List.of("1", "urn:unsafe"), client.rows(ALL).stream().sorted().toList());
+      assertInstanceOf(Outcome.Refused.class, offerToTheLedgerAlone(cluster));
+      assertEquals(List.of("1"), client.rows(ALL));
     }
     loseLedger();
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      rebuild(cluster);
-      assertEquals(
-          List.of("1", "urn:unsafe"), cluster.gateway().rows(ALL).stream().sorted().toList());
+      assertEquals(List.of("1"), cluster.gateway().rows(ALL));
     }
   }
 }

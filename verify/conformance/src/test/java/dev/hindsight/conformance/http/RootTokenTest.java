@@ -1,5 +1,7 @@
 package dev.hindsight.conformance.http;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import static dev.hindsight.conformance.http.SmallCluster.await;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -56,7 +58,7 @@ class RootTokenTest {
 
   private void restartWithoutGatewaysOrTheirNotes() throws Exception {
     cluster.close();
-    for (String note : List.of("root-term", "revoked-root", "access-mark")) {
+    for (String note : List.of("root-term", "revoked-root")) {
       Files.deleteIfExists(folder.resolve(note));
     }
     cluster = new SmallCluster(folder);
@@ -91,38 +93,55 @@ class RootTokenTest {
   }
 
   @Test
-  void aNewTokenWorksWhileNoStoreCanNoteIt() {
+  void aNewTokenOnlyMonitorsUntilTheStoresCanKeepItsHash() {
     cluster.gateway();
-    List.of("a", "b").forEach(cluster.networks::stop);
-    cluster.unreadyGateway(BY_HAND, List.of(), List.of()).token(BY_HAND).get("/tokens").ok();
+    SmallCluster.NODES.forEach(cluster.networks::isolate);
+    Client root = cluster.unreadyGateway(BY_HAND, List.of(), List.of()).token(BY_HAND);
+    assertTrue(root.get("/metrics").ok().body().contains("store_writable{store=\"a\"} 0"));
+    assertEquals(503, root.get("/tokens").status());
+
+    cluster.networks.heal();
+    await(() -> root.get("/tokens").status() == 200);
   }
 
   @Test
-  void aRevocationThatNoStoreCanNoteIsInForceForEveryRootToken() {
+  void aRevocationThatNoStoreCanKeepIsRefusedAndItsRepeatEndsEveryRootToken() {
     Client first = rootOfNewGateway(BY_HAND);
     Client second = cluster.gateway("another-root", List.of(), List.of());
     Client heir = heirOn(second, "another-root");
-    List.of("a", "b").forEach(cluster.networks::stop);
-    assertEquals("503 WRITE_OUTCOME_UNKNOWN", heir.send("DELETE", "/tokens/root").problem());
+    SmallCluster.NODES.forEach(cluster.networks::isolate);
+    assertEquals("503 WRITE_NOT_APPLIED", heir.send("DELETE", "/tokens/root").problem());
+    first.get("/tokens").ok();
+
+    cluster.networks.heal();
+    heir.send("DELETE", "/tokens/root").ok();
     assertEquals(401, first.get("/tokens").status());
     assertEquals(401, second.token("another-root").get("/tokens").status());
   }
 
-  @Test
-  void aNewTokenReadsMetricsWhileTheLedgerIsDown() {
-    cluster.stopLedger();
-    cluster.unreadyGateway(BY_HAND, List.of(), List.of()).token(BY_HAND).get("/metrics").ok();
+  private static void assertLearnsOnlyThatTheLedgerIsDown(Client client) {
+    assertEquals(
+        List.of("hindsight_ledger_up 0.0", "hindsight_ready 0.0"),
+        client.get("/metrics").ok().body().lines().filter(line -> !line.startsWith("#")).toList());
+    assertEquals("503 LEDGER_UNREACHABLE", client.get("/nodes").problem());
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aRevokedOneDoesNotThoughItsGatewayLostItsFolder() throws Exception {
+  void aGatewayThatStartsWhileTheLedgerIsDownTellsMonitoringSo() throws Exception {
+    String order = "{\"name\": \"monitor\", \"read\": [\"*\"]}";
+    Client.Reply made = rootOfNewGateway(BY_HAND).send("POST", "/tokens", "application/json", order);
+    cluster.stopLedger();
+    assertLearnsOnlyThatTheLedgerIsDown(
+        cluster.unreadyGateway(BY_HAND, List.of(), List.of()).token(made.json().get("token").asText()));
+  }
+
+  @Test
+  void aRevokedRootTokenLearnsNoMoreThoughItsGatewayLostItsFolder() throws Exception {
     rootOfNewGateway(BY_HAND);
     revokeRootElsewhere();
     restartWithoutGatewaysOrTheirNotes();
     cluster.stopLedger();
-    Client root = cluster.unreadyGateway(BY_HAND, List.of(), List.of()).token(BY_HAND);
-    assertNotEquals(200, root.get("/metrics").status());
+    assertLearnsOnlyThatTheLedgerIsDown(cluster.unreadyGateway(BY_HAND, List.of(), List.of()).token(BY_HAND));
   }
 
   @ParameterizedTest

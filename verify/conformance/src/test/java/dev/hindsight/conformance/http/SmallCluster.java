@@ -1,5 +1,11 @@
 package dev.hindsight.conformance.http;
 
+import java.util.HashMap;
+import dev.hindsight.ledger.client.LedgerAdmin;
+import dev.hindsight.ledger.member.Member;
+import dev.hindsight.ledger.protocol.StartOrder;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import dev.hindsight.catalog.Layout;
@@ -14,7 +20,7 @@ import dev.hindsight.gateway.routes.Fleet;
 import dev.hindsight.learning.log.PlannerServer;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.RemoteLedger;
-import dev.hindsight.ledger.member.LedgerServer;
+import dev.hindsight.ledger.raft.LedgerServer;
 import dev.hindsight.operators.fragment.FragmentService;
 import dev.hindsight.query.prune.KeyFilterService;
 import dev.hindsight.replica.ReplicaServer;
@@ -45,6 +51,7 @@ final class SmallCluster implements AutoCloseable {
           .with(new LayoutChange.AddStore("a", Collections.nCopies(2, List.of("a"))))
           .with(new LayoutChange.AddStore("b", Collections.nCopies(2, List.of("b"))));
 
+  static final List<String> NODES = List.of("a", "b");
   private static final long COPY_BYTES = 64 << 20;
   private static final List<String> HUB = List.of("hub");
 
@@ -56,39 +63,66 @@ final class SmallCluster implements AutoCloseable {
   /** How later gateways reach the ledger. */
   UnaryOperator<Network> toLedger = UnaryOperator.identity();
 
+  /** Which of the ledger's own requests get through. */
+  volatile LocalNetworks.Filter fromLedger = (_, _, _) -> true;
+
   private final ArrayDeque<AutoCloseable> parts = new ArrayDeque<>();
+  private final Map<String, ReplicaServer> replicas = new HashMap<>();
   private final Path folder;
   private final LedgerServer member;
 
+  /** Starts every node, and returns once the ledger serves. */
   SmallCluster(Path folder) {
-    this(folder, List.of("a", "b"));
+    this(folder, NODES);
+    awaitLedger();
   }
 
   /** Starts the replicas of these stores only. */
   SmallCluster(Path folder, List<String> running) {
     this.folder = folder;
-    Network hub = networks.start("hub");
+    NettyNetwork hub = networks.start("hub");
     member =
         keep(
             LedgerServer.start(
-                folder.resolve("ledger"),
-                HUB,
-                hub,
-                LAYOUT,
-                ReplicaServer.witnesses(hub),
-                new LeaderCourier(hub)));
-    member.ready().join();
+                folder.resolve("ledger"), LocalNetworks.filtered(hub, (node, service, request) -> fromLedger.passes(node, service, request)), hub.loops().next(), HUB, NODES, LAYOUT, _ -> {}));
     keep(PlannerServer.start(folder.resolve("planner"), HUB, hub)).ready().join();
-    for (String store : running) {
-      NettyNetwork network = networks.start(store);
+    running.forEach(this::startReplica);
+  }
+
+  void startReplica(String node) {
+      NettyNetwork network = networks.start(node);
       ReplicaServer replica =
           keep(
               ReplicaServer.start(
-                  folder.resolve(store), network, keep(RemoteLedger.connect(network, HUB))));
+                  folder.resolve(node), network, keep(RemoteLedger.connect(network, HUB)), HUB));
+      replicas.put(node, replica);
       FragmentService.start(network, replica);
       KeyFilterService.start(network, replica);
-      keep(ExtractService.start(network, replica, folder.resolve(store + "-extracts")));
-    }
+      keep(ExtractService.start(network, replica, folder.resolve(node + "-extracts")));
+  }
+
+  void stopReplica(String node) {
+    networks.stop(node);
+    parts.remove(replicas.get(node));
+    replicas.remove(node).close();
+  }
+
+  void awaitLedger() {
+    await(member::isServing);
+  }
+
+  LedgerAdmin admin() {
+    return new LedgerAdmin(networks.start("admin"), HUB);
+  }
+
+  /** Forces a start without some stores, and returns once the ledger serves. */
+  void waive(String... stores) {
+    force(new StartOrder(List.of(stores), List.of(), StartOrder.ANY_HISTORY, List.of()));
+  }
+
+  void force(StartOrder order) {
+    assertTrue(admin().force(order));
+    awaitLedger();
   }
 
   /** Starts a gateway, and returns once it is ready. */
@@ -106,6 +140,13 @@ final class SmallCluster implements AutoCloseable {
         rootToken,
         new Policy(origins, addresses, List.of(), null),
         new CopySettings(COPY_BYTES, Set.of()));
+  }
+
+  /** Starts a gateway, and returns once it can answer from some store. */
+  Client partlyReadyGateway() {
+    Client client = unreadyGateway(null, List.of(), List.of());
+    await(() -> client.get("/ready?stores=any").status() == 200);
+    return client;
   }
 
   /** Starts a gateway on the folder of an earlier one. */
