@@ -1,7 +1,5 @@
 package dev.hindsight.copy;
 
-import dev.hindsight.ledger.log.Entry;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -409,10 +407,7 @@ final class Copy {
     ShardStore open = store;
     String origin = heard().origin();
     synchronized (saving) {
-      if (position != null
-          && open != null
-          && origin != null
-          && position.version() > savedVersion) {
+      if (position != null && open != null && origin != null && position.version() > savedVersion) {
         new Bookmark(scope, origin, position, open.flush()).write(folder);
         savedVersion = position.version();
       }

@@ -20,7 +20,8 @@ record Position(long version, long[] lastCommits) {
   }
 
   /**
-   * Whether a catalog can come after this point, with no forced start between, by commits that can still be fetched.
+   * Whether a catalog can come after this point, with no forced start between, by commits that can
+   * still be fetched.
    */
   boolean leadsTo(Catalog later) {
     return sharesHistoryWith(later) && !later.wasEmptiedAfter(version);

@@ -1,7 +1,5 @@
 package dev.hindsight.copy;
 
-import dev.hindsight.wire.NettyNetwork;
-
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -23,8 +21,8 @@ import dev.hindsight.storage.ShardView;
 import dev.hindsight.storage.ShardViews;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
+import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Network;
-import dev.hindsight.writer.LeaderCourier;
 import dev.hindsight.writer.Writer;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -140,7 +138,9 @@ final class CopyCluster implements AutoCloseable {
             .with(new LayoutChange.AddStore("b", List.of(List.of("b"))));
     NettyNetwork hub = networks.start("hub");
     List<String> stores = List.of("a", "b");
-    keep(LedgerServer.start(folder.resolve("ledger"), hub, hub.loops().next(), HUB, stores, layout, _ -> {}));
+    keep(
+        LedgerServer.start(
+            folder.resolve("ledger"), hub, hub.loops().next(), HUB, stores, layout, _ -> {}));
     for (String store : stores) {
       NettyNetwork network = networks.start(store);
       ReplicaServer replica =

@@ -38,7 +38,6 @@ import dev.hindsight.gateway.write.StrayGraphs;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.query.QueryRunner;
 import dev.hindsight.query.cache.ResultCache;
 import dev.hindsight.query.prune.KeyFilters;
 import dev.hindsight.query.run.QueryEngine;
@@ -133,7 +132,8 @@ public final class Gateway implements AutoCloseable {
     ServedCounts served = new ServedCounts();
     learner = Learner.start(engine, network, network.loops(), ledger::snapshot, planners, gateways);
     // A kept result has passed the gate, and ends when any store goes out of service.
-    ResultCache results = new ResultCache(new OutageGate(learner), settings.copies()::uncopiedStores);
+    ResultCache results =
+        new ResultCache(new OutageGate(learner), settings.copies()::uncopiedStores);
     keepCurrent(engine.keyFilters(), results, admission.writes(), ledger);
     Callers callers =
         new Callers(

@@ -1,7 +1,5 @@
 package dev.hindsight.ledger;
 
-import java.util.ArrayList;
-
 import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
@@ -12,6 +10,7 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.log.Lineage;
 import dev.hindsight.ledger.log.Position;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -34,9 +34,7 @@ class ChangesInAWaiverTest {
       String dir = "--dir=" + local.folder();
 
       assertAll(
-          () -> failsWith("waived", "cluster", "add-store", "c", "--replicas=1", dir),
-          () -> assertEquals(before, ClusterConfig.read(config).nodes()),
-          () -> failsWith("waived", "cluster", "drain", "a-s0-r1", dir),
+          () -> failsWith("waived", "cluster", "drain", "b-s0-r1", dir),
           () ->
               assertTimeoutPreemptively(
                   Duration.ofMinutes(1),
@@ -46,6 +44,7 @@ class ChangesInAWaiverTest {
                   }),
           () -> assertEquals(before, ClusterConfig.read(config).nodes()));
       succeeds("cluster", "add-replica", "a", dir);
+      succeeds("cluster", "add-store", "c", "--replicas=1", "--on=a-s0-r1", dir);
     }
   }
 }

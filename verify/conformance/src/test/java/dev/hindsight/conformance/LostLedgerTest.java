@@ -21,7 +21,8 @@ class LostLedgerTest {
       String url = "--url=" + cluster.gateway();
       String values = "SELECT ?o { ?s <urn:p> ?o } ORDER BY ?o";
       succeeds("update", url, "INSERT DATA { <urn:s> <urn:p> 'one' }");
-      failsWith("is working", "cluster", "ledger-override", "--dir", local.folder());
+      cluster.command("ledger-override");
+      assertTrue(succeeds("cluster", "ledger-rebuild", "--dir", local.folder()).contains("Nothing was forced"));
 
       cluster.command("down");
       cluster.command("start", "node-1");
@@ -29,7 +30,10 @@ class LostLedgerTest {
       assertTrue(
           succeeds("cluster", "ledger-status", "--dir", local.folder()).contains("unreachable"));
       failsWith("no store", "cluster", "ledger-waive", "b", "--dir", local.folder());
-      cluster.command("ledger-override");
+      failsWith("not every store", "cluster", "ledger-waive", "a", "--dir", local.folder());
+      failsWith("start node-3", "cluster", "ledger-rebuild", "--wait=8s", "--dir", local.folder());
+      cluster.command("ledger-override", "--wait=1s");
+      cluster.command("ledger-rebuild", "--without=node-3");
       cluster.command("up");
       succeeds("update", url, "INSERT DATA { <urn:s> <urn:p> 'two' }");
       assertEquals("?o\n\"one\"\n\"two\"\n", succeeds("query", url, values));
@@ -46,7 +50,7 @@ class LostLedgerTest {
   }
 
   @Test
-  void aLostDefaultStoreThatWasSplitIsUsedAgainAfterARebuild() throws IOException {
+  void aLostDefaultStoreThatWasSplitIsUsedAgainAfterASalvage() throws IOException {
     try (TestCluster cluster =
         TestCluster.up(
             "--stores=a,b", "--gateways=1", "--replicas=1", "--ledgers=1", "--planners=1")) {
@@ -74,7 +78,7 @@ class LostLedgerTest {
   }
 
   @Test
-  void aRebuildEndsTheTokensOfASurvivingLogWithoutTlsToo() throws IOException {
+  void onlyAForcedStartEndsTheTokensWithoutTlsToo() throws IOException {
     try (TestCluster cluster =
         TestCluster.up(
             "--nodes=1", "--gateways=1", "--replicas=1", "--ledgers=1", "--planners=1")) {
@@ -93,6 +97,8 @@ class LostLedgerTest {
       cluster.command("ledger-rebuild");
 
       cluster.command("up");
+      assertTrue(succeeds("token", "list", url).contains("ann"));
+      cluster.command("ledger-rebuild", "--history=0");
       assertFalse(succeeds("token", "list", url).contains("ann"));
     }
   }

@@ -1,4 +1,5 @@
 package dev.hindsight.conformance;
+import java.util.concurrent.TimeoutException;
 
 import static dev.hindsight.conformance.Shell.failsWith;
 import static dev.hindsight.conformance.Shell.succeeds;
@@ -81,6 +82,33 @@ class OperatorCommandsTest {
       cluster.command("add-replica", "a", "--on=node-2");
       cluster.command("drop-replica", "a", "--on=node-2");
       assertEquals(List.of("node-2"), followers("a", cluster));
+    }
+  }
+
+  @Test
+  void aNodeIsRemovedOnlyOnceItHasHandedTheLogOver() throws Exception {
+    try (TestCluster cluster = TestCluster.up("--stores=a", "--nodes=1", "--replicas=1")) {
+      cluster.command("add-node");
+      cluster.command("add-store", "b", "--replicas=2", "--on=node-1,node-2");
+      cluster.command("stop", "node-2");
+      try (AdminClient operator = cluster.local().connect()) {
+        operator.ledger().amend(new LayoutChange.DropNode(shardOf("b", cluster).id(), "node-2")).join();
+      }
+      var removal = CompletableFuture.runAsync(() -> cluster.command("remove-node", "node-2"));
+      assertThrows(TimeoutException.class, () -> removal.get(2, TimeUnit.SECONDS));
+      cluster.local().start("node-2");
+      removal.join();
+    }
+  }
+
+  @Test
+  void aChangeThatTooFewStoresCanKeepAddsNoNode() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.up("--stores=a", "--replicas=1", "--ledgers=1", "--gateways=1", "--planners=1")) {
+      cluster.command("stop", "a-s0-r1");
+      List<String> before = cluster.local().names();
+      failsWith("store a", "cluster", "add-store", "b", "--dir", cluster.local().folder());
+      assertEquals(before, cluster.local().names());
     }
   }
 

@@ -180,17 +180,13 @@ class RealMachinesTest {
     Folders.delete(folder.resolve("node-1/data/ledger"));
     machines.start("node-1");
     machines.start("node-2");
-    machines.await(report -> report.state().answers());
-    String rebuilt =
-        tokenFile(succeeds("cluster", "ledger-rebuild", "--dir", out).lines().toList().getLast());
     machines.awaitReady();
     // The gateway may hear where node-2 is a moment after it hears what node-2 holds.
     assertTrue(
         Polling.await(
             Duration.ofMinutes(1),
-            () -> Shell.run("query", url, trust, rebuilt, ask).out().equals("true\n")));
-    succeeds("token", "create", "ann", "--read", "a", url, trust, rebuilt);
+            () -> Shell.run("query", url, trust, heir, ask).out().equals("true\n")));
+    succeeds("token", "create", "ann", "--read", "a", url, trust, heir);
     failsWith("UNAUTHENTICATED", "query", url, trust, admin, ask);
-    failsWith("UNAUTHENTICATED", "query", url, trust, heir, ask);
   }
 }

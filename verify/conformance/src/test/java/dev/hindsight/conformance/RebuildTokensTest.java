@@ -31,9 +31,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** After a rebuild of the ledger one token works, and the operator has it. */
+/** After a forced start one token works, and the operator has it. */
 @Timeout(500)
 class RebuildTokensTest {
+  private static final String FORCED = "--history=0";
   private static final String NODE = "node-1";
 
   @TempDir Path folder;
@@ -112,7 +113,7 @@ class RebuildTokensTest {
     addGateway("gateway-2", "only-in-the-operators-folder");
     loseLedger();
 
-    String printed = succeeds("cluster", "ledger-rebuild", "--dir", out).lines().toList().getLast();
+    String printed = succeeds("cluster", "ledger-rebuild", FORCED, "--dir", out).lines().toList().getLast();
 
     Folders.delete(folder.resolve("gateway-1/data"));
     machines.start("gateway-1");
@@ -129,14 +130,15 @@ class RebuildTokensTest {
   @Test
   void itWaitsForAGatewayThatAnswersLate() throws Exception {
     addGateway("gateway-1", "never-noted");
-    loseLedger();
+    machines.close();
     machines.startOnItsOwnFiles("gateway-1");
     Files.delete(new Secrets(out).issuedTo("gateway-1").adminToken());
     awaitAnswer("gateway-1");
 
     machines.signal("gateway-1", "-STOP");
+    machines.start(NODE);
     var rebuild =
-        CompletableFuture.runAsync(() -> succeeds("cluster", "ledger-rebuild", "--dir", out));
+        CompletableFuture.runAsync(() -> succeeds("cluster", "ledger-rebuild", FORCED, "--dir", out));
     Fiber.sleepNanos(14_000_000_000L);
     machines.signal("gateway-1", "-CONT");
     rebuild.join();
@@ -152,36 +154,41 @@ class RebuildTokensTest {
     try (FileChannel lock = FileChannel.open(out.resolve("ledger.lock"), CREATE, WRITE);
         FileLock _ = lock.lock()) {
       for (int started = 0; started < 2; started++) {
-        commands.add(Machines.program("cluster", "ledger-rebuild", "--dir=" + out).start());
+        commands.add(Machines.program("cluster", "ledger-rebuild", FORCED, "--dir=" + out).start());
       }
       assertFalse(commands.getFirst().waitFor(Duration.ofSeconds(15)));
       assertFalse(Files.exists(out.resolve("rebuild.token")));
     } finally {
       commands.forEach(command -> command.onExit().join());
     }
-    commands.sort(Comparator.comparingInt(Process::exitValue));
-    List<String> first = commands.getFirst().inputReader(UTF_8).readAllLines();
-    String second = commands.getLast().inputReader(UTF_8).readAllAsString();
-    assertEquals(0, commands.getFirst().exitValue(), first.toString());
-    assertTrue(second.contains("is working"), second);
     machines.awaitReady();
-    assertTrue(works(first.getLast(), NODE));
+    List<Boolean> working = new ArrayList<>();
+    for (Process command : commands) {
+      List<String> said = command.inputReader(UTF_8).readAllLines();
+      assertEquals(0, command.exitValue(), said.toString());
+      working.add(works(said.getLast(), NODE));
+    }
+    assertEquals(List.of(false, true), working.stream().sorted().toList());
     assertFalse(Files.exists(out.resolve("rebuild.token")));
   }
 
   @Test
   void theTokenOfOneThatCouldNotPrintItIsKeptButNotUsedAgain() throws IOException {
     loseLedger();
-    Shell.interruptAtOutput("cluster", "ledger-rebuild", "--dir", out);
+    Shell.interruptAtOutput("cluster", "ledger-rebuild", FORCED, "--dir", out);
     machines.awaitReady();
-    failsWith("is working", "cluster", "ledger-rebuild", "--dir", out);
+    failsWith("no store", "cluster", "ledger-waive", "none", "--dir", out);
     String kept = Files.readAllLines(out.resolve("rebuild.token")).getLast();
     assertTrue(works(kept, NODE));
 
     loseLedger();
-    String printed = succeeds("cluster", "ledger-rebuild", "--dir", out).lines().toList().getLast();
+    String printed = succeeds("cluster", "ledger-rebuild", FORCED, "--dir", out).lines().toList().getLast();
     machines.awaitReady();
     assertTrue(works(printed, NODE));
     assertFalse(works(kept, NODE));
+
+    Shell.interruptAtOutput("cluster", "ledger-rebuild", FORCED, "--dir", out);
+    String handedOver = succeeds("cluster", "ledger-rebuild", "--dir", out).lines().toList().getLast();
+    assertEquals(List.of(true, false), List.of(works(handedOver, NODE), works(printed, NODE)));
   }
 }

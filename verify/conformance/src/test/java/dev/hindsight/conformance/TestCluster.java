@@ -107,6 +107,16 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
+  /** Sends a signal, such as {@code -STOP}, to the nodes whose names begin so. */
+  public void signal(String namePrefix, String signal) throws IOException {
+    LocalCluster cluster = local();
+    List<String> command = new ArrayList<>(List.of("kill", signal));
+    cluster.names().stream()
+        .filter(name -> name.startsWith(namePrefix))
+        .forEach(name -> command.add("" + cluster.process(name).find().orElseThrow().pid()));
+    assertEquals(0, new ProcessBuilder(command).start().onExit().join().exitValue());
+  }
+
   /** The first gateway's base address. */
   public URI gateway() {
     return local().config().gateways().getFirst();

@@ -1,8 +1,5 @@
 package dev.hindsight.gateway.access;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -15,8 +12,9 @@ import dev.hindsight.ledger.LedgerClient;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -143,8 +141,8 @@ public final class Callers {
   /**
    * Whose idempotency keys a caller uses, and under whom an earlier try may have been recorded. A
    * token's go with its name, so that they outlive its secret, but releases before 0.3.0 kept them
-   * by its identity: see {@link KeySalts}. The token that a forced start makes has the root token's, and those of its name,
-   * which the token of an earlier release's rebuild had.
+   * by its identity: see {@link KeySalts}. The token that a forced start makes has the root
+   * token's, and those of its name, which the token of an earlier release's rebuild had.
    */
   public List<String> keyHolders(Caller caller) {
     if (caller.isAnonymous() || caller.user() != null) {

@@ -1,30 +1,30 @@
 package dev.hindsight.gateway.access;
 
-import java.util.ArrayList;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
-import java.util.concurrent.CompletableFuture;
 import dev.hindsight.core.ErrorCode;
-import dev.hindsight.wire.Fiber;
-import java.util.HashMap;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LastingSettings;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.RootHashes;
+import dev.hindsight.wire.Fiber;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.hindsight.ledger.RootHashes;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Releases before 0.3.0 hashed an idempotency key with the hash of its token's secret, and not with
  * the token's name. So that a later token of that name finds such a key, each name remembers these
  * <i>salts</i>, through revocations, forced starts and backups.
  *
- * <p>A salt is written as a line: a hash of the name, a colon, and the secret's hash. Lines with the
- * same first two digits share a setting, which bounds the number of those.
+ * <p>A salt is written as a line: a hash of the name, a colon, and the secret's hash. Lines with
+ * the same first two digits share a setting, which bounds the number of those.
  */
 public final class KeySalts {
   private static final int NAME_DIGITS = 16;

@@ -1,7 +1,5 @@
 package dev.hindsight.gateway.access;
 
-import java.util.stream.Collectors;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -26,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -268,7 +267,8 @@ public final class Tokens {
   }
 
   /**
-   * Settings under which only one new token works, named {@code admin}. A forced start goes on with these, since a lost entry may have revoked any of the earlier tokens.
+   * Settings under which only one new token works, named {@code admin}. A forced start goes on with
+   * these, since a lost entry may have revoked any of the earlier tokens.
    */
   public static List<Change.Setting> startingOver(Set<String> rootHashes, String newSecret) {
     Grant heir = new Grant("admin", List.of(), List.of(), Grant.ROOT.admin());

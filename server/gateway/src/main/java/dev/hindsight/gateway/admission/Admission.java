@@ -81,7 +81,7 @@ public final class Admission {
           List.of(
               new Lane("requests", QUICK, own),
               // A write mostly waits for its commit, and the writer bounds the bytes of those.
-new Lane("writes", QUICK.stretching(), own),
+              new Lane("writes", QUICK.stretching(), own),
               heavy,
               loads,
               new Lane("forwarded queries", QUICK, own)));

@@ -455,7 +455,8 @@ public final class Lane {
       }
       quick += now - ticket.sinceNanos <= SLOW_NANOS ? 1 : 0;
       width.finished(
-          ticket.isHeldUp() || (size.sheds() && now - ticket.sinceNanos > ticket.lateAfterNanos), size.stretches() && width.holdsBack(running.size(), now - ticket.sinceNanos, now));
+          ticket.isHeldUp() || (size.sheds() && now - ticket.sinceNanos > ticket.lateAfterNanos),
+          size.stretches() && width.holdsBack(running.size(), now - ticket.sinceNanos, now));
     }
   }
 

@@ -1,32 +1,12 @@
 package dev.hindsight.gateway.call;
 
-import static java.util.Objects.requireNonNull;
-
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Term;
-import dev.hindsight.core.Terms;
-import dev.hindsight.operators.StepClock;
-import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
 import dev.hindsight.query.ResultSink;
-import dev.hindsight.query.Served;
-import dev.hindsight.query.ServingCopy;
-import dev.hindsight.wire.Fiber;
-import dev.hindsight.writer.Confirmations;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Fails a query that may need a store which is waived or fenced, or graphs that await their repair.

@@ -1,5 +1,4 @@
 package dev.hindsight.gateway.forward;
-import dev.hindsight.gateway.call.OutageGate;
 
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Lane;
 import dev.hindsight.gateway.admission.ShapeCosts;
 import dev.hindsight.gateway.call.Backend;
+import dev.hindsight.gateway.call.OutageGate;
 import dev.hindsight.gateway.forward.Forward.Outcome;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.learning.Learner;
@@ -127,7 +127,7 @@ public final class HolderService implements Network.Handler {
       long version = query.catalog().version();
       if (kind != Forward.Kind.RUN) {
         boolean runs = kind == Forward.Kind.ANALYZE;
-byte[] report = Json.write(learner.explain(runs ? OutageGate.checked(query) : query, runs));
+        byte[] report = Json.write(learner.explain(runs ? OutageGate.checked(query) : query, runs));
         return reply(Outcome.ANSWERED).number(version).bytes(report).toBytes();
       }
       Encoder packed = Encoder.SPARES.borrow();

@@ -1,10 +1,10 @@
 package dev.hindsight.gateway.routes;
-import dev.hindsight.gateway.call.OutageGate;
 
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
+import dev.hindsight.gateway.call.OutageGate;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.query.Query;
 import dev.hindsight.sparql.ParsedQuery;

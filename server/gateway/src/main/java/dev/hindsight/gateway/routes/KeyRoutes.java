@@ -1,11 +1,12 @@
 package dev.hindsight.gateway.routes;
-import dev.hindsight.gateway.access.KeySalts;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.access.KeySalts;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.ledger.Command;
@@ -75,7 +76,12 @@ final class KeyRoutes {
       places.put(store.name(), own.toByteArray());
     }
     return Map.of(
-        "keys", KeyTable.select(keys, KeyTable.KEY_BYTES, IntStream.of(given)), "stores", places, "salts", KeySalts.shownTo(call.rights(), catalog));
+        "keys",
+        KeyTable.select(keys, KeyTable.KEY_BYTES, IntStream.of(given)),
+        "stores",
+        places,
+        "salts",
+        KeySalts.shownTo(call.rights(), catalog));
   }
 
   private static void rememberSalts(Call call) {

@@ -1,4 +1,5 @@
 package dev.hindsight.gateway.routes;
+import dev.hindsight.gateway.call.Backend;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -94,7 +95,8 @@ public final class Metrics {
    */
   void serve(Backend backend, Exchange exchange) {
     boolean blind =
-        backend.callers().cannotCheck(exchange) && Fiber.await(readiness.survey()).catalog() == null;
+        backend.callers().cannotCheck(exchange)
+            && Fiber.await(readiness.survey()).catalog() == null;
     String text;
     if (blind) {
       requirePlainGet(exchange);
@@ -195,13 +197,11 @@ public final class Metrics {
       gauge(registry, "version", "The newest committed version.").set((double) catalog.version());
     }
     Gauge readable = gauge(registry, "store_readable", "Whether each shard answers.", "store");
-    Gauge writable =
-        gauge(registry, "store_writable", "Whether it takes writes.", "store");
+    Gauge writable = gauge(registry, "store_writable", "Whether it takes writes.", "store");
     Gauge voters = gauge(registry, "store_voters", "Serving voters of the worst shard.", "store");
     Gauge missing =
         gauge(registry, "store_missing_voters", "Silent voters of the worst shard.", "store");
-    Gauge out =
-        gauge(registry, "store_out_of_service", "Whether it is waived or fenced.", "store");
+    Gauge out = gauge(registry, "store_out_of_service", "Whether it is waived or fenced.", "store");
     for (Store store : survey.stores()) {
       out.labelValues(store.name()).set(survey.isOut(store) ? 1 : 0);
       missing.labelValues(store.name()).set(survey.missingVoters(store));

@@ -1,7 +1,5 @@
 package dev.hindsight.gateway.routes;
 
-import dev.hindsight.ledger.Roster;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -17,6 +15,7 @@ import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.gateway.write.Commits;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.Roster;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;

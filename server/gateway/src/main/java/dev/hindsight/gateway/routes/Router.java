@@ -147,7 +147,8 @@ public final class Router implements Consumer<Exchange> {
       case PREDICATES -> AdminRoutes.predicates(call);
       case NODES -> probes.nodes(call);
       case COPIES -> copies.serve(call);
-      case CONSOLE, HEALTH, READY, METRICS -> throw new IllegalArgumentException(route + " needs no call");
+      case CONSOLE, HEALTH, READY, METRICS ->
+          throw new IllegalArgumentException(route + " needs no call");
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.write;
-
-import dev.hindsight.catalog.Outages;
+import dev.hindsight.gateway.call.OutageGate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -10,6 +9,7 @@ import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Outages;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
@@ -356,7 +356,9 @@ public final class Commits {
     }
     // Nothing can be read of a fenced store. The ledger knows whether it is being salvaged.
     Write rest =
-        (call.catalog().outages().fenced() & store.mask()) != 0 || (new Reads(call, pending).graphNames(store.mask()).claimants() & store.mask()) != 0
+        (call.catalog().outages().fenced() & store.mask()) != 0
+                || (new Reads(call, pending).graphNames(store.mask()).claimants() & store.mask())
+                    != 0
             ? Write.EMPTY.emptying(store.mask())
             : Write.of(graphsOf(store, call.catalog()), List.of(), List.of());
     return commit(load, rest.withHomes(homes).bulkIn(store.mask()), pending);

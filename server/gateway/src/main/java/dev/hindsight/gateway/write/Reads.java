@@ -1,5 +1,4 @@
 package dev.hindsight.gateway.write;
-import dev.hindsight.gateway.call.OutageGate;
 
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.GraphHomes;
@@ -10,6 +9,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
+import dev.hindsight.gateway.call.OutageGate;
 import dev.hindsight.query.Transaction;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.wire.Fiber;

@@ -1,5 +1,4 @@
 package dev.hindsight.gateway.write;
-import dev.hindsight.gateway.call.OutageGate;
 
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +15,7 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Lookups;
+import dev.hindsight.gateway.call.OutageGate;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;

@@ -1,7 +1,5 @@
 package dev.hindsight.ledger.member;
 
-import dev.hindsight.ledger.leader.View;
-
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -10,6 +8,7 @@ import dev.hindsight.ledger.keeper.Notes;
 import dev.hindsight.ledger.keeper.Report;
 import dev.hindsight.ledger.keeper.Survey;
 import dev.hindsight.ledger.leader.Machine;
+import dev.hindsight.ledger.leader.View;
 import dev.hindsight.ledger.log.LogRecord;
 import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.log.Position;
@@ -116,20 +115,37 @@ public final class Member implements Network.Handler {
     boolean able = consensus.isWritable();
     return switch (state) {
       case Inside(Tenure it) -> {
-          View view = it.machine.view();
-          yield new MemberStatus(
-              setup.self(),
-              it.group.life(),
-              it.era,
-              it.votes(),
-              it.serves(),
-              able,
-              it.group.leader(),
-              it.group.term(),
-              view.lastIndex(), view.catalog().version(), view.keeping().leaving(view.layout()), it.state(), false);}
+        View view = it.machine.view();
+        yield new MemberStatus(
+            setup.self(),
+            it.group.life(),
+            it.era,
+            it.votes(),
+            it.serves(),
+            able,
+            it.group.leader(),
+            it.group.term(),
+            view.lastIndex(),
+            view.catalog().version(),
+            view.keeping().leaving(view.layout()),
+            it.state(),
+            false);
+      }
       case Entering(long era, boolean founder) ->
           new MemberStatus(
-              setup.self(), 0, era, founder, false, able, "", 0, 0, 0, List.of(), "starting", false);
+              setup.self(),
+              0,
+              era,
+              founder,
+              false,
+              able,
+              "",
+              0,
+              0,
+              0,
+              List.of(),
+              "starting",
+              false);
       case Outside _ -> {
         Starter.Wait wait = starter.awaited();
         yield new MemberStatus(

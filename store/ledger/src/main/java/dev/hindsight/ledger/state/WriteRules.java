@@ -1,13 +1,12 @@
 package dev.hindsight.ledger.state;
 
-import dev.hindsight.catalog.Outages;
-
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Outages;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
