@@ -1,7 +1,6 @@
 package dev.hindsight.node;
 
 import dev.hindsight.catalog.Layout;
-
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
@@ -74,11 +73,14 @@ final class AddressWatch implements AutoCloseable {
 
   /** Gives the network a layout's addresses, but for those that the node has of its own. */
   static void locate(Layout layout, NodeConfig self, NettyNetwork network) {
-    layout.addresses().forEach((node, address) -> {
-      if (!node.equals(self.name()) && !self.peers().containsKey(node)) {
-        network.locate(node, Address.parse(address));
-      }
-    });
+    layout
+        .addresses()
+        .forEach(
+            (node, address) -> {
+              if (!node.equals(self.name()) && !self.peers().containsKey(node)) {
+                network.locate(node, Address.parse(address));
+              }
+            });
   }
 
   @Override

@@ -27,7 +27,6 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
-import dev.hindsight.writer.LeaderCourier;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -232,7 +231,8 @@ public final class Node {
   }
 
   private void startReplica(Path folder, NettyNetwork network, LedgerClient ledger) {
-    ReplicaServer replica = keep(ReplicaServer.start(folder, network, ledger, config.namesWith(Role.LEDGER)));
+    ReplicaServer replica =
+        keep(ReplicaServer.start(folder, network, ledger, config.namesWith(Role.LEDGER)));
 
     CountedViews counted = new CountedViews(replica);
     FragmentService.start(network, counted);

@@ -1,10 +1,5 @@
 package dev.hindsight.cli.admin;
 
-import dev.hindsight.ledger.client.LedgerAdmin;
-import dev.hindsight.gateway.call.OutageGate;
-import dev.hindsight.node.config.Secrets;
-
-import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
@@ -16,12 +11,15 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.AccessNews;
 import dev.hindsight.gateway.access.Policy;
+import dev.hindsight.gateway.call.OutageGate;
+import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.node.NodeControl;
 import dev.hindsight.node.NodeReport;
 import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.RolePlacement;
+import dev.hindsight.node.config.Secrets;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.Fiber;
@@ -102,7 +100,9 @@ final class Changer implements AutoCloseable {
     return node;
   }
 
-  /** Has the ledger take a change of nothing, so that a command which it would refuse never begins. */
+  /**
+   * Has the ledger take a change of nothing, so that a command which it would refuse never begins.
+   */
   void requireChangeable() throws IOException {
     amend(new LayoutChange.SetAddress(Secrets.OPERATOR, ""));
   }
@@ -193,7 +193,8 @@ final class Changer implements AutoCloseable {
     long version = Fiber.await(operator.ledger().snapshot()).version();
     LedgerAdmin members = operator.members();
     await(
-        node + " to hand the ledger's log over, which needs most of its store's old replicas, and of the new",
+        node
+            + " to hand the ledger's log over, which needs most of its store's old replicas, and of the new",
         SETTLE_LIMIT,
         () -> members.hasHandedOver(node, version));
   }

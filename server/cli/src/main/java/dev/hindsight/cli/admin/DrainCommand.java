@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Layout;
-import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.node.NodeReport;
 import dev.hindsight.node.config.ClusterConfig;

@@ -1,39 +1,19 @@
 package dev.hindsight.cli.admin;
 
-import org.jspecify.annotations.Nullable;
-import dev.hindsight.ledger.protocol.StartOrder;
-import dev.hindsight.node.config.Usage;
-
-import static java.util.function.Predicate.not;
-
-import dev.hindsight.catalog.Change;
-import dev.hindsight.catalog.Layout;
 import dev.hindsight.cli.client.TextTable;
-import dev.hindsight.cli.local.AdminClient;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.HindsightException;
-import dev.hindsight.gateway.GatewaySettings;
-import dev.hindsight.gateway.access.Tokens;
-import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.protocol.MemberStatus;
-import dev.hindsight.node.Polling;
-import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.node.config.Role;
-import dev.hindsight.node.config.TextFiles;
-import dev.hindsight.replica.LedgerRebuild;
-import dev.hindsight.replica.NewestLayout;
+import dev.hindsight.node.config.Usage;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -80,7 +60,9 @@ final class LedgerCommands {
     @Override
     void change(Changer changer) {
       Map<String, MemberStatus> answers = new HashMap<>();
-      LedgerStart.awaitMembers(changer).statuses().forEach(status -> answers.put(status.name(), status));
+      LedgerStart.awaitMembers(changer)
+          .statuses()
+          .forEach(status -> answers.put(status.name(), status));
       TextTable table = new TextTable("NAME", "VERSION", "TERM", "LOG", "STATE");
       for (String name : changer.cluster().config().namesWith(Role.LEDGER)) {
         MemberStatus status = answers.get(name);
@@ -155,7 +137,8 @@ final class LedgerCommands {
 
     @Override
     void restart(LedgerStart start) throws IOException {
-      Usage.require(history == null || history >= 0, "--history is a number that ledger-status shows");
+      Usage.require(
+          history == null || history >= 0, "--history is a number that ledger-status shows");
       start.run(waived, without, history == null ? StartOrder.ANY_HISTORY : history);
     }
   }

@@ -1,36 +1,36 @@
 package dev.hindsight.cli.admin;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
-import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.Change;
-import java.util.Comparator;
-import java.time.Duration;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.wire.Fiber;
-import java.nio.file.Files;
-import dev.hindsight.core.HindsightException;
-import java.io.IOException;
-import dev.hindsight.ledger.client.LedgerAdmin;
-import java.util.List;
-import dev.hindsight.ledger.protocol.MemberStatus;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
-import dev.hindsight.ledger.protocol.StartOrder;
-import dev.hindsight.catalog.Store;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.gateway.access.Tokens;
+import dev.hindsight.ledger.client.LedgerAdmin;
+import dev.hindsight.ledger.protocol.MemberStatus;
+import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.TextFiles;
 import dev.hindsight.node.config.Usage;
+import dev.hindsight.wire.Fiber;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Sees an operator's order for a cold start through, until the ledger serves. */
 final class LedgerStart {
@@ -154,13 +154,18 @@ final class LedgerStart {
           if (!admin.isServing(members)) {
             admin.override();
             throw members.stream()
-                .max(Comparator.comparing(MemberStatus::awaitsStores).thenComparing(member -> !member.serves()))
+                .max(
+                    Comparator.comparing(MemberStatus::awaitsStores)
+                        .thenComparing(member -> !member.serves()))
                 .map(
                     member ->
                         new HindsightException(
-                            member.awaitsStores() ? ErrorCode.STORE_UNREACHABLE : ErrorCode.NOT_READY,
+                            member.awaitsStores()
+                                ? ErrorCode.STORE_UNREACHABLE
+                                : ErrorCode.NOT_READY,
                             "the ledger is " + member.state()))
-                .orElseGet(() -> new HindsightException(ErrorCode.NOT_READY, "the ledger is starting"));
+                .orElseGet(
+                    () -> new HindsightException(ErrorCode.NOT_READY, "the ledger is starting"));
           }
         });
   }
@@ -174,7 +179,8 @@ final class LedgerStart {
             step.run();
             return true;
           } catch (HindsightException failure) {
-            if (failure.code() == ErrorCode.BAD_REQUEST || failure.code() == ErrorCode.UNKNOWN_STORE) {
+            if (failure.code() == ErrorCode.BAD_REQUEST
+                || failure.code() == ErrorCode.UNKNOWN_STORE) {
               throw failure;
             }
             last.set(failure);

@@ -1,7 +1,5 @@
 package dev.hindsight.cli.admin;
 
-import dev.hindsight.ledger.LastingSettings;
-
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
@@ -9,6 +7,7 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.cli.local.AdminClient;
+import dev.hindsight.ledger.LastingSettings;
 import dev.hindsight.node.config.ClusterConfig.Mirror;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;

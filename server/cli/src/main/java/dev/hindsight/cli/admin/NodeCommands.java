@@ -1,9 +1,8 @@
 package dev.hindsight.cli.admin;
 
-import dev.hindsight.catalog.Catalog;
-
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.cli.local.LocalCluster;
@@ -181,7 +180,10 @@ final class NodeCommands {
     }
   }
 
-  /** Refuses unless every group that the node is in has a ready majority without it. No replica of a waived or fenced store is ready, so there is no service to keep. */
+  /**
+   * Refuses unless every group that the node is in has a ready majority without it. No replica of a
+   * waived or fenced store is ready, so there is no service to keep.
+   */
   private static void requireSpare(Changer changer, NodeConfig node) throws IOException {
     List<List<String>> groups = new ArrayList<>();
     groups.add(changer.cluster().config().namesWith(Role.LEDGER));

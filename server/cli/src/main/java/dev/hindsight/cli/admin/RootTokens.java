@@ -1,6 +1,5 @@
 package dev.hindsight.cli.admin;
 
-import dev.hindsight.catalog.Change;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
@@ -43,7 +42,11 @@ final class RootTokens {
       String token = GatewaySettings.newToken();
       TextFiles.writePrivate(issued, token + "\n");
       for (String secret : List.of(operator.rootToken(), token)) {
-        Fiber.await(changer.operator().ledger().amend(RootHashes.issuing(GatewaySettings.hashToken(secret))));
+        Fiber.await(
+            changer
+                .operator()
+                .ledger()
+                .amend(RootHashes.issuing(GatewaySettings.hashToken(secret))));
       }
       System.out.printf(
           "No running gateway has taken %s, so %s holds a new root token. If you have the current one, put it in both.%n",

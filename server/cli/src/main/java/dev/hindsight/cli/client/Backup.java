@@ -52,7 +52,8 @@ record Backup(
         Map<String, byte[]> keysOf,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<String, List<String>> othersUnder,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> salts) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> salts) {
 
   private static final int FORMAT = 6;
   static final String DATA = "data.nq.gz";
@@ -154,14 +155,17 @@ record Backup(
     prefixes.values().removeIf(List::isEmpty);
     List<String> salts = keys.length == 0 ? List.of() : texts(keyList.path("salts"));
     return new Backup(
-        !salts.isEmpty() ? FORMAT : !keysOf.isEmpty() ? 4 : keys.length > 0 ? 3 : prefixes.isEmpty() ? 1 : 2,
+        !salts.isEmpty()
+            ? FORMAT
+            : !keysOf.isEmpty() ? 4 : keys.length > 0 ? 3 : prefixes.isEmpty() ? 1 : 2,
         version,
         bytes,
         graphs,
         prefixes,
         keys,
         keysOf,
-        Map.of(), salts);
+        Map.of(),
+        salts);
   }
 
   /** With the names that its prefixes must leave to the other stores of a listing. */
@@ -179,7 +183,8 @@ record Backup(
     others.values().removeIf(List::isEmpty);
     return others.isEmpty()
         ? this
-        : new Backup(Math.max(format, 5), version, bytes, graphs, prefixes, keys, keysOf, others, salts);
+        : new Backup(
+            Math.max(format, 5), version, bytes, graphs, prefixes, keys, keysOf, others, salts);
   }
 
   /** The keys of one store's writes. */

@@ -1,7 +1,5 @@
 package dev.hindsight.cli.local;
 
-import dev.hindsight.ledger.client.LedgerAdmin;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Layout;
@@ -9,6 +7,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.client.RemoteLedger;
 import dev.hindsight.node.NodeControl;
 import dev.hindsight.node.NodeReport;

@@ -1,5 +1,4 @@
 package dev.hindsight.gateway.write;
-import dev.hindsight.gateway.call.OutageGate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -22,6 +21,7 @@ import dev.hindsight.gateway.admission.CommitDelay;
 import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
+import dev.hindsight.gateway.call.OutageGate;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
