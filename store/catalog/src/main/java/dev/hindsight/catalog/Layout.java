@@ -169,6 +169,13 @@ public final class Layout {
     return new Layout(epoch + 1, stores, all, addresses);
   }
 
+  /** With a shard that inherits at another version, as an earlier release's rebuild could have it. */
+  public Layout withBirth(int id, long version) {
+    List<Shard> all = new ArrayList<>(shards);
+    all.set(id, shard(id).bornAt(version));
+    return new Layout(epoch, stores, all, addresses);
+  }
+
   /** The mask of the stores of some shards. Those that it lacks are left out. */
   public long storesOf(int... ids) {
     long mask = 0;

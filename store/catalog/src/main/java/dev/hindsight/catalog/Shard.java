@@ -68,6 +68,10 @@ public record Shard(
     return voters.size() / 2 + 1;
   }
 
+  Shard bornAt(long version) {
+    return new Shard(id, store, fromKey, toKey, voters, followers, epoch, parent, version, retired);
+  }
+
   /** Whether a node has this shard on behalf of another store. */
   public boolean isMirror(String node) {
     return followers.stream()

@@ -26,7 +26,7 @@ public final class LastingSettings {
         .filter(
             setting ->
                 Catalog.describesData(setting.key())
-                    || Stream.of(MIRROR_PREFIX, KEY_SALT_PREFIX, REVOKED_PREFIX)
+                    || Stream.of(MIRROR_PREFIX, LegacyGaps.PREFIX, KEY_SALT_PREFIX, REVOKED_PREFIX)
                         .anyMatch(setting.key()::startsWith));
   }
 }

@@ -1,5 +1,7 @@
 package dev.hindsight.ledger.raft;
 
+import dev.hindsight.ledger.state.LedgerState;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Decoder;
@@ -37,6 +39,7 @@ import org.apache.ratis.util.FileUtils;
  *
  * <pre>
  * raft-7/GROUP/  Ratis' log and snapshots of one era. The number is the format
+ * raft-1/ to -6/ an earlier release's, with log-name; only read, and kept until stores hold the log
  * scratch/       a group's folder while it is made or deleted
  * damaged/       a folder that would not open, kept until the member has caught up without it
  * lock           held while a process uses the folder
@@ -45,7 +48,7 @@ import org.apache.ratis.util.FileUtils;
  * <p>A group's folder comes and goes by one rename. If a crash leaves two, the later era counts.
  */
 final class MemberFolder implements AutoCloseable {
-  private static final int FORMAT = 7;
+  private static final int FORMAT = LedgerState.FORMAT;
   private static final SealedFile SNAPSHOT = new SealedFile("hindsight-ledger", FORMAT);
 
   /** With a seed of term 0 Ratis elects nobody, and it takes index 0 for no snapshot. */
@@ -66,6 +69,7 @@ final class MemberFolder implements AutoCloseable {
   private final Path scratch;
   private final FileChannel lock;
   private final Room room;
+  private Optional<List<byte[]>> legacyImage = Optional.empty();
   private volatile boolean writable = true;
   private List<Path> logFolders = List.of();
   private List<Path> syncedNames = List.of();
@@ -84,10 +88,10 @@ final class MemberFolder implements AutoCloseable {
         Folders.list(folder).stream()
             .filter(entry -> entry.getFileName().toString().matches("raft-\\d+"))
             .toList();
-    if (!readable.containsAll(found)) {
+    if (found.size() > (found.contains(raft) ? 2 : 1) || !readable.containsAll(found)) {
       throw new HindsightException(
           ErrorCode.UNSUPPORTED,
-          "found %s, but this program reads ledgers of format 1 to %d".formatted(found, FORMAT));
+          "found %s, but this program reads one ledger, of format 1 to %d".formatted(found, FORMAT));
     }
     lock =
         FileChannel.open(
@@ -96,6 +100,14 @@ final class MemberFolder implements AutoCloseable {
       lock.close();
       throw new HindsightException(
           ErrorCode.CONFLICT, folder + " is in use by another ledger member");
+    }
+    try {
+      if (!found.isEmpty() && groupsIn(raft).isEmpty()) {
+        legacyImage = LegacyFolder.read(found.getFirst());
+      }
+    } catch (IOException | RuntimeException failure) {
+      lock.close();
+      throw failure;
     }
   }
 
@@ -116,7 +128,7 @@ final class MemberFolder implements AutoCloseable {
   }
 
   /** In the order of their eras. */
-  private static List<Path> groupsIn(Path folder) throws IOException {
+  static List<Path> groupsIn(Path folder) throws IOException {
     return Files.notExists(folder)
         ? List.of()
         : Folders.list(folder).stream()
@@ -131,7 +143,7 @@ final class MemberFolder implements AutoCloseable {
   Optional<KeptLog> read() throws IOException {
     List<Path> groups = groupsIn(raft);
     if (groups.isEmpty()) {
-      return Optional.empty();
+      return legacyImage.map(KeptLog::of);
     }
     StoredLog stored = new StoredLog(groups.getLast());
     Path snapshot = stored.snapshot();
@@ -293,7 +305,12 @@ final class MemberFolder implements AutoCloseable {
 
   /** For a member that has caught up in an era that the stores hold. */
   void dropReplaced() throws IOException {
-    Folders.delete(damaged);
+    legacyImage = Optional.empty();
+    for (Path entry : Folders.list(requireNonNull(raft.getParent()))) {
+      if (entry.getFileName().toString().matches("damaged|log-name|raft-[1-6]")) {
+        discard(entry);
+      }
+    }
   }
 
   static void writeSnapshot(Path file, List<byte[]> image) throws IOException {

@@ -1,5 +1,7 @@
 package dev.hindsight.ledger.start;
 
+import dev.hindsight.ledger.log.LegacyOutlines;
+
 import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -59,6 +61,7 @@ record Candidates(Map<String, Report> members, Map<String, Report> nodes) {
     Optional<Log> own =
         logs(members, LogOwner::member)
             .filter(ofChosen)
+            .filter(log -> named || log.last().era() != 0 || isOfTheMajority(log))
             .filter(
                 log ->
                     kept.isEmpty()
@@ -66,6 +69,11 @@ record Candidates(Map<String, Report> members, Map<String, Report> nodes) {
                         || log.outline.lineage().contains(kept.get().last()))
             .max(Comparator.comparing(this::hasAllExecuted).thenComparing(BY_TERM));
     Optional<Log> best = own.or(() -> kept);
+    if (best.isEmpty() && logs(members, LogOwner::member).anyMatch(ofChosen)) {
+      throw new HindsightException(
+          ErrorCode.NOT_READY,
+          "an operator: most ledger members have lost the earlier release's log; go back and run 'cluster ledger-rebuild' first");
+    }
     if (best.isEmpty()
         && (chosen != Ancestry.FIRST.name()
             || reports().anyMatch(report -> report.log() != null))) {
@@ -75,6 +83,14 @@ record Candidates(Map<String, Report> members, Map<String, Report> nodes) {
       throw choice("the ledger has run on in a history that a forced start has replaced");
     }
     return best;
+  }
+
+  /** No keeper vouches for an earlier release's log, so a majority of its own members must. */
+  private boolean isOfTheMajority(Log log) {
+    return logs(members, LogOwner::member)
+            .filter(other -> LegacyOutlines.shareAPast(log.outline, other.outline))
+            .count()
+        > members.size() / 2;
   }
 
   /** A member that missed a forced start does not speak for the ledger. */

@@ -1,5 +1,7 @@
 package dev.hindsight.ledger.start;
 
+import dev.hindsight.ledger.LegacyGaps;
+
 import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
@@ -135,19 +137,10 @@ record Hearing(
 
   /** No keeper can vouch for a log from before there were any, so the shards' own data must. */
   private void requireNoLaterData() {
-    Catalog catalog = stages.getLast().catalog;
     List<String> ahead =
         heard.nodes().entrySet().stream()
             .filter(_ -> best.last().era() == 0)
-            .filter(
-                node ->
-                    node.getValue().applied().entrySet().stream()
-                        .anyMatch(
-                            folder ->
-                                folder.getValue()
-                                    > (folder.getKey() < layout().shards().size()
-                                        ? catalog.lastCommit(folder.getKey())
-                                        : 0)))
+.filter(node -> node.getValue().applied().entrySet().stream().anyMatch(folder -> lacks(folder.getKey(), folder.getValue())))
             .map(Map.Entry::getKey)
             .toList();
     if (!ahead.isEmpty()) {
@@ -156,6 +149,12 @@ record Hearing(
           "a log with the commits that %s hold: start the nodes that keep it, or after an upgrade, go back and run 'cluster ledger-rebuild' first"
               .formatted(String.join(", ", ahead)));
     }
+  }
+
+  private boolean lacks(int shard, long commit) {
+    Catalog catalog = stages.getLast().catalog;
+    return commit > (shard < layout().shards().size() ? catalog.lastCommit(shard) : 0)
+        && LegacyGaps.around(catalog, shard, commit).stream().noneMatch(LegacyGaps.Gap::closed);
   }
 
   private void requireQuorum(Stage stage) {

@@ -1,5 +1,7 @@
 package dev.hindsight.ledger.state;
 
+import dev.hindsight.catalog.Layout;
+
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Outages;
 import dev.hindsight.catalog.Shard;
@@ -31,6 +33,12 @@ final class Books {
     this.settled = settled;
     this.recent = recent;
     this.keeping = keeping;
+  }
+
+  static Books of(Layout layout) {
+    Books books = new Books(Catalog.of(layout), new ShardHistories(), new SettledWrites(), new RecentWrites(), Keeping.NONE);
+    books.followLayout();
+    return books;
   }
 
   void followLayout() {

@@ -67,7 +67,11 @@ public final class Codec {
   }
 
   public static Command command(Decoder in) {
-    return switch (in.natural()) {
+ return command(in.natural(), in);
+ }
+
+ static Command command(int tag, Decoder in) {
+ return switch (tag) {
       case 1 -> new Command.Abort(WriteId.decode(in));
       case 2 -> new Command.Incarnate(in.natural(), in.string(), in.fixed());
       case 3 -> new Command.Applied(holder(in), in.number());
@@ -127,7 +131,7 @@ public final class Codec {
     out.string(commit.idempotencyKey()).list(commit.homeless(), Encoder::term);
   }
 
-  private static Command.Commit commit(byte[] carried, Decoder in) {
+  static Command.Commit commit(byte[] carried, Decoder in) {
     return new Command.Commit(
         CommitRecord.decode(in).carrying(carried),
         in.number(),

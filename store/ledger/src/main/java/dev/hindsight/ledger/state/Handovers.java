@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * has one change under way at a time. So whichever layout a cold start goes by, the majority that
  * it hears meets the one that held each entry.
  */
-final class Handovers {
+final class Handovers implements KeeperRules {
   private static final int CANDIDATE_TICKS = 30;
 
   private final Books books;
@@ -27,8 +27,8 @@ final class Handovers {
     this.books = books;
   }
 
-  /** Why a change of the layout must wait, or null. It makes candidates of the new keepers. */
-  Outcome.@Nullable Refused objectTo(Layout next) {
+  /** It makes candidates of the new keepers. */
+ @Override public Outcome.@Nullable Refused objectTo(Layout next) {
     Layout now = books.catalog.layout();
     if (Roster.of(next, books.catalog.outages().waived()).keepers().isEmpty()
         && !next.liveStores().isEmpty()) {
@@ -65,8 +65,7 @@ final class Handovers {
             "the ledger's log has yet to reach " + String.join(", ", awaited));
   }
 
-  /** Notes that the catalog's layout has taken the place of another. */
-  void begin(Layout before) {
+  @Override public void begin(Layout before) {
     Layout now = books.catalog.layout();
     books.keep(
         draft -> {

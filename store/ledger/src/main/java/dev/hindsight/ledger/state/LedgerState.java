@@ -34,14 +34,7 @@ public final class LedgerState {
   private final Recovery recovery;
 
   public LedgerState(Layout layout) {
-    this(
-        new Books(
-            Catalog.of(layout),
-            new ShardHistories(),
-            new SettledWrites(),
-            new RecentWrites(),
-            Keeping.NONE));
-    books.followLayout();
+this(Books.of(layout));
   }
 
   LedgerState(Books books) {

@@ -205,6 +205,11 @@ final class SettledWrites {
     return use == null ? restored.get(key) : use;
   }
 
+  void forgetKeys() {
+ own.clear();
+ restored.clear();
+ }
+
   void aborted(WriteId id, long version) {
     ids.put(id, ~version);
   }

@@ -70,6 +70,10 @@ public final class ShardHistory {
     return previous;
   }
 
+  Stream<Link> links() {
+ return commits.stream().map(Commit::link);
+ }
+
   List<Link> after(long version) {
     if (version < truncatedThrough) {
       return List.of();

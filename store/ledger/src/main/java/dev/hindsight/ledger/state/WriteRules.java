@@ -30,9 +30,9 @@ final class WriteRules {
 
   private final Books books;
 
-  private final Handovers handovers;
+  private final KeeperRules handovers;
 
-  WriteRules(Books books, Handovers handovers) {
+  WriteRules(Books books, KeeperRules handovers) {
     this.handovers = handovers;
     this.books = books;
   }

@@ -1,0 +1,14 @@
+package dev.hindsight.ledger.state;
+
+import dev.hindsight.catalog.Layout;
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.ledger.Outcome;
+
+/** What a change of the layout means for those who keep the log. */
+interface KeeperRules {
+  /** Why the change must wait, or null. */
+  Outcome.@Nullable Refused objectTo(Layout next);
+
+  /** Notes that the catalog's layout has taken the place of another. */
+  void begin(Layout before);
+}

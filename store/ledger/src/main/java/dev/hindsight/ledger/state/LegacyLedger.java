@@ -1,0 +1,249 @@
+package dev.hindsight.ledger.state;
+
+import java.util.ArrayList;
+import dev.hindsight.ledger.ById;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import java.util.stream.Collectors;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.ledger.LegacyGaps;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Store;
+import java.util.stream.Stream;
+
+/**
+ * Replays a ledger of formats 1 to 6 into today's state. Refused commands were logged too, so each
+ * is judged as the release that logged it did. For one thread.
+ */
+public final class LegacyLedger {
+  private static final Change.Setting PROVE = new Change.Setting("prove/v1", "all");
+  private static final List<String> OBSOLETE_SETTINGS =
+      Stream.concat(LegacyRecovery.SETTINGS.stream(), Stream.of(PROVE.key(), "adding-store/"))
+          .toList();
+  private static final int MOST_PROVEN_COMMITS = 4_096;
+
+  private final Books books;
+  private final LedgerState today;
+  private final LegacyRecovery recovery;
+  private final LegacyRebuilds rebuilds;
+  private final WriteRules rules;
+  private final boolean beganInFormatOne;
+
+  /** With no snapshot, the log is replayed from its beginning. */
+  public LegacyLedger(@Nullable Decoder snapshot, boolean beganInFormatOne) {
+    this.beganInFormatOne = beganInFormatOne;
+    books = snapshot == null ? Books.of(Layout.EMPTY) : decodeBooks(snapshot);
+    today = new LedgerState(books);
+    recovery = new LegacyRecovery(books);
+    rebuilds = new LegacyRebuilds(books, recovery);
+    rules = new WriteRules(books, recovery);
+    if (snapshot != null) {
+      decodeAdditions(snapshot);
+    }
+  }
+
+  private static Books decodeBooks(Decoder in) {
+    Catalog catalog = Catalog.decodeWithoutHistory(in);
+    ShardHistories shards = new ShardHistories();
+    catalog.layout().shards().forEach(_ -> shards.all.add(ShardHistory.decode(in)));
+    return new Books(
+        catalog, shards, SettledWrites.decode(in), RecentWrites.decode(in), Keeping.NONE);
+  }
+
+  /** Each format added to the end of a snapshot. */
+  private void decodeAdditions(Decoder in) {
+    int shards = books.shards.all.size();
+    books.shards.lastIncarnation = in.number();
+    rebuilds.lastNonce = in.fixed();
+    // These replicas were ahead of the ledger. A cold start finds that out by itself.
+    while (in.hasMore() && in.below(shards + 1) < shards) {
+      in.string();
+    }
+    if (in.hasMore()) {
+      books.shards.unstaged = UnstagedWrites.decode(in);
+    }
+    if (in.hasMore()) {
+      rebuilds.decodeParts(in);
+    }
+    if (in.hasMore()) {
+      // The last version that replica nodes had to note.
+      in.number();
+    }
+    if (in.hasMore()) {
+      recovery.objector = in.string();
+      recovery.objectedThrough = in.number();
+      books.shards.all.forEach(history -> history.confirm(in.number()));
+    }
+    for (int shard = 0; shard < shards && in.hasMore(); shard++) {
+      recovery
+          .gapsOf(shard)
+          .addAll(in.list(_ -> new LegacyGaps.Gap(in.number(), in.number(), false)));
+    }
+    if (in.hasMore()) {
+      books.settled.decodeStores(in);
+    }
+  }
+
+  /** Runs the commands of one entry. */
+  public void replay(Decoder entry) {
+    for (int left = entry.count(); left > 0; left--) {
+      run(entry.natural(), entry);
+    }
+  }
+
+  private void run(int tag, Decoder in) {
+    switch (tag) {
+      case 0 -> commit(Codec.commit(new byte[0], in), Long.MAX_VALUE);
+      case 9 -> commit(Codec.commit(new byte[0], in), LedgerState.MAX_CONTENT_BYTES);
+      case 20 -> commit(Codec.commit(in.bytes(), in), LedgerState.MAX_CONTENT_BYTES);
+      case 1, 2, 5, 8, 48 -> today.execute(Codec.command(tag, in), 0);
+      case 3 -> applied((Command.Applied) Codec.command(tag, in));
+      case 4 -> amend((Command.Amend) Codec.command(tag, in));
+      case 6 -> open(Layout.decode(in));
+      case 7, 10, 11, 40, 47, 60 -> rebuilds.rebuild(tag, in);
+      case 12 -> rebuilds.addPart(in.fixed(), in.natural(), in.bool(), in.bytes());
+      case 13 -> {
+        // A replica's question about a shard and two versions, which changed nothing.
+        in.natural();
+        in.number();
+        in.number();
+      }
+      case 41 -> recovery.beginEra(in.fixed());
+      case 42 -> recovery.object(in.string(), in);
+      case 43 -> recovery.resume(in.fixed(), in.list(Decoder::string));
+      case 44 -> recovery.readmit(in.natural());
+      case 45 -> ById.decode(in, Decoder::number).forEach(this::confirm);
+      case 46 -> rules.remember(LegacyRebuilds.withNoStores(in.bytes()));
+      case 49 -> recovery.proceed(in);
+      case 50 -> recovery.skip(in.fixed());
+      default -> throw Decoder.malformed("unknown ledger command");
+    }
+  }
+
+  /** From format 4 on, a release's entries follow the beginning of an era. */
+  private boolean hasEras() {
+    return books.catalog.settings().containsKey(LegacyEras.KEY);
+  }
+
+  private void open(Layout layout) {
+    if (books.catalog.version() == 0 && books.catalog.layout().epoch() == 0 && !hasEras()) {
+      books.catalog = Catalog.of(layout);
+      books.followLayout();
+    }
+  }
+
+  private void commit(Command.Commit commit, long mostContentBytes) {
+    rules.once(
+        commit.record().id(),
+        () -> {
+          Outcome outcome = rules.commit(commit, mostContentBytes);
+          return hasEras() ? rules.settle(commit, outcome) : outcome;
+        });
+  }
+
+  /** Format 1 took any version of the ledger's, and not only the shard's own. */
+  private void applied(Command.Applied report) {
+    int shard = report.replica().shard();
+    boolean lenient =
+        beganInFormatOne
+            && !hasEras()
+            && books.shards.has(shard)
+            && report.version() <= books.catalog.version();
+    books.shards.applied(
+        books.catalog.layout(),
+        report.replica(),
+        lenient
+            ? Math.min(report.version(), books.shards.get(shard).lastCommit())
+            : report.version());
+  }
+
+  private void confirm(int shard, long commit) {
+    if (books.shards.has(shard)) {
+      books.shards.get(shard).confirm(commit);
+    }
+  }
+
+  private void amend(Command.Amend amend) {
+    rules.once(
+        amend.id(),
+        () ->
+            amend.change() instanceof Change.Setting setting && wasRefused(setting)
+                ? rules.abort(amend.id(), Outcome.Refused.invalid("past a limit of its release"))
+                : rules.amend(amend.id(), amend.change()));
+  }
+
+  private boolean wasRefused(Change.Setting setting) {
+    if (!hasEras()) {
+      return books.catalog.apply(setting).settings().size() > (beganInFormatOne ? 1_024 : 16_384);
+    }
+    return setting.equals(PROVE)
+        && books.catalog.layout().shards().stream()
+            .filter(shard -> !shard.isDropped())
+            .map(shard -> books.shards.get(shard.id()))
+            .anyMatch(
+                history ->
+                    history.links().filter(link -> link.version() > history.confirmed()).count()
+                        > MOST_PROVEN_COMMITS);
+  }
+
+  /** What only the earlier release can finish, and how. */
+  public Optional<String> unfinishedStep() {
+    if (!recovery.objector.isEmpty()) {
+      return Optional.of(
+          "run 'cluster ledger-rebuild', since %s knows of commits that the ledger lacks"
+              .formatted(recovery.objector));
+    }
+    return Store.idsIn(recovery.waived())
+        .mapToObj(
+            store ->
+                "end the waiver of store %s, by starting its replicas or by 'cluster drop-store'"
+                    .formatted(books.catalog.layout().store(store).name()))
+        .findFirst();
+  }
+
+  /** Those of its cold starts, oldest first. */
+  public List<Long> eraNames() {
+    return LegacyEras.of(books.catalog).eras().stream().map(LegacyEras.Era::name).toList();
+  }
+
+  static Stream<Change.Setting> settingsOf(Catalog catalog) {
+    return catalog.settings().entrySet().stream()
+        .map(setting -> new Change.Setting(setting.getKey(), setting.getValue()));
+  }
+
+  /** Nothing may be replayed afterwards. */
+  public LedgerState finish() {
+    List<Change.Setting> settings =
+        settingsOf(books.catalog)
+            .filter(setting -> OBSOLETE_SETTINGS.stream().noneMatch(setting.key()::startsWith))
+            .collect(Collectors.toCollection(ArrayList::new));
+    long bygone = LegacyEras.of(books.catalog).bygone();
+    for (Shard shard : books.catalog.layout().shards()) {
+      long last = books.shards.get(shard.id()).lastCommit();
+      List<LegacyGaps.Gap> gaps =
+          Stream.concat(
+                  recovery.gapsOf(shard.id()).stream(),
+                  Stream.of(new LegacyGaps.Gap(last, bygone, true)))
+              .filter(gap -> gap.after() < gap.through())
+              .map(
+                  gap ->
+                      new LegacyGaps.Gap(
+                          gap.after(),
+                          gap.through(),
+                          gap.through() < last || gap.through() <= bygone))
+              .distinct()
+              .toList();
+      if (!gaps.isEmpty()) {
+        settings.add(LegacyGaps.setting(shard.id(), gaps));
+      }
+    }
+    books.catalog = books.catalog.withOnly(settings);
+    return today;
+  }
+}

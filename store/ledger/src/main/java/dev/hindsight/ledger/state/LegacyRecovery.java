@@ -1,0 +1,292 @@
+package dev.hindsight.ledger.state;
+
+import java.util.ArrayList;
+import dev.hindsight.ledger.ById;
+import dev.hindsight.catalog.Change;
+import java.util.stream.Collectors;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.util.HashMap;
+import dev.hindsight.catalog.Layout;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.catalog.Outages;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Store;
+import java.util.stream.Stream;
+import dev.hindsight.catalog.WriteId;
+
+import dev.hindsight.ledger.LegacyGaps.Gap;
+
+/** What the cold starts, objections and waivers of formats 4 to 6 did. */
+final class LegacyRecovery implements KeeperRules {
+  /** How many versions they skipped, past any that were lost unseen. */
+  static final long SKIP = 1_000_000_000;
+
+  private static final String WAIVED = "waived/v1/";
+  private static final String HELD = "held/v1/";
+  private static final String WEIGHED = "weighed/v1";
+  static final List<String> SETTINGS = List.of(LegacyEras.KEY, WAIVED, HELD, WEIGHED);
+  private static final int REMEMBERED_GAPS = 8;
+
+  /** A staged write that a waived store may have committed. */
+  private record Hold(int shard, WriteId id, long stores) {
+    static Hold decode(Decoder in) {
+      return new Hold(in.natural(), WriteId.decode(in), in.fixed());
+    }
+
+    /** With what it kept from being read, which no rule needs. */
+    static Hold decodeWhole(Decoder in) {
+      Hold hold = decode(in);
+      in.number();
+      in.list(Decoder::fixed);
+      in.list(Decoder::fixed);
+      return hold;
+    }
+
+    String key() {
+      return HELD + shard + "/" + id;
+    }
+
+    String value() {
+      Encoder out = new Encoder().number(shard);
+      id.encode(out);
+      return Base64.getEncoder().encodeToString(out.fixed(stores).toBytes());
+    }
+  }
+
+  private final Books books;
+  private final Map<Integer, List<Gap>> gaps = new HashMap<>();
+
+  /** The node that has shown that commits were lost, or the empty string. */
+  String objector = "";
+
+  long objectedThrough;
+
+  LegacyRecovery(Books books) {
+    this.books = books;
+    followWaivers();
+  }
+
+  private Layout layout() {
+    return books.catalog.layout();
+  }
+
+  private void set(String key, String value) {
+    books.catalog = books.catalog.apply(new Change.Setting(key, value));
+  }
+
+  long waived() {
+    return books.catalog.outages().waived();
+  }
+
+  private boolean isWaived(Shard shard) {
+    return !shard.isDropped() && books.catalog.outages().covers(shard.store());
+  }
+
+  /** It takes a version. */
+  void setWaived(int store, boolean waived) {
+    set(WAIVED + store, waived ? firstShard(store) : "");
+    followWaivers();
+  }
+
+  private String firstShard(int store) {
+    return Integer.toString(layout().shardsOf(store).getFirst().id());
+  }
+
+  private void followWaivers() {
+    List<Integer> waived =
+        layout().liveStores().stream()
+            .map(Store::id)
+            .filter(store -> firstShard(store).equals(books.catalog.settings().get(WAIVED + store)))
+            .toList();
+    books.catalog = books.catalog.with(new Outages(Store.maskOf(waived), 0));
+  }
+
+  private List<Hold> holds() {
+    return books.catalog.settings().entrySet().stream()
+        .filter(setting -> setting.getKey().startsWith(HELD))
+        .map(setting -> Hold.decode(new Decoder(Base64.getDecoder().decode(setting.getValue()))))
+        .toList();
+  }
+
+  private boolean isInForce(Hold hold) {
+    return (hold.stores & waived()) != 0;
+  }
+
+  private void endSpentHolds() {
+    holds().stream().filter(hold -> !isInForce(hold)).forEach(hold -> set(hold.key(), ""));
+  }
+
+  @Override
+  public Outcome.@Nullable Refused objectTo(Layout next) {
+    return holds().stream()
+            .filter(hold -> isInForce(hold) && books.shards.has(hold.shard))
+            .anyMatch(hold -> losesVoters(layout().shard(hold.shard), next.shard(hold.shard)))
+        ? Outcome.Refused.invalid("a write is held")
+        : null;
+  }
+
+  private static boolean losesVoters(Shard old, Shard moved) {
+    return moved.epoch() != old.epoch()
+        && (moved.retired() || !moved.voters().containsAll(old.voters()));
+  }
+
+  @Override
+  public void begin(Layout before) {
+    followWaivers();
+  }
+
+  /** Oldest first. */
+  List<Gap> gapsOf(int shard) {
+    return gaps.computeIfAbsent(shard, _ -> new ArrayList<>());
+  }
+
+  void leaveGap(int shard, long through) {
+    long last = books.shards.get(shard).lastCommit();
+    List<Gap> own = gapsOf(shard);
+    own.removeIf(gap -> gap.through() >= last);
+    own.add(new Gap(last, through, false));
+    if (own.size() > REMEMBERED_GAPS) {
+      own.removeFirst();
+    }
+  }
+
+  void beginEra(long name) {
+    LegacyEras eras = LegacyEras.of(books.catalog);
+    long version = books.catalog.version();
+    if (!eras.lists(name)) {
+      books.catalog =
+          books.catalog
+              .apply(eras.then(name, version))
+              .skippedTo(version + (eras.eras().isEmpty() ? 0 : 1), Map.of());
+    }
+  }
+
+  void skip(long era) {
+    LegacyEras eras = LegacyEras.of(books.catalog);
+    if (eras.hasJustBegun(era, books.catalog.version())) {
+      long version = books.catalog.version() + SKIP;
+      books.catalog = books.catalog.apply(eras.then(era, version - 1));
+      leaveGaps(version, Map.of());
+    }
+  }
+
+  void resume(long era, List<String> waivedStores) {
+    LegacyEras eras = LegacyEras.of(books.catalog);
+    long version = books.catalog.version();
+    if (!eras.lists(era)) {
+      endSpentHolds();
+      renew(eras.then(era, version), version + SKIP, waivedStores);
+    }
+  }
+
+  void renew(Change.Setting eras, long version, List<String> waivedStores) {
+    books.catalog = books.catalog.apply(eras);
+    layout().liveStores().stream()
+        .filter(store -> waivedStores.contains(store.name()))
+        .forEach(store -> setWaived(store.id(), true));
+    endSpentHolds();
+    Map<Integer, Long> unknown = new HashMap<>();
+    for (Shard shard : layout().shards()) {
+      if (isWaived(shard)) {
+        books.shards.get(shard.id()).keepOnly(List.of());
+        unknown.put(shard.id(), version);
+      }
+    }
+    leaveGaps(version, unknown);
+  }
+
+  private void leaveGaps(long version, Map<Integer, Long> lastCommits) {
+    layout().shards().stream()
+        .filter(shard -> !shard.retired() && !isWaived(shard))
+        .forEach(shard -> leaveGap(shard.id(), version - 1));
+    skipTo(version, lastCommits);
+  }
+
+  void skipTo(long version, Map<Integer, Long> lastCommits) {
+    books.catalog = books.catalog.skippedTo(version, lastCommits);
+    books.shards.lastIncarnation = Math.max(books.shards.lastIncarnation + SKIP, version);
+    books.settled.raiseFloor(version);
+    books.recent.changeEverything(version);
+  }
+
+  /** Reads what a node knew, and stops the ledger if its history lacks any of that. */
+  void object(String node, Decoder in) {
+    long epoch = in.number();
+    long era = in.fixed();
+    long noted = in.number();
+    Map<Integer, Long> applied = ById.decode(in, Decoder::number);
+    in.list(Decoder::natural);
+    LegacyEras eras = LegacyEras.of(books.catalog);
+    if (epoch > layout().epoch()
+        || noted > eras.endOf(era, books.catalog.version())
+        || (!eras.lists(era) && isUnweighed(node, noted))
+        || applied.entrySet().stream()
+            .anyMatch(folder -> lacks(folder.getKey(), folder.getValue(), eras))) {
+      objector = objector.isEmpty() ? node : objector;
+      objectedThrough =
+          Stream.concat(Stream.of(epoch, noted), applied.values().stream())
+              .reduce(objectedThrough, Math::max);
+    }
+  }
+
+  private boolean isUnweighed(String node, long noted) {
+    String weighed = books.catalog.settings().get(WEIGHED);
+    return weighed != null
+        && noted > Long.parseLong(weighed.substring(0, weighed.indexOf(' ')))
+        && layout().shardsOn(node).stream().anyMatch(this::isWaived);
+  }
+
+  private boolean lacks(int shard, long applied, LegacyEras eras) {
+    return !books.shards.has(shard)
+        || (applied > books.shards.get(shard).lastCommit()
+            && (isWaived(layout().shard(shard)) || applied > eras.bygone()));
+  }
+
+  /** Reads which waived stores have returned, and which writes wait for the others. */
+  void proceed(Decoder in) {
+    long readmitted = in.fixed() & waived();
+    long waivedAt =
+        Store.idsIn(waived())
+            .mapToLong(store -> books.catalog.lastCommit(layout().shardsOf(store).getFirst().id()))
+            .findFirst()
+            .orElse(0);
+    layout().shards().stream()
+        .filter(shard -> !shard.retired() && (layout().storesOf(shard.id()) & readmitted) != 0)
+        .forEach(shard -> leaveGap(shard.id(), waivedAt - 1));
+    Store.idsIn(readmitted).forEach(this::readmit);
+    for (Hold hold : in.list(Hold::decodeWhole)) {
+      if (hold.id.begin() < waivedAt && isInDoubt(hold)) {
+        set(hold.key(), hold.value());
+        books.settled.raiseFloor(books.catalog.version());
+      }
+    }
+    endSpentHolds();
+  }
+
+  private boolean isInDoubt(Hold hold) {
+    return isInForce(hold)
+        && books.shards.has(hold.shard)
+        && !layout().shard(hold.shard).retired()
+        && books.shards.get(hold.shard).links().noneMatch(link -> link.id().equals(hold.id))
+        && !books.catalog.settings().containsKey(hold.key());
+  }
+
+  void readmit(int store) {
+    if (books.catalog.outages().covers(store)) {
+      setWaived(store, false);
+      books.catalog =
+          books.catalog.skippedTo(
+              books.catalog.version(),
+              layout().shards().stream()
+                  .filter(shard -> shard.store() == store && !shard.isDropped())
+                  .collect(
+                      Collectors.toMap(
+                          Shard::id, shard -> books.shards.get(shard.id()).lastCommit())));
+    }
+  }
+}
