@@ -169,7 +169,9 @@ public final class Layout {
     return new Layout(epoch + 1, stores, all, addresses);
   }
 
-  /** With a shard that inherits at another version, as an earlier release's rebuild could have it. */
+  /**
+   * With a shard that inherits at another version, as an earlier release's rebuild could have it.
+   */
   public Layout withBirth(int id, long version) {
     List<Shard> all = new ArrayList<>(shards);
     all.set(id, shard(id).bornAt(version));

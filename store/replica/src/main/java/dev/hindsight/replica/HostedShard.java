@@ -5,6 +5,7 @@ import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.LegacyGaps;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
@@ -150,6 +151,9 @@ final class HostedShard {
   /** Sees to it that the folder holds nothing but what this life may serve. */
   private void claimFolder(Layout known, History history) throws IOException {
     Provenance wanted = Provenance.of(known, shard, world.network().self(), history);
+    if (holdsLegacyDroppedCommit()) {
+      folders.setAside(shard);
+    }
     if (folders.isLeftBehind(shard, known, history)) {
       // A layout does not say which history it is of.
       Catalog catalog = unlessStopped(world.ledger().snapshot());
@@ -165,6 +169,15 @@ final class HostedShard {
     if (!wanted.equals(found)) {
       folders.of(shard).note(wanted);
     }
+  }
+
+  /** An earlier release's folder may end in a commit that its ledger went on without. */
+  private boolean holdsLegacyDroppedCommit() {
+    return folders.has(shard)
+        && folders.of(shard).provenance() == null
+        && !LegacyGaps.around(
+                unlessStopped(world.ledger().snapshot()), shard, folders.lastCommit(shard))
+            .isEmpty();
   }
 
   /** Runs one incarnation, and returns what ended it. */

@@ -1,17 +1,17 @@
 package dev.hindsight.ledger.raft;
 
 import dev.hindsight.core.ErrorCode;
-import java.nio.file.Files;
 import dev.hindsight.core.HindsightException;
-import java.io.IOException;
+import dev.hindsight.core.SealedFile;
+import dev.hindsight.ledger.log.LegacyOutlines;
+import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.state.KeptLog;
 import dev.hindsight.ledger.state.LegacyLedger;
-import dev.hindsight.ledger.log.LegacyOutlines;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import dev.hindsight.ledger.log.Outline;
-import java.nio.file.Path;
-import dev.hindsight.core.SealedFile;
 
 /** Reads a member's folder of formats 1 to 6, and changes nothing in it. */
 final class LegacyFolder {

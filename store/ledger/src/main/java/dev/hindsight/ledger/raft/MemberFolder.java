@@ -1,7 +1,5 @@
 package dev.hindsight.ledger.raft;
 
-import dev.hindsight.ledger.state.LedgerState;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Decoder;
@@ -12,6 +10,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.SealedFile;
 import dev.hindsight.ledger.log.Proposal;
 import dev.hindsight.ledger.state.KeptLog;
+import dev.hindsight.ledger.state.LedgerState;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -91,7 +90,8 @@ final class MemberFolder implements AutoCloseable {
     if (found.size() > (found.contains(raft) ? 2 : 1) || !readable.containsAll(found)) {
       throw new HindsightException(
           ErrorCode.UNSUPPORTED,
-          "found %s, but this program reads one ledger, of format 1 to %d".formatted(found, FORMAT));
+          "found %s, but this program reads one ledger, of format 1 to %d"
+              .formatted(found, FORMAT));
     }
     lock =
         FileChannel.open(

@@ -1,11 +1,10 @@
 package dev.hindsight.ledger.start;
 
-import dev.hindsight.ledger.log.LegacyOutlines;
-
 import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.keeper.Report;
+import dev.hindsight.ledger.log.LegacyOutlines;
 import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.protocol.LogOwner;

@@ -1,7 +1,5 @@
 package dev.hindsight.ledger.start;
 
-import dev.hindsight.ledger.LegacyGaps;
-
 import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
@@ -9,6 +7,7 @@ import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.LegacyGaps;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.keeper.Standing;
 import dev.hindsight.ledger.keeper.Witnesses;
@@ -140,7 +139,10 @@ record Hearing(
     List<String> ahead =
         heard.nodes().entrySet().stream()
             .filter(_ -> best.last().era() == 0)
-.filter(node -> node.getValue().applied().entrySet().stream().anyMatch(folder -> lacks(folder.getKey(), folder.getValue())))
+            .filter(
+                node ->
+                    node.getValue().applied().entrySet().stream()
+                        .anyMatch(folder -> lacks(folder.getKey(), folder.getValue())))
             .map(Map.Entry::getKey)
             .toList();
     if (!ahead.isEmpty()) {

@@ -1,8 +1,7 @@
 package dev.hindsight.ledger.state;
 
-import dev.hindsight.catalog.Layout;
-
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Outages;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.ledger.Outcome;
@@ -36,7 +35,13 @@ final class Books {
   }
 
   static Books of(Layout layout) {
-    Books books = new Books(Catalog.of(layout), new ShardHistories(), new SettledWrites(), new RecentWrites(), Keeping.NONE);
+    Books books =
+        new Books(
+            Catalog.of(layout),
+            new ShardHistories(),
+            new SettledWrites(),
+            new RecentWrites(),
+            Keeping.NONE);
     books.followLayout();
     return books;
   }

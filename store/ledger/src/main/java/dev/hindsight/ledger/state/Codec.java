@@ -67,11 +67,11 @@ public final class Codec {
   }
 
   public static Command command(Decoder in) {
- return command(in.natural(), in);
- }
+    return command(in.natural(), in);
+  }
 
- static Command command(int tag, Decoder in) {
- return switch (tag) {
+  static Command command(int tag, Decoder in) {
+    return switch (tag) {
       case 1 -> new Command.Abort(WriteId.decode(in));
       case 2 -> new Command.Incarnate(in.natural(), in.string(), in.fixed());
       case 3 -> new Command.Applied(holder(in), in.number());

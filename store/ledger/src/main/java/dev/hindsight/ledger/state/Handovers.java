@@ -28,7 +28,8 @@ final class Handovers implements KeeperRules {
   }
 
   /** It makes candidates of the new keepers. */
- @Override public Outcome.@Nullable Refused objectTo(Layout next) {
+  @Override
+  public Outcome.@Nullable Refused objectTo(Layout next) {
     Layout now = books.catalog.layout();
     if (Roster.of(next, books.catalog.outages().waived()).keepers().isEmpty()
         && !next.liveStores().isEmpty()) {
@@ -65,7 +66,8 @@ final class Handovers implements KeeperRules {
             "the ledger's log has yet to reach " + String.join(", ", awaited));
   }
 
-  @Override public void begin(Layout before) {
+  @Override
+  public void begin(Layout before) {
     Layout now = books.catalog.layout();
     books.keep(
         draft -> {

@@ -1,8 +1,8 @@
 package dev.hindsight.ledger.state;
 
 import dev.hindsight.catalog.Layout;
-import org.jspecify.annotations.Nullable;
 import dev.hindsight.ledger.Outcome;
+import org.jspecify.annotations.Nullable;
 
 /** What a change of the layout means for those who keep the log. */
 interface KeeperRules {

@@ -34,7 +34,7 @@ public final class LedgerState {
   private final Recovery recovery;
 
   public LedgerState(Layout layout) {
-this(Books.of(layout));
+    this(Books.of(layout));
   }
 
   LedgerState(Books books) {

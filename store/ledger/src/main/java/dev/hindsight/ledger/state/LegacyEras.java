@@ -1,10 +1,10 @@
 package dev.hindsight.ledger.state;
 
-import java.util.ArrayList;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 

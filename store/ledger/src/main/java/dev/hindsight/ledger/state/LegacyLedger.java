@@ -1,21 +1,21 @@
 package dev.hindsight.ledger.state;
 
-import java.util.ArrayList;
-import dev.hindsight.ledger.ById;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
-import java.util.stream.Collectors;
-import dev.hindsight.ledger.Command;
-import dev.hindsight.core.Decoder;
 import dev.hindsight.catalog.Layout;
-import dev.hindsight.ledger.LegacyGaps;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import dev.hindsight.ledger.Outcome;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.ledger.ById;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.LegacyGaps;
+import dev.hindsight.ledger.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays a ledger of formats 1 to 6 into today's state. Refused commands were logged too, so each

@@ -1,28 +1,28 @@
 package dev.hindsight.ledger.state;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.hindsight.ledger.ById;
-import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.Change;
-import java.util.stream.Collectors;
-import dev.hindsight.catalog.CommitRecord;
-import dev.hindsight.catalog.Counts;
-import dev.hindsight.core.Decoder;
-import dev.hindsight.core.Encoder;
-import java.util.HashMap;
-import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.KeyTable;
-import dev.hindsight.catalog.Layout;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import dev.hindsight.catalog.Shard;
-import dev.hindsight.catalog.WriteId;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.Counts;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.ById;
+import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.ShardCommits.Link;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What {@code ledger-rebuild} did to a ledger of formats 1 to 6. */
 final class LegacyRebuilds {
@@ -247,7 +247,8 @@ final class LegacyRebuilds {
           shard.isDropped() ? drops.getOrDefault(id, version) : books.shards.get(id).lastCommit());
     }
     books.catalog =
-        books.catalog
+        books
+            .catalog
             .relaid(layout().inEpoch(version))
             .skippedTo(books.catalog.version(), lastCommits);
     layout().liveStores().forEach(store -> recovery.setWaived(store.id(), false));

@@ -1,25 +1,24 @@
 package dev.hindsight.ledger.state;
 
-import java.util.ArrayList;
-import dev.hindsight.ledger.ById;
 import dev.hindsight.catalog.Change;
-import java.util.stream.Collectors;
-import dev.hindsight.core.Decoder;
-import dev.hindsight.core.Encoder;
-import java.util.HashMap;
 import dev.hindsight.catalog.Layout;
-import java.util.Base64;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.hindsight.catalog.Outages;
-import dev.hindsight.ledger.Outcome;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
-import java.util.stream.Stream;
 import dev.hindsight.catalog.WriteId;
-
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.ById;
 import dev.hindsight.ledger.LegacyGaps.Gap;
+import dev.hindsight.ledger.Outcome;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the cold starts, objections and waivers of formats 4 to 6 did. */
 final class LegacyRecovery implements KeeperRules {
@@ -160,7 +159,8 @@ final class LegacyRecovery implements KeeperRules {
     long version = books.catalog.version();
     if (!eras.lists(name)) {
       books.catalog =
-          books.catalog
+          books
+              .catalog
               .apply(eras.then(name, version))
               .skippedTo(version + (eras.eras().isEmpty() ? 0 : 1), Map.of());
     }

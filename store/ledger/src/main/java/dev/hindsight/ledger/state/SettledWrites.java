@@ -206,9 +206,9 @@ final class SettledWrites {
   }
 
   void forgetKeys() {
- own.clear();
- restored.clear();
- }
+    own.clear();
+    restored.clear();
+  }
 
   void aborted(WriteId id, long version) {
     ids.put(id, ~version);

@@ -84,6 +84,7 @@ final class ShardHistories {
 
   void encode(Encoder out) {
     unstaged.encode(out.list(all, (_, history) -> history.encode(out)).number(lastIncarnation));
+    all.forEach(history -> out.number(history.confirmed()));
   }
 
   static ShardHistories decode(Decoder in) {
@@ -91,6 +92,7 @@ final class ShardHistories {
     shards.all.addAll(in.list(ShardHistory::decode));
     shards.lastIncarnation = in.number();
     shards.unstaged = UnstagedWrites.decode(in);
+    shards.all.forEach(history -> history.confirm(in.number()));
     return shards;
   }
 }

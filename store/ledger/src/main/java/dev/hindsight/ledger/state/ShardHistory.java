@@ -71,8 +71,8 @@ public final class ShardHistory {
   }
 
   Stream<Link> links() {
- return commits.stream().map(Commit::link);
- }
+    return commits.stream().map(Commit::link);
+  }
 
   List<Link> after(long version) {
     if (version < truncatedThrough) {

@@ -57,7 +57,7 @@ class ReadRoundTest {
               feeds
                   .get(node)
                   .after(readerVersion)
-                  .encode(new Encoder().number(0).string("").number(0))
+                  .encode(new Encoder().number(0).bool(true).number(0))
                   .toBytes());
         }
       };

@@ -55,7 +55,7 @@ class SnapshotsTest {
     News news =
         new News(
             version, 0, Collections.nCopies(version, Codec.change(new Change.Setting("k", "v"))));
-    request.complete(news.encode(new Encoder().number(0).string("").number(0)).toBytes());
+    request.complete(news.encode(new Encoder().number(0).bool(true).number(0)).toBytes());
   }
 
   @BeforeEach

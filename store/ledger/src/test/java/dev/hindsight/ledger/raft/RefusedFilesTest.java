@@ -41,7 +41,10 @@ final class RefusedFilesTest {
     try (TestLedger ledger = new TestLedger(root, 1, 1_000)) {
       ledger.write(5);
       ledger.stop("l0");
-      Path log = ledger.files("l0", "log_.*").getFirst();
+      // Ratis takes an open file of no size for an empty one, so it gets a closed one's name.
+      Path open = ledger.files("l0", "log_.*").getFirst();
+      long end = new StoredLog(open.getParent().getParent()).replay((_, _) -> {}).index();
+      Path log = Files.move(open, open.resolveSibling("log_2-" + end));
       Path aside = Files.move(log, root.resolve("aside"));
       Files.createSymbolicLink(log, UNREADABLE);
 
