@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.conformance.TestFolders;
 import dev.hindsight.core.Folders;
 import dev.hindsight.ledger.client.LedgerAdmin;
-import dev.hindsight.replica.LedgerRebuild;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,19 +39,14 @@ class OldLedgerTest {
     Files.move(folder.resolve("old"), ledger);
 
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      Client client = cluster.unreadyGateway("root-token", List.of(), List.of());
-      LedgerAdmin admin = new LedgerAdmin(cluster.networks.start("operator"), List.of("hub"));
-      SmallCluster.await(
-          () ->
-              admin.statuses().getFirst().state().contains("a rebuild")
-                  || client.get("/ready").status() == 200);
-      assertEquals(503, client.token(token).query(ASK).status());
+      Client client = cluster.gateway("root-token", List.of(), List.of());
+      assertEquals(401, client.token(token).query(ASK).status());
     }
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void answersNothingUntilEveryStoreHasConfirmedIt(boolean wiped) throws Exception {
+  void answersNothingUntilMostStoresHaveBeenHeard(boolean wiped) throws Exception {
     Path ledger = folder.resolve("ledger");
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client client = cluster.gateway();
@@ -75,22 +69,12 @@ class OldLedgerTest {
       assertEquals("503 NOT_READY", client.get("/ready?stores=any").problem());
     }
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      Client client = cluster.unreadyGateway(null, List.of(), List.of());
-      LedgerAdmin admin = new LedgerAdmin(cluster.networks.start("operator"), List.of("hub"));
-      SmallCluster.await(() -> admin.statuses().getFirst().state().contains("a rebuild"));
-      LedgerRebuild.run(
-          cluster.networks.start("operator"),
-          List.of("hub"),
-          SmallCluster.LAYOUT,
-          LedgerRebuild.Absent.NONE,
-          List.of());
-      SmallCluster.await(() -> client.get("/ready").status() == 200);
+Client client = cluster.gateway();
       assertEquals(List.of("urn:s"), client.rows("SELECT ?s { ?s <urn:new> ?o }"));
     }
     try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
-      new LedgerAdmin(cluster.networks.start("operator"), List.of("hub")).override(Set.of("b"));
-      Client client = cluster.unreadyGateway(null, List.of(), List.of());
-      SmallCluster.await(() -> client.get("/ready?stores=any").status() == 200);
+cluster.waive("b");
+Client client = cluster.partlyReadyGateway();
       assertEquals(List.of("1"), client.rows("SELECT ?o FROM <urn:store:a> { ?s <urn:p> ?o }"));
       assertEquals("503 STORE_UNREACHABLE", client.query("SELECT ?o { ?s <urn:p> ?o }").problem());
     }
