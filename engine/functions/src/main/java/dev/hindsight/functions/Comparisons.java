@@ -78,6 +78,11 @@ final class Comparisons {
     };
   }
 
+  /** Whether {@code <} takes this pair. */
+  static boolean haveOrder(Term left, Term right) {
+    return compare(left, right) != Outcome.INCOMPARABLE;
+  }
+
   private static boolean isOnlyItself(Term term) {
     return !term.kind().isLiteral() || term.kind() == TermKind.LANGUAGE;
   }

@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
  * 1/0}, is how SPARQL writes "unbound", and is left to fail.
  *
  * @param arguments null for each that varies
+ * @param producers for each argument the function that computes it, or null
  */
-public record KnownCall(String function, List<@Nullable Argument> arguments) {
+public record KnownCall(
+    String function, List<@Nullable Argument> arguments, List<@Nullable String> producers) {
+  private static final Set<String> ORDERINGS = Set.of("<", "<=", ">", ">=");
   private static final Set<String> ON_VALUES =
       Set.of("=", "!=", "<", "<=", ">", ">=", "+", "-", "*", "/");
   private static final Set<String> ON_STRINGS =
@@ -45,6 +48,7 @@ public record KnownCall(String function, List<@Nullable Argument> arguments) {
     boolean mixed = arguments.contains(null) && arguments.stream().anyMatch(it -> it != null);
     return function.contains(":")
         || isRegex()
+        || (ORDERINGS.contains(function) && (example(0) != null || example(1) != null))
         || (mixed
             && (ON_VALUES.contains(function)
                 || ON_STRINGS.contains(function)
@@ -57,7 +61,7 @@ public record KnownCall(String function, List<@Nullable Argument> arguments) {
     for (Argument it : arguments) {
       replaced.add(it == null ? null : new Argument(replacement.apply(it.term), it.cast));
     }
-    return new KnownCall(function, replaced);
+    return new KnownCall(function, replaced, producers);
   }
 
   /** Throws, and names the cause, if no row can give this call a value. */
@@ -76,7 +80,56 @@ public record KnownCall(String function, List<@Nullable Argument> arguments) {
           checkLaterArgument(constant);
         }
       }
+      if (ORDERINGS.contains(function)) {
+        checkOrder();
+      }
     }
+  }
+
+  private void checkOrder() {
+    Term left = orderedExample(0);
+    Term right = orderedExample(1);
+    if (left != null
+        && right != null
+        && !(Strings.isString(left) && Strings.isString(right))
+        && !Comparisons.haveOrder(left, right)) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          name(0)
+              + " and "
+              + name(1)
+              + " are of different types, which "
+              + function
+              + " cannot compare; cast one, or use STR()");
+    }
+  }
+
+  /** A term of the argument's kind, if that is known. It throws if the kind has no order. */
+  private @Nullable Term orderedExample(int index) {
+    Term constant = constant(index);
+    Term term = constant == null ? example(index) : constant;
+    if (term != null && !Comparisons.haveOrder(term, term)) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          name(index)
+              + " has no order under "
+              + function
+              + "; to compare texts, use STR() on both sides");
+    }
+    return term;
+  }
+
+  /** A term of the kind that a varying argument is computed to be. */
+  private @Nullable Term example(int index) {
+    String producer = producers.get(index);
+    return producer == null || arguments.get(index) != null ? null : ResultExamples.of(producer);
+  }
+
+  private String name(int index) {
+    Term constant = constant(index);
+    return constant == null
+        ? "the result of " + producers.get(index) + "()"
+        : brief(constant.toString());
   }
 
   /**

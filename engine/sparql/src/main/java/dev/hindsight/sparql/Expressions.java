@@ -139,12 +139,14 @@ final class Expressions {
   private Expression call(String function, List<Expr> written) {
     List<Expression> arguments = new ArrayList<>(written.size());
     List<KnownCall.@Nullable Argument> constants = new ArrayList<>(written.size());
+    List<@Nullable String> producers = new ArrayList<>(written.size());
     for (Expr each : written) {
       Expression argument = translate(each);
       arguments.add(LanguageTags.matterTo(function) ? marked(argument) : argument);
       constants.add(constant(argument));
+      producers.add(argument instanceof Expression.Call inner ? inner.function() : null);
     }
-    KnownCall known = new KnownCall(function, constants);
+    KnownCall known = new KnownCall(function, constants, producers);
     if (known.needsCheck()) {
       names.calls().add(known);
     }

@@ -31,7 +31,6 @@ final class Names {
     final Deque<Algebra> substituting = new ArrayDeque<>();
     int slots;
     boolean remote;
-    boolean takesAnyPredicate;
 
     int freshSlot() {
       SizeLimit.VARIABLES.check(slots + 1);
@@ -49,20 +48,9 @@ final class Names {
 
   /** For the body of a SERVICE, which is translated only to see how it uses its variables. */
   static Names remote() {
-    Names names = takingAnyPredicate();
+    Names names = new Names();
     names.query.remote = true;
     return names;
-  }
-
-  /** For where a predicate that other engines compute is no mistake. */
-  static Names takingAnyPredicate() {
-    Names names = new Names();
-    names.query.takesAnyPredicate = true;
-    return names;
-  }
-
-  boolean takesAnyPredicate() {
-    return query.takesAnyPredicate;
   }
 
   boolean isRemote() {

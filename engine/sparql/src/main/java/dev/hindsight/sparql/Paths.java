@@ -8,7 +8,6 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.rdf.Nodes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.sparql.core.TriplePath;
@@ -25,13 +24,6 @@ import org.apache.jena.sparql.path.Path;
 
 /** Spells property paths out as joins, unions, filters and closures. */
 final class Paths {
-  /** Predicates that Jena, Virtuoso or Blazegraph compute. Here they would match nothing. */
-  private static final Pattern PROPERTY_FUNCTION =
-      Pattern.compile(
-          "http://jena\\.(?:apache\\.org|hpl\\.hp\\.com)/(?:ARQ/(?:property|list)#.+|text#query)"
-              + "|(?:bif:|http://www\\.openlinksw\\.com/schemas/bif#)contains"
-              + "|http://www\\.bigdata\\.com/rdf/search#search");
-
   private final Names names;
 
   Paths(Names names) {
@@ -55,12 +47,6 @@ final class Paths {
   }
 
   private Operand predicate(Node node) {
-    if (!names.takesAnyPredicate()
-        && node.isURI()
-        && PROPERTY_FUNCTION.matcher(node.getURI()).matches()) {
-      throw new HindsightException(
-          ErrorCode.UNSUPPORTED, "unknown property function <" + node.getURI() + ">");
-    }
     return node.isVariable() ? names.operand(node) : new Operand.Constant(Nodes.term(node));
   }
 

@@ -49,11 +49,6 @@ public final class Queries {
     return selection(where, variables, new Names()).checked();
   }
 
-  /** As {@link #select}, for a pattern that is made from stored terms and not by a user. */
-  public static ParsedQuery lookUp(Element where, List<String> variables) {
-    return selection(where, variables, Names.takingAnyPredicate()).checked();
-  }
-
   /** As {@link #select}, for an update that puts new values in the place of those it deletes. */
   public static ParsedQuery selectReplacements(Element where, List<String> variables) {
     Translation translation = selection(where, variables, new Names());

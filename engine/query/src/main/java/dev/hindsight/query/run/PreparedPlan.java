@@ -3,8 +3,10 @@ package dev.hindsight.query.run;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Summary;
+import dev.hindsight.core.Term;
 import dev.hindsight.operators.Operator;
 import dev.hindsight.operators.Operators;
+import dev.hindsight.query.ForeignFeatures;
 import dev.hindsight.query.Served;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Coverage;
@@ -49,6 +51,7 @@ public final class PreparedPlan {
   private final Choices choices;
   private final String id;
   private final int[] outputs;
+  private final List<Term> foreignPredicates;
   private final @Nullable Detours detours;
   private volatile List<Variant> variants = List.of();
 
@@ -61,6 +64,7 @@ public final class PreparedPlan {
   public PreparedPlan(Outline outline, Choices choices, Detours.@Nullable Replanner replanner) {
     this.outline = outline;
     this.choices = choices;
+    foreignPredicates = ForeignFeatures.in(outline);
     id = HexFormat.of().toHexDigits(choices.id());
     outputs = outline.shape().outputs().stream().mapToInt(Integer::intValue).toArray();
     detours = replanner != null && outline.mayRunAnotherWay() ? new Detours(this, replanner) : null;
@@ -80,6 +84,10 @@ public final class PreparedPlan {
 
   public @Nullable Detours detours() {
     return detours;
+  }
+
+  List<Term> foreignPredicates() {
+    return foreignPredicates;
   }
 
   int[] outputs() {

@@ -4,6 +4,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.query.Endpoints;
+import dev.hindsight.query.ForeignFeatures;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.RunStats;
@@ -102,6 +103,7 @@ public final class QueryEngine {
 
   /** Runs a plan. Failures are thrown as {@link HindsightException}s. */
   public RunStats run(Query query, PreparedPlan plan, Budget budget, ResultSink sink) {
+    ForeignFeatures.check(query, plan.foreignPredicates());
     RunStats stats = run(query, plan, budget, sink, new Race(this, query, plan, sink));
     totals.add(stats);
     return stats;
@@ -161,6 +163,7 @@ public final class QueryEngine {
 
   /** For each pattern, the stores that it goes to and the proof for each that it does not. */
   public Map<String, Object> explainSources(Query query, Outline outline) {
+    ForeignFeatures.check(query, ForeignFeatures.in(outline));
     return Map.of("patterns", SourceProofs.of(query, outline));
   }
 }

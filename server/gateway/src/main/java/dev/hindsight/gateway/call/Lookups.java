@@ -6,6 +6,8 @@ import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
+import dev.hindsight.query.ForeignFeatures;
+import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.Served;
 import dev.hindsight.query.Transaction;
@@ -114,17 +116,24 @@ public record Lookups(Call call, @Nullable Transaction transaction) {
         List.of(SUBJECT, OBJECT),
         pairs,
         new ElementNamedGraph(Var.alloc("g"), pattern(Nodes.node(predicate))),
-        query ->
-            select(
-                Queries.lookUp(query, List.of("s", "o", "g")),
-                Dataset.EVERYTHING,
-                row ->
-                    quads.accept(
-                        new Quad(
-                            requireNonNull(row[0]),
-                            predicate,
-                            requireNonNull(row[1]),
-                            requireNonNull(row[2])))));
+        where -> {
+          Query query =
+              call.query(
+                  Queries.select(where, List.of("s", "o", "g")), Dataset.EVERYTHING, transaction);
+          // Otherwise a predicate that other engines compute would be refused.
+          if (ForeignFeatures.isStored(predicate, query)) {
+            call.run(
+                query,
+                new Decoding(
+                    row ->
+                        quads.accept(
+                            new Quad(
+                                requireNonNull(row[0]),
+                                predicate,
+                                requireNonNull(row[1]),
+                                requireNonNull(row[2])))));
+          }
+        });
   }
 
   /** Hands over each solution of a query that no call has asked. */

@@ -115,6 +115,40 @@ final class RandomQuery {
     return new Drawn("SELECT ?a ?b ?c ?d ?e ?g ?z0 ?z1", "", " WHERE { " + where + " }", false);
   }
 
+  /** A query whose ORDER BY leaves ties. Where it says WINDOW, a LIMIT and an OFFSET may stand. */
+  Drawn drawTied() {
+    budget = random.nextInt(4);
+    String where =
+        " WHERE { "
+            + bind("?a")
+            + " "
+            + pick(predicate(), "?p")
+            + " "
+            + bind("?b")
+            + " . "
+            + (oneIn(2) ? "" : element(false))
+            + " }";
+    String order =
+        " ORDER BY "
+            + pick("ASC(", "DESC(")
+            + pick(known(), "isIRI(" + known() + ")", "?p")
+            + ") WINDOW";
+    List<String> shown = new ArrayList<>(Stream.of(known(), known(), known()).distinct().toList());
+    String names = String.join(" ", shown);
+    String head = pick("SELECT ", "SELECT ", "SELECT DISTINCT ") + names;
+    return switch (random.nextInt(5)) {
+      case 0 ->
+          new Drawn("SELECT " + shown.getLast(), "", " { " + head + where + order + " }", true);
+      case 1 ->
+          new Drawn(
+              "SELECT " + names,
+              "",
+              " { SELECT (UUID() AS ?u) " + names + where + order + " }",
+              true);
+      default -> new Drawn(head, "", where + order, true);
+    };
+  }
+
   /**
    * A query that draws or chooses somewhere. A new id is in ?u, which nothing else reads, and the
    * answer tells only how many rows share each.
@@ -432,7 +466,12 @@ final class RandomQuery {
       case 5, 6 ->
           "(" + condition(next, patterns) + pick(" && ", " || ") + condition(next, patterns) + ")";
       case 7 -> "!(" + condition(next, patterns) + ")";
-      case 8 -> "(" + expression(next, false) + pick(" < ", " >= ") + literal() + ")";
+      case 8 ->
+          "("
+              + ofAnyKind(expression(next, false))
+              + pick(" < ", " >= ")
+              + ofAnyKind(literal())
+              + ")";
       case 9 -> "(" + known() + pick(" IN (", " NOT IN (") + constant() + ", " + constant() + "))";
       case 10 ->
           pick("REGEX", "CONTAINS", "STRENDS")
@@ -471,9 +510,14 @@ final class RandomQuery {
     };
   }
 
+  /** A comparison is refused if the kinds of its operands show that it would always fail. */
+  private static String ofAnyKind(String operand) {
+    return "COALESCE(" + operand + ")";
+  }
+
   private String libraryCall(String argument) {
     return switch (random.nextInt(7)) {
-      case 0 -> "(" + argument + pick(" + ", " - ", " / ", " < ") + known() + ")";
+      case 0 -> "(" + ofAnyKind(argument) + pick(" + ", " - ", " / ", " < ") + known() + ")";
       case 1 -> pick("YEAR(", "DAY(", "HOURS(", "TIMEZONE(", "-(") + argument + ")";
       case 2 -> XSD + pick("date", "gYear", "time", "dayTimeDuration") + ">(" + known() + ")";
       case 3 -> XPATH + "/math#" + pick("log10", "sqrt", "exp") + ">(" + argument + ")";
