@@ -115,6 +115,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Each failed start of a ledger member leaked 16 MB](failed-ledger-start-leaks.md)
 - [A fifth member mixed its log with one that four had begun without it](fifth-member-mixes-its-log.md)
 - [A folder's load gave one cause for all failed stores](folder-load-hides-unknown-outcome.md)
+- [Other engines' text searches and hints gave an empty answer](foreign-predicates-answer-empty.md)
 - [A multipart `POST /data` of quads invented a graph](form-of-quads-invents-graph.md)
 - [A form's `timeout` was ignored while its text waited for memory](form-timeout-ignored-while-waiting.md)
 - [Many sorts on a forwarding gateway ended it](forwarded-sorts-exhaust-gateway.md)
@@ -213,6 +214,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [One GROUP_CONCAT of short values killed all three replicas](one-group-concat-kills-replicas.md)
 - [UUID() was drawn again for each joined row](one-uuid-drawn-again.md)
 - [A path of no steps inside OPTIONAL lost rows](optional-path-from-absent-term.md)
+- [`?s > <iri>` ended a paging loop after its first page](order-comparison-with-an-iri.md)
+- [Pages of an ordered answer missed rows that tied](ordered-pages-shift-on-ties.md)
 - [Staged writes left by a crash blocked a shard's writes](orphans-block-writes.md)
 - [Small clears during an outage ended a store's states for a rollback](outage-ends-rollback-states.md)
 - [A triple that two stores hold counted twice before some BINDs](overlap-counted-twice-before-bind.md)

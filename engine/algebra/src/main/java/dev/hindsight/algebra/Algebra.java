@@ -133,5 +133,30 @@ public sealed interface Algebra {
   record Window(Algebra input, long offset, long limit) implements Algebra {}
 
   /** One key of an {@link Order}. */
-  record SortKey(Expression value, boolean descending) {}
+  record SortKey(Expression value, Direction direction) {
+    /** How a key's values are put in order. */
+    public enum Direction {
+      ASCENDING,
+      DESCENDING,
+      /** By the bytes of a variable's term, so that only equal terms tie. Such keys come last. */
+      TIE_BREAK
+    }
+
+    public SortKey(Expression value, boolean descending) {
+      this(value, descending ? Direction.DESCENDING : Direction.ASCENDING);
+    }
+
+    /** The planner adds these, and no shape holds one. */
+    public static SortKey tieBreak(int slot) {
+      return new SortKey(new Operand.Variable(slot), Direction.TIE_BREAK);
+    }
+
+    public boolean descending() {
+      return direction == Direction.DESCENDING;
+    }
+
+    public boolean breaksTies() {
+      return direction == Direction.TIE_BREAK;
+    }
+  }
 }

@@ -14,10 +14,18 @@ final class TreeWriter {
   private TreeWriter() {}
 
   static Tree query(Algebra root, List<Integer> outputs) {
-    return Tree.of(Tag.LIST, slots(Tag.LIST, outputs), pattern(root));
+    return Tree.of(Tag.LIST, slots(Tag.LIST, outputs), pattern(root, true));
   }
 
   private static Tree pattern(Algebra algebra) {
+    return pattern(algebra, false);
+  }
+
+  /**
+   * The order of a sorted subquery's variables decides its ties. For the {@code outermost} SELECT,
+   * the outputs give that order.
+   */
+  private static Tree pattern(Algebra algebra, boolean outermost) {
     return switch (algebra) {
       case Algebra.Triple it ->
           Tree.of(Tag.TRIPLE, value(it.subject()), value(it.predicate()), value(it.object()));
@@ -70,12 +78,17 @@ final class TreeWriter {
                   it.keys(),
                   key -> Tree.of(Tag.LIST, value(key.value()), flag(key.descending()))));
       case Algebra.Project it ->
-          Tree.of(Tag.PROJECT, pattern(it.input()), slots(Tag.BAG, it.slots()));
-      case Algebra.Distinct it -> Tree.of(Tag.DISTINCT, pattern(it.input()));
+          Tree.of(
+              Tag.PROJECT,
+              pattern(it.input()),
+              slots(
+                  !outermost && it.input() instanceof Algebra.Order ? Tag.LIST : Tag.BAG,
+                  it.slots()));
+      case Algebra.Distinct it -> Tree.of(Tag.DISTINCT, pattern(it.input(), outermost));
       case Algebra.Window it ->
           Tree.of(
               Tag.WINDOW,
-              pattern(it.input()),
+              pattern(it.input(), outermost),
               Tree.leaf(Tag.NUMBER, it.offset()),
               Tree.leaf(Tag.NUMBER, it.limit()));
     };

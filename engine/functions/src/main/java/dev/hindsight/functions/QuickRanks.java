@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -35,16 +36,15 @@ final class QuickRanks {
   private int most;
   private int unsorted;
 
+  /** One of those others. */
+  private int some = Terms.UNBOUND;
+
   QuickRanks(Terms terms, int[] ids, Runnable check) {
     this.terms = terms;
     this.ids = ids;
     this.check = check;
-  }
-
-  /** Null if the column is not of such a kind. It may be the array of ids itself. */
-  int @Nullable [] ranks() {
     int sorted = terms.sortedIds();
-    int some = Terms.UNBOUND;
+
     for (int id : ids) {
       if (id > 0 && id <= sorted) {
         least = Math.min(least, id);
@@ -54,6 +54,24 @@ final class QuickRanks {
         unsorted++;
       }
     }
+  }
+
+  /**
+   * Ranks in the order of the terms' bytes, of whatever kinds. Null if many would have to be read.
+   */
+  int @Nullable [] byBytes() {
+    if (unsorted == 0) {
+      return ids;
+    }
+    return isMostlySorted() ? withUnsorted(_ -> true) : null;
+  }
+
+  private boolean isMostlySorted() {
+    return most > 0 && unsorted <= ids.length / READS_TO_PLACE;
+  }
+
+  /** Null if the column is not of such a kind. It may be the array of ids itself. */
+  int @Nullable [] ranks() {
     if (most == 0 && unsorted == 0) {
       return ids;
     }
@@ -74,10 +92,10 @@ final class QuickRanks {
 
   /** Terms with one head, that is, one kind and language, sort as their bytes do. */
   private int @Nullable [] ofTexts(byte[] head) {
-    if (most == 0 || unsorted > ids.length / READS_TO_PLACE || !has(most, head)) {
+    if (!isMostlySorted() || !has(most, head)) {
       return null;
     }
-    return unsorted == 0 ? ids : withUnsorted(head);
+    return unsorted == 0 ? ids : withUnsorted(id -> has(id, head));
   }
 
   private boolean has(int id, byte[] head) {
@@ -86,11 +104,13 @@ final class QuickRanks {
   }
 
   /** Each of the few other terms goes just below the first sorted id that is above it. */
-  private int @Nullable [] withUnsorted(byte[] head) {
+  private int @Nullable [] withUnsorted(IntPredicate sortsByBytes) {
     TreeMap<Term, Integer> others = new TreeMap<>();
     for (int id : ids) {
       if (id != Terms.UNBOUND && (id < least || id > most)) {
-        if (others.size() == BETWEEN_CHECKS || !has(id, head) || slice.length() > BETWEEN_CHECKS) {
+        if (others.size() == BETWEEN_CHECKS
+            || !sortsByBytes.test(id)
+            || read(id).length() > BETWEEN_CHECKS) {
           return null;
         }
         others.put(slice.toTerm(), id);

@@ -94,15 +94,8 @@ record SortKey(Family family, @Nullable BigDecimal value, Term term, int textSta
       }
       return;
     }
-    byte[] bytes = term.bytes();
-    int copied = textStart;
-    for (int at = textStart; at < bytes.length; at++) {
-      if (bytes[at] == 0) {
-        out.raw(bytes, copied, at + 1 - copied).number(1);
-        copied = at + 1;
-      }
-    }
-    out.raw(bytes, copied, bytes.length - copied).number(0).number(0).raw(bytes, 0, textStart);
+    OrderedBytes.write(out, term.bytes(), textStart);
+    out.raw(term.bytes(), 0, textStart);
   }
 
   /** Reverses the order of what has been written from some place on. */

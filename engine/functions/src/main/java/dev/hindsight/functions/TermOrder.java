@@ -7,6 +7,7 @@ import dev.hindsight.core.Terms;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ public final class TermOrder {
   private TermOrder() {}
 
   /** One distinct term, and its run of places in the rows sorted by id. */
-  private record Run(SortKey key, int start, int end) {}
+  private record Run<K>(K key, int start, int end) {}
 
   /** Appends bytes that sort as the term does, whatever is appended after them. */
   public static void write(Encoder out, @Nullable Term term, boolean descending) {
@@ -68,6 +69,13 @@ public final class TermOrder {
     return quick != null ? quick : ranks(terms, ids, ids.length, check);
   }
 
+  /** Like {@link #looseRanks} in the order of the terms' bytes, where only equal terms tie. */
+  public static int[] ranksByBytes(Terms terms, int[] ids, LongConsumer check) {
+    check.accept((long) BYTES_PER_ROW * ids.length);
+    int[] quick = new QuickRanks(terms, ids, () -> {}).byBytes();
+    return quick != null ? quick : ranks(terms, ids, ids.length, check, term -> term);
+  }
+
   /**
    * A rank, from 0 to at most {@code count}, for each of the first ids. Equal values tie, and
    * unbound is lowest. Each distinct term is read and parsed once.
@@ -75,12 +83,17 @@ public final class TermOrder {
    * @param check hears now and then how many bytes this holds, and throws to stop it
    */
   public static int[] ranks(Terms terms, int[] ids, int count, LongConsumer check) {
+    return ranks(terms, ids, count, check, SortKey::of);
+  }
+
+  private static <K extends Comparable<K>> int[] ranks(
+      Terms terms, int[] ids, int count, LongConsumer check, Function<Term, K> keyOf) {
     long[] rowsById = new long[count];
     Arrays.setAll(rowsById, row -> (long) ids[row] << Integer.SIZE | row);
     Arrays.sort(rowsById);
     long bytes = (long) BYTES_PER_ROW * count;
     check.accept(bytes);
-    List<Run> runs = new ArrayList<>();
+    List<Run<K>> runs = new ArrayList<>();
     Slice slice = new Slice();
     for (int start = 0, end = 0; start < count; start = end) {
       int id = ids[(int) rowsById[start]];
@@ -93,7 +106,7 @@ public final class TermOrder {
         if (runs.size() % BETWEEN_CHECKS == BETWEEN_CHECKS - 1 || slice.length() > BETWEEN_CHECKS) {
           check.accept(bytes);
         }
-        runs.add(new Run(SortKey.of(slice.toTerm()), start, end));
+        runs.add(new Run<>(keyOf.apply(slice.toTerm()), start, end));
       }
     }
     long held = bytes;
@@ -108,7 +121,7 @@ public final class TermOrder {
     int[] ranks = new int[count];
     int rank = 0;
     for (int i = 0; i < runs.size(); i++) {
-      Run run = runs.get(i);
+      Run<K> run = runs.get(i);
       if (i == 0 || runs.get(i - 1).key.compareTo(run.key) != 0) {
         rank++;
       }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -225,9 +226,13 @@ final class OrderOperator implements Operator {
     return order;
   }
 
-  private void sort(Run run, Batch all, int[] order, int from, int to, int key) {
+  private void sort(Run run, Batch all, int[] order, int from, int to, int firstKey) {
     int count = to - from;
-    if (count < 2 || key == keys.size()) {
+    int key = count < 2 ? keys.size() : firstKey;
+    while (key < keys.size() && isAlike(all, order, from, to, keys.get(key))) {
+      key++;
+    }
+    if (key == keys.size()) {
       return;
     }
     run.passed(4L * count);
@@ -239,11 +244,10 @@ final class OrderOperator implements Operator {
       }
       run.spend(1);
     }
-    long sign = keys.get(key).descending() ? -1 : 1;
+    Algebra.SortKey by = keys.get(key);
     long[] ranked =
         Fiber.inOneGo(
-            (long) EFFORT_TO_RANK * count,
-            () -> rank(run, values, sign, order, from, needed - from));
+            (long) EFFORT_TO_RANK * count, () -> rank(run, values, by, order, from, needed - from));
     int start = 0;
     for (int end = 1; end <= ranked.length && from + start < needed; end++) {
       if (end == ranked.length || ranked[end] >> Integer.SIZE != ranked[start] >> Integer.SIZE) {
@@ -253,19 +257,34 @@ final class OrderOperator implements Operator {
     }
   }
 
+  /** Whether the key is a variable that has one value in all of some rows. */
+  private static boolean isAlike(Batch all, int[] order, int from, int to, Algebra.SortKey key) {
+    if (!(key.value() instanceof Operand.Variable(int slot))) {
+      return false;
+    }
+    int at = from + 1;
+    while (at < to && all.value(slot, order[at]) == all.value(slot, order[from])) {
+      at++;
+    }
+    return at == to;
+  }
+
   /**
    * Orders some rows by their values, and returns each with its rank in the upper half. It may
    * leave out those that come after the wanted number, and tie with none of them.
    */
-  private static long[] rank(Run run, int[] values, long sign, int[] order, int from, long wanted) {
+  private static long[] rank(
+      Run run, int[] values, Algebra.SortKey key, int[] order, int from, long wanted) {
+    LongConsumer check =
+        bytes -> {
+          run.deadline().check();
+          run.checkRoomFor(bytes);
+        };
     int[] ranks =
-        TermOrder.looseRanks(
-            run.terms(),
-            values,
-            bytes -> {
-              run.deadline().check();
-              run.checkRoomFor(bytes);
-            });
+        key.breaksTies()
+            ? TermOrder.ranksByBytes(run.terms(), values, check)
+            : TermOrder.looseRanks(run.terms(), values, check);
+    long sign = key.descending() ? -1 : 1;
     long worst =
         wanted < ranks.length / 4 ? worstWanted(ranks, sign, (int) wanted) : Long.MAX_VALUE;
     int count = 0;

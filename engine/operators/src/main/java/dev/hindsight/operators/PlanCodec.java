@@ -50,7 +50,8 @@ public final class PlanCodec {
           write(out.number(12), input).ints(keys).list(aggregates, AlgebraCodec::writeAggregate);
       case Plan.Order(var input, var keys, var needed) ->
           write(out.number(13), input)
-              .list(keys, (_, key) -> expression(out, key.value()).bool(key.descending()))
+              .list(
+                  keys, (_, key) -> expression(out, key.value()).number(key.direction().ordinal()))
               .number(needed);
       case Plan.Distinct(var input, var slots) -> write(out.number(14), input).ints(slots);
       case Plan.Window(var input, var offset, var limit) ->
@@ -116,7 +117,11 @@ public final class PlanCodec {
       case 13 ->
           new Plan.Order(
               child.get(),
-              in.list(_ -> new Algebra.SortKey(AlgebraCodec.readExpression(in), in.bool())),
+              in.list(
+                  _ ->
+                      new Algebra.SortKey(
+                          AlgebraCodec.readExpression(in),
+                          in.oneOf(Algebra.SortKey.Direction.values()))),
               rows(in));
       case 14 -> new Plan.Distinct(child.get(), in.ints());
       case 15 -> new Plan.Window(child.get(), rows(in), rows(in));

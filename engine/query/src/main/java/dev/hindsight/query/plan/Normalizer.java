@@ -28,10 +28,12 @@ final class Normalizer {
   private final Variables.Analysis analysis = new Variables.Analysis();
   private final Chance chance = new Chance(analysis);
   private final Set<Algebra> graphLeaves = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Shape shape;
   private final ShapeNumbers numbering;
   private final ExistsCases existsCases;
 
   private Normalizer(Shape shape) {
+    this.shape = shape;
     numbering = new ShapeNumbers(shape);
     existsCases = new ExistsCases(numbering, analysis, this::block);
   }
@@ -338,12 +340,12 @@ final class Normalizer {
     }
     if (rest[0] instanceof Algebra.Order(var input, var keys)) {
       rest[0] = input;
-      modifiers.add(
-          new Algebra.Order(
-              input,
-              keys.stream()
-                  .map(key -> new Algebra.SortKey(lowered.apply(key.value()), key.descending()))
-                  .toList()));
+      List<Algebra.SortKey> all = new ArrayList<>();
+      keys.forEach(
+          key -> all.add(new Algebra.SortKey(lowered.apply(key.value()), key.direction())));
+      List<Integer> selected = selected((Algebra.Project) modifiers.getLast());
+      all.addAll(TieBreaks.of(selected, input));
+      modifiers.add(new Algebra.Order(input, List.copyOf(all)));
     } else if (rest[0] instanceof Algebra.Group(var input, var keys, var aggregates)) {
       rest[0] = input;
       modifiers.add(
@@ -355,6 +357,13 @@ final class Normalizer {
                   .toList()));
     }
     return subquery(top, rest[0], modifiers, context);
+  }
+
+  /** The variables of a sorted SELECT, as they were written. */
+  private List<Integer> selected(Algebra.Project project) {
+    return Slots.of(project.slots()).equals(Slots.of(shape.outputs()))
+        ? shape.outputs()
+        : project.slots();
   }
 
   private Operation subquery(

@@ -51,6 +51,8 @@ class DifferentialTest {
 
   private static final int SERVICES_PER_WORLD = Integer.getInteger("services", 20);
 
+  private static final int PAGED_PER_WORLD = Integer.getInteger("paged", 8);
+
   private static final int PLANS_PER_QUERY = 2;
 
   /** Every sixth seed has another world, of dates and durations, whose seed is this much higher. */
@@ -160,6 +162,47 @@ class DifferentialTest {
             i < UNREPEATABLE_PER_WORLD ? source.drawUnrepeatable() : source.drawService();
         checkAllowed(federation, world, query, new SplittableRandom(random.nextLong()), seed);
       }
+      for (int i = 0; i < PAGED_PER_WORLD; i++) {
+        checkPages(
+            federation,
+            world,
+            new RandomQuery(random, world).drawTied(),
+            new SplittableRandom(random.nextLong()),
+            seed);
+      }
+    }
+  }
+
+  /** Pages that are each served another way must add up to the whole answer, in its order. */
+  private void checkPages(
+      TestFederation federation,
+      World world,
+      RandomQuery.Drawn query,
+      SplittableRandom plans,
+      int seed) {
+    ParsedQuery unpaged = Queries.parse(query.text().replace("WINDOW", ""), null);
+    List<List<Term>> specified = Specification.answer(world, unpaged).orElse(null);
+    if (specified == null) {
+      return;
+    }
+    tally("paged cases").increment();
+    List<List<Term>> whole = federation.select(unpaged, plans);
+    List<List<Term>> pages = new ArrayList<>();
+    int size = 1 + specified.size() / 4;
+    for (int offset = 0; offset < specified.size(); offset += size) {
+      ParsedQuery page =
+          Queries.parse(
+              query.text().replace("WINDOW", "LIMIT " + size + " OFFSET " + offset), null);
+      pages.addAll(
+          plans.nextBoolean()
+              ? federation.select(page, plans)
+              : federation.selectOnCopy(page, Query.ALL_STORES, plans));
+    }
+    if (!pages.equals(whole)
+        || !Specification.text(whole, false).equals(Specification.text(specified, false))) {
+      failures.add(
+          "world %s: %s\nexpected %s\nas %s\nbut the pages have %s\n%s"
+              .formatted(seed, query.text(), specified, whole, pages, world));
     }
   }
 
