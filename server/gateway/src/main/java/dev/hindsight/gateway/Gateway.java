@@ -160,7 +160,7 @@ public final class Gateway implements AutoCloseable {
             parsers,
             settings.scratch());
     audit = new AuditLog(settings.auditFile());
-    probes = new Probes(backend, readiness, fleet);
+    probes = new Probes(backend, readiness, fleet, network.self());
     Reporter reporter = new Reporter(ledger, copies, settings.copies(), demands, served::all);
     network.serve(
         Service.PLACEMENT,

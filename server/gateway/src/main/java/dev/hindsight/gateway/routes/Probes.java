@@ -29,16 +29,18 @@ public final class Probes {
   private final Backend backend;
   private final Readiness readiness;
   private final Fleet fleet;
+  private final String self;
   private CompletableFuture<List<Fleet.Member>> round =
       CompletableFuture.completedFuture(List.of());
   private volatile long askedNanos = System.nanoTime() - WATCHED.toNanos();
   private volatile boolean leaving;
   private final List<BooleanSupplier> warming = new CopyOnWriteArrayList<>();
 
-  public Probes(Backend backend, Readiness readiness, Fleet fleet) {
+  public Probes(Backend backend, Readiness readiness, Fleet fleet, String self) {
     this.backend = backend;
     this.readiness = readiness;
     this.fleet = fleet;
+    this.self = self;
   }
 
   /**
@@ -78,14 +80,18 @@ public final class Probes {
     }
     checkWarm();
     boolean any = exchange.parameters().chooses("stores", "all", "any");
+    boolean allRoles = exchange.parameters().chooses("roles", "gateway", "all");
     CompletableFuture<List<Fleet.Member>> members =
-        any ? CompletableFuture.completedFuture(List.of()) : members();
+        any && !allRoles ? CompletableFuture.completedFuture(List.of()) : members();
     Readiness.Survey survey = Fiber.await(readiness.survey());
     List<String> down =
         Fiber.await(members).stream()
             .filter(node -> !node.ready())
             .map(Fleet.Member::name)
             .toList();
+    if (allRoles && down.contains(self)) {
+      throw new HindsightException(ErrorCode.NOT_READY, "another role of this node is not ready");
+    }
     // Until it has a catalog, it cannot tell whether it needs to warm up.
     checkWarm();
     String problem = any && survey.servesAny() ? null : readiness.problem(survey);

@@ -53,6 +53,8 @@ final class SmallCluster implements AutoCloseable {
   /** What gateways are told of the one node. */
   volatile boolean hubIsReady = true;
 
+  volatile String hubName = "hub";
+
   /** How later gateways reach the ledger. */
   UnaryOperator<Network> toLedger = UnaryOperator.identity();
 
@@ -215,7 +217,7 @@ final class SmallCluster implements AutoCloseable {
       return CompletableFuture.completedFuture(
           List.of(
               new Member(
-                  "hub", List.of("ledger"), hubIsReady, hubIsReady, 1, 2, Integer.MAX_VALUE)));
+                  hubName, List.of("ledger"), hubIsReady, hubIsReady, 1, 2, Integer.MAX_VALUE)));
     }
 
     @Override
