@@ -20,6 +20,10 @@ final class SmallHeaps implements AutoCloseable {
   final Endpoint endpoint;
 
   SmallHeaps(int gatewayMib, int replicaMib) throws IOException {
+    this("-Xmx" + gatewayMib + "m", replicaMib);
+  }
+
+  SmallHeaps(String gatewayOptions, int replicaMib) throws IOException {
     cluster =
         TestCluster.up(
             "--gateways=1",
@@ -28,7 +32,7 @@ final class SmallHeaps implements AutoCloseable {
             "--replicas=1",
             "--copy-memory=0",
             "--loops=gateway=4",
-            "--java-options=gateway=-Xmx" + gatewayMib + "m",
+            "--java-options=gateway=" + gatewayOptions,
             "--java-options=replica=-Xmx" + replicaMib + "m");
     endpoint = new Endpoint(cluster.gateway());
   }

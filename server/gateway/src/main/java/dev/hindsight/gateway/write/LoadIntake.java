@@ -140,7 +140,7 @@ final class LoadIntake {
     private final Slice usual = new Slice().set(usualGraph);
     private final List<Quad> held = new ArrayList<>();
     private byte[] checked = {};
-    private long heldBytes;
+    private long bytes;
     private long count;
     private BulkLoad.@Nullable Feed feed;
 
@@ -168,9 +168,10 @@ final class LoadIntake {
       if (++count % HELD_QUADS == 0) {
         call.deadline().check();
       }
-      if (feed == null && count < HELD_QUADS && heldBytes < HELD_BYTES) {
+      // What is held is charged to no account, so a long statement counts before it is held.
+      bytes += subject.length() + predicate.length() + object.length() + graph.length();
+      if (feed == null && count < HELD_QUADS && bytes < HELD_BYTES) {
         held.add(new Quad(subject.toTerm(), predicate.toTerm(), object.toTerm(), graph.toTerm()));
-        heldBytes += subject.length() + predicate.length() + object.length() + graph.length();
       } else {
         feed().add(subject, predicate, object, graph);
       }
