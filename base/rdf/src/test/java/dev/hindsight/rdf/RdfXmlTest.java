@@ -143,7 +143,8 @@ class RdfXmlTest {
 
   @Test
   void generatedDocumentsAreReadAsRdf4jReadsThem() throws IOException {
-    for (int seed = 0; seed < 2000; seed++) {
+    int first = Integer.getInteger("seed", 0);
+    for (int seed = first; seed < first + 2000; seed++) {
       RandomRdfXml random = new RandomRdfXml(new Random(seed));
       String xml = document(random.scope(), random.nodes(3));
       StatementCollector theirs = new StatementCollector();
@@ -154,7 +155,8 @@ class RdfXmlTest {
 
   @Test
   void generatedXmlLiteralsAreWrittenAsTheJdkCanonicalizesThem() throws Exception {
-    for (int seed = 0; seed < 1000; seed++) {
+    int first = Integer.getInteger("seed", 0);
+    for (int seed = first; seed < first + 1000; seed++) {
       String markup = new RandomRdfXml(new Random(seed)).markup(3);
       TransformService canonical =
           TransformService.getInstance(CanonicalizationMethod.EXCLUSIVE_WITH_COMMENTS, "DOM");

@@ -166,7 +166,8 @@ class SecondParsersTest {
 
   @Test
   void trig() throws IOException {
-    for (int seed = 0; seed < 1000; seed++) {
+    int first = Integer.getInteger("seed", 0);
+    for (int seed = first; seed < first + 1000; seed++) {
       String text = new RandomTrig(seed).document();
       StatementCollector theirs = new StatementCollector();
       new TriGParser().setRDFHandler(theirs).parse(new StringReader(text), Reading.BASE);
@@ -176,7 +177,8 @@ class SecondParsersTest {
 
   @Test
   void jsonLd() throws IOException {
-    for (int seed = 0; seed < 500; seed++) {
+    int first = Integer.getInteger("seed", 0);
+    for (int seed = first; seed < first + 500; seed++) {
       String text = new RandomJsonLd(seed).document();
       JsonLdOptions options = new JsonLdOptions(Reading.BASE);
       options.format = "application/n-quads";

@@ -61,7 +61,8 @@ class FrameDecoderTest {
 
   @Test
   void framesSurviveAnyFragmentation() {
-    for (int seed = 0; seed < 2_000; seed++) {
+    int first = Integer.getInteger("seed", 0);
+    for (int seed = first; seed < first + 2_000; seed++) {
       Random random = new Random(seed);
       byte[] bytes = encode(randomFrames(random));
       assertArrayEquals(bytes, encode(decode(bytes, random, List.of())), "seed " + seed);
@@ -71,7 +72,8 @@ class FrameDecoderTest {
   @Test
   void damagedInputYieldsOnlyAPrefixOfItselfAndAtMostOneFailure() {
     int refused = 0;
-    for (int seed = 0; seed < 20_000; seed++) {
+    int first = Integer.getInteger("seed", 0);
+    for (int seed = first; seed < first + 20_000; seed++) {
       Random random = new Random(seed);
       byte[] bytes = encode(randomFrames(random));
       for (int left = 1 + random.nextInt(20); left > 0; left--) {

@@ -112,7 +112,7 @@ class FastPathFuzzTest {
     "INSERT DATA{%i%i%c.%i a%c GRAPH%i{%i%i%c}}"
   };
 
-  private final Random random = new Random(3);
+  private final Random random = new Random(Long.getLong("seed", 3));
 
   private String pick(String[] choices) {
     return choices[random.nextInt(choices.length)];

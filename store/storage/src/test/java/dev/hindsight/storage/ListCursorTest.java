@@ -32,7 +32,8 @@ class ListCursorTest {
   private int graphCount;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 4));
+    int first = Integer.getInteger("seed", 0);
+    return IntStream.range(first, first + Integer.getInteger("seeds", 4));
   }
 
   @ParameterizedTest

@@ -36,7 +36,8 @@ class ModelTest {
   private int graphCount;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 15));
+    int first = Integer.getInteger("seed", 0);
+    return IntStream.range(first, first + Integer.getInteger("seeds", 15));
   }
 
   @ParameterizedTest

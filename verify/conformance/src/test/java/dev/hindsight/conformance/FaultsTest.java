@@ -20,7 +20,7 @@ class FaultsTest {
     Shell run =
         Shell.run(
             "faults",
-            "--seed=1",
+            "--seed=" + Long.getLong("seed", 1),
             "--duration=45s",
             "--settle=0",
             "--nodes=3",

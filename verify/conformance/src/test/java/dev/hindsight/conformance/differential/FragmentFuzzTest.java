@@ -72,7 +72,8 @@ class FragmentFuzzTest {
 
   @Test
   void damagedMessagesCostOnlyTheirOwnQuery(@TempDir Path folder) {
-    for (int seed = 0; seed < Integer.getInteger("worlds", 4); seed++) {
+    int first = Integer.getInteger("seed", 0);
+    for (int seed = first; seed < first + Integer.getInteger("worlds", 4); seed++) {
       Random random = new Random(new SplittableRandom(seed).nextLong());
       World world = World.draw(random, seed % 2 == 0);
       try (TestFederation federation =
