@@ -8,6 +8,7 @@ import dev.hindsight.copy.ServingCopies;
 import dev.hindsight.copy.placement.Demands;
 import dev.hindsight.copy.placement.Membership;
 import dev.hindsight.copy.placement.Reporter;
+import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.AccessNews;
@@ -221,9 +222,9 @@ public final class Gateway implements AutoCloseable {
         callers::keepSignOnKeysFresh, KEY_CHECK_SECONDS, KEY_CHECK_SECONDS, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(
         () -> SnapshotKeeper.remind(network, running),
-        SnapshotKeeper.ROUND_SECONDS,
-        SnapshotKeeper.ROUND_SECONDS,
-        TimeUnit.SECONDS);
+        Clock.realNanos(SnapshotKeeper.ROUND),
+        Clock.realNanos(SnapshotKeeper.ROUND),
+        TimeUnit.NANOSECONDS);
     Recounts recounts = writer.recounts(place);
     chores.scheduleWithFixedDelay(
         () -> Optional.ofNullable(ledger.latest()).ifPresent(recounts::round),

@@ -2,9 +2,11 @@ package dev.hindsight.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -189,7 +191,8 @@ final class Maintenance {
     loading = residence == Residence.BUDGETED;
     long rows = durable.segments().stream().mapToLong(segment -> segment.rowCount).sum();
     CompletableFuture.delayedExecutor(
-            Math.max(SETTLED_NANOS, rows * SETTLED_NANOS_PER_ROW),
+            Clock.realNanos(
+                Duration.ofNanos(Math.max(SETTLED_NANOS, rows * SETTLED_NANOS_PER_ROW))),
             TimeUnit.NANOSECONDS,
             StorageThreads.THREADS)
         .execute(() -> settleAfter(last));

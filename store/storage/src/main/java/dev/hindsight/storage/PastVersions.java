@@ -1,11 +1,13 @@
 package dev.hindsight.storage;
 
+import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -49,7 +51,7 @@ final class PastVersions {
   /** Below such a part of the room, files are not worth a look at all other shards. */
   private static final int ROOM_PER_TRIFLE = 256;
 
-  private static final long TIDYING_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final Duration TIDYING = Duration.ofSeconds(5);
 
   private static final MemoryAccount DELTAS =
       MemoryAccount.PROCESS.share(Runtime.getRuntime().maxMemory() / 8);
@@ -349,7 +351,8 @@ final class PastVersions {
   private synchronized void tidyLater() {
     if (!tidyingScheduled && !closed) {
       tidyingScheduled = true;
-      CompletableFuture.delayedExecutor(TIDYING_NANOS, TimeUnit.NANOSECONDS, StorageThreads.THREADS)
+      CompletableFuture.delayedExecutor(
+              Clock.realNanos(TIDYING), TimeUnit.NANOSECONDS, StorageThreads.THREADS)
           .execute(this::tidyOnTimer);
     }
   }

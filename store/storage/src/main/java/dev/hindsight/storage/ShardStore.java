@@ -2,6 +2,7 @@ package dev.hindsight.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.Clock;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -79,9 +80,7 @@ public final class ShardStore implements AutoCloseable {
   private static ShardStore open(Path directory, Residence residence, Supplier<List<Path>> onDisk) {
     LongSupplier free = directory.toFile()::getUsableSpace;
     return open(
-        directory,
-        residence,
-        new PastVersions(directory, residence, System::nanoTime, free, onDisk));
+        directory, residence, new PastVersions(directory, residence, Clock::nanos, free, onDisk));
   }
 
   static ShardStore open(Path directory, Residence residence, PastVersions past) {

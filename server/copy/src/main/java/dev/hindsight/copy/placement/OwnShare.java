@@ -3,6 +3,7 @@ package dev.hindsight.copy.placement;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.copy.CopyScope;
 import dev.hindsight.copy.Sizes;
+import dev.hindsight.core.Clock;
 import dev.hindsight.core.Term;
 import java.time.Duration;
 import java.util.HashMap;
@@ -28,11 +29,11 @@ final class OwnShare {
   }
 
   synchronized CopyScope scope(Catalog catalog, Sizes sizes, Predicate<CopyScope> allowed) {
-    if (demands.nanosUndrained() < SILENCE.toNanos()) {
+    if (demands.nanosUndrained() < Clock.realNanos(SILENCE)) {
       return CopyScope.NOTHING;
     }
     if (scope.equals(CopyScope.NOTHING)
-        || System.nanoTime() - chosenNanos > HELD.toNanos()
+        || Clock.nanos() - chosenNanos > HELD.toNanos()
         || sizes.bytes(catalog, scope) > limitBytes) {
       scope = CopyScope.NOTHING;
       for (CopyScope needs : demands.busiest(MOST_SHAPES)) {
@@ -41,7 +42,7 @@ final class OwnShare {
           scope = wider;
         }
       }
-      chosenNanos = System.nanoTime();
+      chosenNanos = Clock.nanos();
     }
     return scope;
   }

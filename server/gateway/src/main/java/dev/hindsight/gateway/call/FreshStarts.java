@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.call;
 
+import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
@@ -8,6 +9,7 @@ import dev.hindsight.gateway.admission.MemoryTurn;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Recipient;
 import dev.hindsight.wire.Fiber;
+import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -114,7 +116,7 @@ final class FreshStarts {
   }
 
   private void sleep(long nanos) {
-    Fiber.sleepNanos(nanos);
+    Fiber.sleepNanos(Clock.realNanos(Duration.ofNanos(nanos)));
     exchange.check();
   }
 }

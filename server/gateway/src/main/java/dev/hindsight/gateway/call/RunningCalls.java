@@ -1,14 +1,15 @@
 package dev.hindsight.gateway.call;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Clock;
 import dev.hindsight.gateway.access.Rights;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** The queries, updates and loads that one gateway is working on. */
@@ -28,8 +29,8 @@ public final class RunningCalls {
   }
 
   /** The snapshots that the calls of at least this age read. */
-  List<Catalog> snapshotsReadFor(long seconds) {
-    long arrivedBy = System.nanoTime() - TimeUnit.SECONDS.toNanos(seconds);
+  List<Catalog> snapshotsReadFor(Duration least) {
+    long arrivedBy = System.nanoTime() - Clock.realNanos(least);
     return calls.stream()
         .filter(call -> call.exchange().arrivalNanos() - arrivedBy <= 0)
         .flatMap(call -> Stream.ofNullable(call.queried()))

@@ -4,6 +4,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -12,13 +13,13 @@ import java.util.List;
  * gateway read ends by itself.
  */
 public final class SnapshotKeeper {
-  public static final long ROUND_SECONDS = 10;
+  public static final Duration ROUND = Duration.ofSeconds(10);
 
   private SnapshotKeeper() {}
 
   /** One round. It does not block. */
   public static void remind(Network network, RunningCalls running) {
-    List<Catalog> snapshots = running.snapshotsReadFor(ROUND_SECONDS);
+    List<Catalog> snapshots = running.snapshotsReadFor(ROUND);
     List<Long> versions = snapshots.stream().map(Catalog::version).distinct().toList();
     byte[] request = new ReplicaRequest.KeepVersions(versions).encode(0);
     snapshots.stream()

@@ -9,6 +9,7 @@ import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.Strays;
+import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
@@ -108,7 +109,7 @@ public final class StrayGraphs {
       catalog = exchange.await(backend.ledger().snapshot());
     }
     while (catalog == null || !isOpen(catalog)) {
-      if (System.nanoTime() - exchange.arrivalNanos() > REQUEST_PATIENCE.toNanos()) {
+      if (System.nanoTime() - exchange.arrivalNanos() > Clock.realNanos(REQUEST_PATIENCE)) {
         throw new HindsightException(ErrorCode.NOT_READY, explain(catalog, seesAll.getAsBoolean()));
       }
       if (catalog != null) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
@@ -115,22 +116,24 @@ class CallMemoryTest extends OnOneCall {
 
   @Test
   void aLargeRequestThatLongFindsNoRoomIsNotRefusedLate() throws Exception {
-    String answer =
-        ask(
-            call -> {
-              call.exchange().memory().hold().insist(MemoryAccount.PROCESS.limitBytes() / 16);
-              Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
-              int[] tries = {0};
-              return call.carryThrough(
-                  () -> {
-                    if (++tries[0] < 20) {
-                      throw MemoryAccount.spent();
-                    }
-                    return "done";
-                  });
-            });
+    try (var _ = Clock.hurry(20)) {
+      String answer =
+          ask(
+              call -> {
+                call.exchange().memory().hold().insist(MemoryAccount.PROCESS.limitBytes() / 16);
+                Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+                int[] tries = {0};
+                return call.carryThrough(
+                    () -> {
+                      if (++tries[0] < 20) {
+                        throw MemoryAccount.spent();
+                      }
+                      return "done";
+                    });
+              });
 
-    assertEquals("done", answer);
+      assertEquals("done", answer);
+    }
   }
 
   @Test
