@@ -194,6 +194,9 @@
             <configuration>
               <excludedGroups>real-time</excludedGroups>
               <forkCount>${forks}</forkCount>
+              <!-- By the weights that ./check writes to .surefire-order. -->
+              <runOrder>balanced</runOrder>
+              <runOrderStatisticsFileChecksum>order</runOrderStatisticsFileChecksum>
             </configuration>
           </execution>
           <!-- These hold a cluster to the manual's seconds, so the others must not take its cores. -->
