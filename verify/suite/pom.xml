@@ -166,6 +166,10 @@
       <groupId>org.seleniumhq.selenium</groupId>
       <artifactId>selenium-chrome-driver</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-yaml</artifactId>
+    </dependency>
   </dependencies>
 
   <build>
@@ -190,6 +194,9 @@
             <configuration>
               <excludedGroups>real-time</excludedGroups>
               <forkCount>${forks}</forkCount>
+              <!-- By the weights that ./check writes to .surefire-order. -->
+              <runOrder>balanced</runOrder>
+              <runOrderStatisticsFileChecksum>order</runOrderStatisticsFileChecksum>
             </configuration>
           </execution>
           <!-- These hold a cluster to the manual's seconds, so the others must not take its cores. -->
