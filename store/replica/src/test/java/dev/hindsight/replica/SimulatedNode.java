@@ -2,353 +2,391 @@ package dev.hindsight.replica;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.catalog.WriteId;
-import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.Dossier;
-import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.ledger.Mark;
-import dev.hindsight.ledger.Outcome;
-import dev.hindsight.ledger.Testimony;
-import dev.hindsight.replica.LossStorm.Rule;
+import dev.hindsight.ledger.Roster;
+import dev.hindsight.ledger.ShardCommits.Link;
+import dev.hindsight.ledger.client.SimulatedClient;
+import dev.hindsight.ledger.keeper.Delivery;
+import dev.hindsight.ledger.keeper.Keeper;
+import dev.hindsight.ledger.keeper.Notes;
+import dev.hindsight.ledger.keeper.Replicas;
 import dev.hindsight.replica.SimulatedDisk.Platter;
-import dev.hindsight.replica.Simulator.Host;
+import dev.hindsight.simulation.MemoryDisk;
+import dev.hindsight.simulation.Simulator;
+import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** A replica node's folders and dossier in memory, kept as {@link Hosting} keeps them on disk. */
-final class SimulatedNode {
+/**
+ * A replica node's machine: the real {@link Keeper} and {@link Replica}s, placed as {@link Hosting}
+ * places them.
+ */
+public final class SimulatedNode implements Replicas {
+  private static final String KEEPER_FOLDER = "/keeper";
+  private static final long LAYOUT_WAIT_MILLIS = 2_000;
+  private static final long RETRY_MICROS = 250_000;
 
-  /** One shard's, with its last incarnation. That runs in a host of its own, to end by itself. */
-  static final class Folder {
-    final Platter platter = Platter.blank();
-    boolean filling = true;
-    Host host;
-    SimulatedDisk disk;
-    Replica replica;
+  /** Hears what a node's shards do. */
+  public interface Observer {
+    /** One of a store's own replicas is about to apply a commit. */
+    void applies(String store, Link link);
 
-    boolean isServing() {
-      return host != null && !host.dead && replica.state() == Replica.State.SERVING;
+    void copied();
+
+    void failed(String why);
+  }
+
+  /** What all nodes share. */
+  public record World(
+      Simulator simulator,
+      List<String> members,
+      long logBytes,
+      Map<String, SimulatedNode> nodes,
+      Observer observer) {}
+
+  /** All that outlives its process. */
+  public static final class Disk {
+    private final MemoryDisk files;
+    private final Map<Integer, Platter> platters = new TreeMap<>();
+
+    public Disk() {
+      this(new MemoryDisk());
     }
 
-    void close() {
-      filling &= !isServing();
-      if (host != null) {
-        host.dead = true;
-      }
+    private Disk(MemoryDisk files) {
+      this.files = files;
     }
-  }
 
-  final Map<Integer, Folder> folders = new TreeMap<>();
-  private final LossStorm storm;
-  private final Simulator simulator;
-  private final String name;
-  private Layout layout = Layout.EMPTY;
-  private Mark furthest = Mark.NONE;
-  private Dossier dossier = Dossier.EMPTY;
-  private Host host;
-  private LedgerClient ledger;
-  private long hostedEpoch;
+    public Disk afterPowerCut(RandomGenerator random) {
+      Disk copy = new Disk(files.afterPowerCut(random));
+      platters.forEach((shard, platter) -> copy.platters.put(shard, platter.copy()));
+      return copy;
+    }
 
-  SimulatedNode(LossStorm storm, String name) {
-    this.storm = storm;
-    this.name = name;
-    simulator = storm.simulator;
-  }
-
-  Layout layout() {
-    return layout;
-  }
-
-  long noted() {
-    return dossier.mark().version();
-  }
-
-  boolean isUp() {
-    return host != null && !host.dead;
-  }
-
-  void kill() {
-    host.dead = true;
-    folders.values().forEach(Folder::close);
-  }
-
-  void start() {
-    host = simulator.boot(name);
-    ledger = storm.ledger.new Client(host);
-    hostedEpoch = -1;
-    host.after(0, this::watch);
-    host.every(200, this::watch);
-    host.every(10_000, () -> note(0, true));
-  }
-
-  private void watch() {
-    ledger.layout(hostedEpoch, 0).thenAccept(this::host);
-  }
-
-  private void host(Layout next) {
-    if (next.epoch() < layout.epoch()) {
-      note(0, true);
-    } else if (next.epoch() > hostedEpoch) {
-      layout = next;
-      hostedEpoch = next.epoch();
-      for (Shard shard : next.shardsOn(name)) {
-        Folder folder =
-            shard.retired()
-                ? folders.get(shard.id())
-                : folders.computeIfAbsent(shard.id(), _ -> new Folder());
-        if (folder != null && (folder.host == null || folder.host.dead)) {
-          open(shard.id(), folder);
-        } else if (folder != null) {
-          folder.replica.place(next);
+    /** Takes away the shards' data, or parts of their logs. */
+    public Disk damaged(RandomGenerator random) {
+      Disk copy = afterPowerCut(random);
+      for (Platter platter : copy.platters.values()) {
+        if (random.nextBoolean()) {
+          platter.flushed.clear();
+        } else {
+          platter.log.removeIf(_ -> random.nextInt(4) == 0);
         }
       }
-      note(0, true);
+      return copy;
+    }
+
+    public MemoryDisk files() {
+      return files;
+    }
+
+    public Path keeperFolder() {
+      return files.path(KEEPER_FOLDER);
+    }
+
+    /** The last commit of a shard that it has synced. */
+    public long lastCommit(int shard) {
+      return platters.getOrDefault(shard, new Platter()).lastCommit();
+    }
+
+    public int stagedBatches(int shard) {
+      return platters.get(shard).staged().size();
     }
   }
 
-  private void open(int shard, Folder folder) {
-    folder.close();
-    if (shard >= layout.shards().size()
-        || !layout.shard(shard).nodes().contains(name)
-        || hostedEpoch < 0) {
-      return;
-    }
-    Host own = simulator.new Host(name);
-    folder.host = own;
-    folder.disk = new SimulatedDisk(simulator, own, folder.platter, storm::lender);
-    LedgerClient client = storm.ledger.new Client(own);
-    folder.replica =
-        new Replica(
-            new Surroundings(storm.network(own), client, own),
-            layout,
-            shard,
-            folder.disk,
-            simulator.random.nextLong());
-    folder
-        .replica
-        .ended()
-        .thenAccept(
-            cause -> {
-              long applied = folder.disk.applied();
-              closed(folder);
-              if (cause.code() == ErrorCode.UNSUPPORTED) {
-                client
-                    .commits(shard, applied, 0, 0)
-                    .thenAccept(
-                        commits -> {
-                          if (commits.gaps().stream().anyMatch(gap -> gap.holds(applied))) {
-                            folder.platter.flushed().clear();
-                            folder.platter.log().clear();
-                            folder.filling = true;
-                          }
-                        });
-              }
-              own.after(300, () -> open(shard, folder));
-            });
-    folder.replica.start();
-    own.every(
-        1_000,
-        () -> {
-          folder.filling &= !folder.isServing();
-          folder.replica.tick();
+  private final World world;
+  private final String name;
+  private final Map<Integer, SimulatedShard> shards = new TreeMap<>();
+  private Disk disk = new Disk();
+  private Simulator.Host host;
+  private Keeper keeper;
+  private Surroundings surroundings;
+  private Layout followed;
+
+  public SimulatedNode(World world, String name) {
+    this.world = world;
+    this.name = name;
+  }
+
+  /** Starts its process on what a power cut leaves of a disk. */
+  public void start(Disk from) {
+    disk = from.afterPowerCut(random());
+    host = world.simulator.boot(name);
+    shards.clear();
+    followed = Layout.EMPTY;
+    keeper =
+        new Keeper(
+            disk.keeperFolder(),
+            host,
+            world.members,
+            this,
+            host.newThread(),
+            random(),
+            world.logBytes);
+    surroundings =
+        new Surroundings(
+            host, new SimulatedClient(host, world.members, random()), host.timers(), keeper::notes);
+    host.serve(Service.KEEPER, keeper);
+    host.serve(
+        Service.REPLICA,
+        message -> {
+          Decoder in = new Decoder(message);
+          return ReplicaServer.handle(open(in.natural()).replica, ReplicaRequest.decode(in));
         });
+    host.soon(this::watch);
   }
 
-  /** An orderly end syncs the log. */
-  private static void closed(Folder folder) {
-    folder.disk.syncsAtOnce = true;
-    folder.disk.sync();
+  public Simulator.Host host() {
+    return host;
   }
 
-  /** Forgets a log once the ledger says that no other shard needs its proofs. */
-  void trim(int shard) {
-    Folder folder = folders.get(shard);
-    SimulatedDisk disk = folder.disk;
-    long applied = folder.isServing() ? disk.applied() : 0;
-    if (applied > 0) {
-      ledger
-          .submit(new Command.Settled(shard, 1, applied))
-          .thenCompose(outcome -> ledger.amend(Dossier.PROVE).thenApply(_ -> outcome))
-          .thenAccept(
-              outcome -> {
-                if ((outcome instanceof Outcome.Done || !storm.keeps(Rule.KEPT_LOGS))
-                    && folder.disk == disk
-                    && folder.isServing()
-                    && disk.applied() == applied) {
-                  disk.compact();
-                }
-              });
-    }
-  }
-
-  /** Deletes the folders of shards that it has given up, or that were split, once others serve. */
-  void evict() {
-    note(0, true)
-        .thenCompose(_ -> ledger.snapshot())
-        .thenAccept(
-            catalog -> {
-              if (catalog.layout().epoch() == hostedEpoch) {
-                folders
-                    .entrySet()
-                    .removeIf(
-                        folder -> {
-                          Shard shard = layout.shard(folder.getKey());
-                          boolean gone =
-                              (shard.retired() || !shard.nodes().contains(name))
-                                  && layout.heirsOf(shard).stream().allMatch(storm::isServed);
-                          if (gone) {
-                            folder.getValue().close();
-                          }
-                          return gone;
-                        });
-              }
-            });
-  }
-
-  private CompletableFuture<Void> note(long fact, boolean proofs) {
-    Mark had = dossier.mark();
-    return ledger
-        .dossier(new Dossier.Request(name, testimony(), had, fact, proofs, Mark.NONE))
-        .thenAccept(
-            answer -> {
-              if (!dossier.mark().equals(had)
-                  && answer.mark().version() <= dossier.mark().version()) {
-                return;
-              }
-              Dossier.Proofs old = requireNonNullElse(dossier.proofs(), Dossier.Proofs.NONE);
-              Dossier.Proofs kept =
-                  answer.proofs() == null
-                          || answer.proofs().version() < old.version()
-                          || !storm.keeps(Rule.PROOFS)
-                      ? old
-                      : answer.hasWaivers()
-                          ? answer.proofs().and(old, answer.layout().epoch())
-                          : answer.proofs();
-              boolean all = answer.allHomes().length > 0;
-              dossier =
-                  answer
-                      .succeeding(dossier)
-                      .with(
-                          all ? answer.allHomes() : dossier.allHomes(),
-                          all
-                              ? List.of()
-                              : Stream.concat(
-                                      dossier.moreHomes().stream(), answer.moreHomes().stream())
-                                  .toList(),
-                          kept)
-                      .with(answer.keys() == null ? dossier.keys() : answer.keys());
-              reach(answer.mark());
-            });
-  }
-
-  private void reach(Mark mark) {
-    furthest = mark.version() >= furthest.version() ? mark : furthest;
-  }
-
-  private Testimony testimony() {
-    Map<Integer, Long> applied = new TreeMap<>();
-    Set<Integer> filling = new TreeSet<>();
-    folders.forEach(
-        (shard, folder) -> {
-          if (hostedEpoch >= 0 && folder.disk != null) {
-            applied.put(
-                shard, folder.host.dead ? reopened(folder).applied() : folder.replica.furthest());
-          }
-          if (folder.filling && !folder.isServing() && storm.keeps(Rule.FILLING)) {
-            filling.add(shard);
-          }
-        });
-    return new Testimony(layout.epoch(), furthest, applied, filling);
-  }
-
-  private SimulatedDisk reopened(Folder folder) {
-    SimulatedDisk disk = new SimulatedDisk(simulator, host, folder.platter, storm::lender);
-    disk.syncsAtOnce = true;
+  public Disk disk() {
     return disk;
   }
 
-  private byte[] survey(ReplicaRequest.Survey survey) {
-    List<Inventory> found = new ArrayList<>();
-    folders.forEach(
-        (shard, folder) -> {
-          boolean open = folder.host != null && !folder.host.dead;
-          if (open && survey.fence()) {
-            folder.close();
-            closed(folder);
-          }
-          try {
-            found.add(
-                Inventory.take(
-                    shard, open && !survey.fence() ? folder.disk : reopened(folder), survey));
-          } catch (IOException impossible) {
-            throw new UncheckedIOException(impossible);
-          }
-          if (open && survey.fence()) {
-            open(shard, folder);
-          }
-        });
-    return new LedgerRebuild.Answer(
-            layout,
-            DossierSummary.of(
-                dossier,
-                dossier.allHomes().length > 0,
-                furthest.version(),
-                requireNonNullElse(dossier.proofs(), Dossier.Proofs.NONE).version(),
-                requireNonNullElse(dossier.keys(), KeyTable.NONE).through().version()),
-            found)
-        .encode();
+  /** Those of a node that has never run, until its keeper has read its own. */
+  public Notes notes() {
+    return requireNonNullElse(keeper.notes(), Notes.NONE);
   }
 
-  CompletableFuture<byte[]> handle(int shard, ReplicaRequest request) {
-    Folder folder = folders.get(shard);
-    if (request instanceof ReplicaRequest.Confirm(long version, boolean patient, WriteId id)
-        && id != null
-        && !storm.keeps(Rule.CONFIRMED_ID)) {
-      return handle(shard, new ReplicaRequest.Confirm(version, patient));
+  RandomGenerator random() {
+    return world.simulator.random;
+  }
+
+  Observer observer() {
+    return world.observer;
+  }
+
+  Map<Integer, Platter> platters() {
+    return disk.platters;
+  }
+
+  private void watch() {
+    LedgerClient ledger = surroundings.ledger();
+    if (keeper.notes() == null) {
+      keeper.open();
     }
-    return switch (request) {
-      case ReplicaRequest.Survey survey -> CompletableFuture.completedFuture(survey(survey));
-      case ReplicaRequest.Testify(long fact) ->
-          (dossier.mark().version() >= fact
-                  ? CompletableFuture.completedFuture(null)
-                  : note(fact, false))
-              .thenApply(_ -> testimony().encode(new Encoder()).toBytes());
-      case ReplicaRequest.AnswerRoll _ -> {
-        folders.values().stream()
-            .filter(open -> open.replica != null)
-            .forEach(open -> open.replica.doubt());
-        yield handle(shard, new ReplicaRequest.Testify(0));
+    ledger
+        .layout(followed.epoch(), LAYOUT_WAIT_MILLIS)
+        .thenCompose(
+            layout ->
+                layout.epoch() < followed.epoch()
+                    ? ledger.snapshot().thenApply(Catalog::layout)
+                    : CompletableFuture.completedFuture(layout))
+        .thenAccept(this::follow)
+        .thenCompose(
+            _ ->
+                unwanted().isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : ledger.snapshot().thenCompose(this::evict))
+        .whenComplete((_, _) -> host.after(RETRY_MICROS, this::watch));
+  }
+
+  private void follow(Layout layout) {
+    if (layout.epoch() == followed.epoch()) {
+      return;
+    }
+    List.copyOf(shards.keySet()).stream()
+        .filter(id -> !Provenance.Identity.of(followed, id).isIn(layout))
+        .forEach(this::stop);
+    followed = layout;
+    for (Shard shard : layout.shardsOn(name)) {
+      if (shards.containsKey(shard.id())) {
+        shards.get(shard.id()).place(layout);
+      } else if (!shard.retired() || platters().containsKey(shard.id()) || !hasHeirHere(shard)) {
+        shards.put(shard.id(), new SimulatedShard(this, surroundings, layout, shard.id()));
       }
-      case ReplicaRequest.Note(Mark mark, Dossier.Proofs proofs) -> {
-        if (!proofs.links().isEmpty()) {
-          dossier =
-              dossier.with(dossier.allHomes(), dossier.moreHomes(), proofs).with(dossier.keys());
-        }
-        reach(mark);
-        yield CompletableFuture.completedFuture(new byte[0]);
+    }
+  }
+
+  private Stream<Shard> childrenOf(Shard shard) {
+    return followed.shards().stream().filter(child -> child.parent() == shard.id());
+  }
+
+  private boolean hasHeirHere(Shard shard) {
+    return childrenOf(shard)
+        .anyMatch(child -> platters().containsKey(child.id()) || hasHeirHere(child));
+  }
+
+  private boolean isHere(Shard shard) {
+    return shard.nodes().contains(name);
+  }
+
+  private boolean isSuperseded(Shard shard) {
+    return shard.retired()
+        && childrenOf(shard)
+            .filter(this::isHere)
+            .allMatch(child -> serves(child.id()) || isSuperseded(child));
+  }
+
+  private List<Shard> unwanted() {
+    return followed.shards().stream()
+        .filter(shard -> shards.containsKey(shard.id()) || platters().containsKey(shard.id()))
+        .filter(shard -> !isHere(shard) || isSuperseded(shard))
+        .toList();
+  }
+
+  private CompletableFuture<Void> evict(Catalog catalog) {
+    follow(catalog.layout());
+    List<CompletableFuture<?>> deletions = new ArrayList<>();
+    for (Shard shard : unwanted()) {
+      boolean succeeded =
+          followed.heirsOf(shard).stream()
+              .allMatch(
+                  heir ->
+                      Roster.isMajority(
+                          heir.voters(),
+                          voter ->
+                              world.nodes.get(voter).serves(heir.id(), catalog.history().name())));
+      if (succeeded || !isHere(shard)) {
+        stop(shard.id());
       }
-      case ReplicaRequest.ReadDossier _ ->
-          CompletableFuture.completedFuture(dossier.encode(new Encoder()).toBytes());
-      default ->
-          folder == null || folder.host == null || folder.host.dead
-              ? CompletableFuture.failedFuture(
-                  new HindsightException(ErrorCode.NOT_READY, "it is not open"))
-              : ReplicaServer.handle(folder.replica, request);
-    };
+      if (succeeded && mayTouch(shard, catalog)) {
+        deletions.add(
+            surroundings
+                .barriers()
+                .pass(shard.store())
+                .thenCompose(_ -> surroundings.ledger().snapshot())
+                .thenAccept(
+                    after -> {
+                      if (after.history().name() == catalog.history().name()
+                          && after.layout().shard(shard.id()).equals(shard)
+                          && mayTouch(shard, after)) {
+                        platters().remove(shard.id());
+                      }
+                    }));
+      }
+    }
+    return CompletableFuture.allOf(deletions.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private boolean mayTouch(Shard shard, Catalog catalog) {
+    return Admission.objection(
+                keeper.notes(),
+                catalog.layout().store(shard.store()).name(),
+                catalog.history().name())
+            .isEmpty()
+        && !catalog.outages().covers(shard.store());
+  }
+
+  boolean isLeftBehind(int shard, Layout layout, History history) {
+    Platter platter = platters().get(shard);
+    return platter != null
+        && history.eras().stream().anyMatch(History.Era::isForced)
+        && Provenance.isLeftBehind(
+            platter.provenance, shard, platter.lastCommit(), layout, history);
+  }
+
+  private void stop(int shard) {
+    Optional.ofNullable(shards.remove(shard)).ifPresent(SimulatedShard::stop);
+  }
+
+  /** A shard finds its files damaged, and goes on without them. */
+  public void repair(int shard) {
+    open(shard).replica.stop(new HindsightException(ErrorCode.NOT_READY, "its files are damaged"));
+    platters().remove(shard);
+  }
+
+  /** Has every shard flush its data, and forget its log. */
+  public void compact() {
+    shards.values().stream()
+        .filter(shard -> host.isUp() && shard.replica != null)
+        .forEach(shard -> shard.disk.compact());
+  }
+
+  private Replica replicaOf(int shard) {
+    return shards.containsKey(shard) && host.isUp() ? shards.get(shard).replica : null;
+  }
+
+  private SimulatedShard open(int shard) {
+    if (replicaOf(shard) == null) {
+      throw new HindsightException(
+          ErrorCode.NOT_READY, "shard " + shard + " is not open on " + name);
+    }
+    return shards.get(shard);
+  }
+
+  public boolean serves(int shard) {
+    return replicaOf(shard) != null && replicaOf(shard).state() == Replica.State.SERVING;
+  }
+
+  public boolean serves(int shard, long history) {
+    return serves(shard) && replicaOf(shard).history() == history;
+  }
+
+  /** What a query finds in a shard as of a catalog. */
+  public CompletableFuture<List<Link>> read(int shard, Catalog catalog) {
+    Replica replica = open(shard).replica;
+    List<Commit> data = open(shard).disk.data;
+    replica.require(catalog.history().name());
+    return replica
+        .awaitApplied(catalog.lastCommit(shard))
+        .thenApply(
+            _ ->
+                data.stream()
+                    .map(Commit::link)
+                    .filter(link -> link.version() <= catalog.version())
+                    .toList());
+  }
+
+  CompletableFuture<List<Commit>> borrow(String peer, int shard, ReplicaRequest.Borrow request) {
+    return host.call(peer, request, 1_000, _ -> world.nodes.get(peer).lend(shard, request));
+  }
+
+  private CompletableFuture<List<Commit>> lend(int shard, ReplicaRequest.Borrow request) {
+    Replica replica = open(shard).replica;
+    SimulatedDisk lent = open(shard).disk;
+    replica.requireLendable(request);
+    return replica
+        .awaitApplied(request.leastVersion())
+        .handle(
+            (_, _) -> {
+              replica.requireLendable(request);
+              if (lent.applied() < request.leastVersion()) {
+                throw new HindsightException(ErrorCode.NOT_READY, "it is behind");
+              }
+              world.observer.copied();
+              return List.copyOf(lent.data);
+            });
+  }
+
+  @Override
+  public CompletableFuture<int[]> deliver(Delivery delivery) {
+    return Recipients.deliver(delivery, this::replicaOf, host.timers());
+  }
+
+  @Override
+  public int[] serving() {
+    return shards.keySet().stream()
+        .filter(shard -> replicaOf(shard) != null && replicaOf(shard).isServing())
+        .mapToInt(shard -> shard)
+        .toArray();
+  }
+
+  @Override
+  public boolean diskTakesWrites() {
+    return true;
+  }
+
+  @Override
+  public CompletableFuture<Map<Integer, Long>> applied() {
+    return CompletableFuture.completedFuture(
+        platters().keySet().stream().collect(Collectors.toMap(shard -> shard, disk::lastCommit)));
   }
 }

@@ -140,14 +140,16 @@ public final class RemoteLedger implements LedgerClient {
               sender.checkMajorityWith(this::checkMajority);
               return sender.send(encoded);
             })
-        .thenApply(
-            outcome -> {
-              if (command instanceof Command.Abort && CommandSender.isUndecided(outcome)) {
-                throw new HindsightException(
-                    ErrorCode.WRITE_OUTCOME_UNKNOWN, ((Outcome.Refused) outcome).message());
-              }
-              return outcome;
-            });
+        .thenApply(outcome -> requireDecided(command, outcome));
+  }
+
+  /** An abort that the ledger could not weigh says nothing of its write. */
+  static Outcome requireDecided(Command command, Outcome outcome) {
+    if (command instanceof Command.Abort && CommandSender.isUndecided(outcome)) {
+      throw new HindsightException(
+          ErrorCode.WRITE_OUTCOME_UNKNOWN, ((Outcome.Refused) outcome).message());
+    }
+    return outcome;
   }
 
   @Override

@@ -1,0 +1,40 @@
+package dev.hindsight.ledger.keeper;
+
+import dev.hindsight.core.Folders;
+import dev.hindsight.ledger.log.Outline;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Reads a copy of a keeper's folder. */
+public final class KeptOutlines {
+  private KeptOutlines() {}
+
+  /** Of its log, if it has one, and of those that it has set aside. */
+  public static List<Outline> in(Path folder) {
+    List<Outline> found = new ArrayList<>();
+    try {
+      for (Path kind : List.of(folder.resolve("log"), folder.resolve("aside"))) {
+        Folders.list(Folders.create(kind)).forEach(log -> of(log).ifPresent(found::add));
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return found;
+  }
+
+  public static Optional<Outline> behind(Fence fence, Path folder) {
+    return of(folder.resolve("aside").resolve(Long.toString(fence.log())));
+  }
+
+  private static Optional<Outline> of(Path path) {
+    try (LogFolder log = new LogFolder(path)) {
+      return Optional.ofNullable(log.outline());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

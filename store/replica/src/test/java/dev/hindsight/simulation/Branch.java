@@ -1,0 +1,142 @@
+package dev.hindsight.simulation;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.ShardCommits.Link;
+import dev.hindsight.ledger.log.Entry;
+import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.log.Position;
+import dev.hindsight.ledger.state.Keeping;
+import dev.hindsight.ledger.state.KeptLog;
+import dev.hindsight.ledger.state.LedgerState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One era's log, replayed from the cluster's very first entry, and all that it has executed. */
+final class Branch implements KeptLog.Observer {
+  /**
+   * An executed write.
+   *
+   * @param history the one in which it settled
+   * @param era the one in which it settled
+   * @param stores each with the entry that added it
+   */
+  record Written(
+      WriteId id,
+      long version,
+      Position position,
+      long history,
+      long era,
+      Map<String, Position> stores,
+      List<Shard> shards) {}
+
+  /** By the name of the write. */
+  final Map<String, Written> writes = new HashMap<>();
+
+  /** By live store, the entry that added it. */
+  final Map<String, Position> births = new HashMap<>();
+
+  private final Map<Integer, List<Link>> links = new HashMap<>();
+  private final Chronicle chronicle;
+  private final KeptLog log;
+
+  Branch(Chronicle chronicle, Layout first) {
+    this.chronicle = chronicle;
+    log = new KeptLog(Outline.EMPTY, new LedgerState(first));
+    first.stores().forEach(store -> births.put(store.name(), Position.NONE));
+  }
+
+  void append(Entry entry) {
+    if (entry.position().term() == 0) {
+      log.begin((Command.Begin) KeptLog.commandsOf(entry).getFirst(), entry.content().millis());
+    } else {
+      log.append(entry, this);
+    }
+  }
+
+  @Override
+  public void executed(
+      Entry entry, Command command, Outcome outcome, Catalog before, Catalog after) {
+    boolean changed = after.version() > before.version();
+    switch (command) {
+      case Command.Commit commit when changed ->
+          add(commit.record(), entry, (Outcome.Committed) outcome);
+      case Command.Amend(_, LayoutChange.AddStore added) when changed ->
+          births.put(added.name(), entry.position());
+      case Command.Amend(_, LayoutChange.DropStore dropped) when changed ->
+          births.remove(dropped.name());
+      default -> {}
+    }
+    chronicle.executed(this, entry, command, before, after);
+  }
+
+  private void add(CommitRecord record, Entry entry, Outcome.Committed done) {
+    List<Shard> shards = IntStream.of(record.shards()).mapToObj(layout()::shard).toList();
+    Map<String, Position> stores = new TreeMap<>();
+    for (int part = 0; part < shards.size(); part++) {
+      links
+          .computeIfAbsent(shards.get(part).id(), _ -> new ArrayList<>())
+          .add(new Link(done.version(), done.previous().get(part), record.id()));
+      stores.computeIfAbsent(layout().store(shards.get(part).store()).name(), births::get);
+    }
+    Written written =
+        new Written(
+            record.id(),
+            done.version(),
+            entry.position(),
+            outline().ancestry().name(),
+            outline().last().era(),
+            stores,
+            shards);
+    String name = Request.nameIn(record);
+    if (writes.put(name, written) != null) {
+      chronicle.failed(name + " was applied twice");
+    }
+    chronicle.wrote(name, written);
+  }
+
+  /** The commits that a copy of a shard holds as of a version. */
+  List<Link> chain(int shard, long version) {
+    int parent = layout().shard(shard).parent();
+    return Stream.concat(
+            parent == Shard.NO_PARENT ? Stream.empty() : chain(parent, version).stream(),
+            links.getOrDefault(shard, List.of()).stream().filter(link -> link.version() <= version))
+        .toList();
+  }
+
+  boolean hasImage(List<byte[]> image) {
+    return Arrays.deepEquals(log.image().toArray(), image.toArray());
+  }
+
+  Outline outline() {
+    return log.outline();
+  }
+
+  Position lastExecuted() {
+    return outline().lineage().at(outline().settled());
+  }
+
+  Catalog catalog() {
+    return log.state().catalog();
+  }
+
+  Layout layout() {
+    return catalog().layout();
+  }
+
+  Keeping keeping() {
+    return log.state().keeping();
+  }
+}

@@ -1,0 +1,272 @@
+package dev.hindsight.simulation;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.History;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.RootHashes;
+import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.ledger.log.Lineage;
+import dev.hindsight.simulation.Branch.Written;
+import dev.hindsight.writer.Write;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** Sends requests through the gateways, and holds every answer against all earlier ones. */
+final class Clients {
+  private record Acknowledged(String name, Written written) {}
+
+  /**
+   * @param history the one that issued it
+   */
+  record Token(String name, boolean root, long history) {
+    boolean worksIn(Catalog catalog) {
+      return root
+          ? RootHashes.inForce(catalog).anyMatch(name::equals)
+          : catalog.settings().containsKey(name);
+    }
+  }
+
+  final List<Request> requests = new ArrayList<>();
+  final List<Token> issued = new ArrayList<>();
+  final List<Token> revoked = new ArrayList<>();
+
+  /** By store, the logs that an operator has been shown. */
+  final Map<String, List<Lineage>> salvaged = new HashMap<>();
+
+  private final List<Acknowledged> acknowledged = new ArrayList<>();
+  private final Map<Long, Catalog> seenByEra = new TreeMap<>();
+  private final SimulatedCluster cluster;
+  private final Chronicle chronicle;
+  private final Costs costs;
+  private int tokens;
+
+  Clients(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    chronicle = cluster.chronicle;
+    costs = cluster.costs;
+  }
+
+  Request write(String gateway, List<Shard> shards, UnaryOperator<Write> kind) {
+    String name = "w" + requests.size();
+    Request request =
+        Request.of(name, cluster.layout(), shards)
+            .with(write -> kind.apply(write.withIdempotencyKey(name)));
+    requests.add(request);
+    send(gateway, request);
+    return request;
+  }
+
+  CompletableFuture<Long> send(String gateway, Request request) {
+    CompletableFuture<Long> answer = cluster.gateway(gateway).committer().commit(request.write());
+    request.tries().add(answer);
+    answer.thenAccept(
+        version -> {
+          cluster.simulator.note(request.name() + " is acknowledged by " + gateway);
+          chronicle.count("acknowledged");
+          chronicle
+              .acknowledged(request.name(), version)
+              .ifPresent(written -> acknowledged.add(new Acknowledged(request.name(), written)));
+        });
+    return answer;
+  }
+
+  /** Gives the catalog that it began from, if that history has made the change. */
+  CompletableFuture<Catalog> amend(String gateway, Change change) {
+    LedgerClient ledger = cluster.gateway(gateway).ledger();
+    return ledger
+        .snapshot()
+        .thenCompose(
+            catalog ->
+                ledger
+                    .submit(
+                        new Command.Amend(
+                            new WriteId(catalog.version(), cluster.simulator.random.nextLong(), 0),
+                            change))
+                    .thenApply(
+                        outcome -> {
+                          if (outcome instanceof Outcome.Refused refused) {
+                            throw new HindsightException(
+                                ErrorCode.NOT_READY, refused.reason() + ": " + refused.message());
+                          }
+                          return catalog;
+                        }));
+  }
+
+  void issue(String gateway, boolean root) {
+    String name = "token" + tokens++;
+    amend(gateway, root ? RootHashes.issuing(name) : new Change.Setting(name, "good"))
+        .thenAccept(catalog -> issued.add(new Token(name, root, catalog.history().name())));
+  }
+
+  void revoke(String gateway, Token token) {
+    amend(
+            gateway,
+            token.root ? RootHashes.revoking(token.name) : new Change.Setting(token.name, ""))
+        .thenAccept(
+            catalog -> {
+              if (catalog.history().name() == token.history) {
+                chronicle.count("revoked");
+                revoked.add(token);
+              }
+            });
+  }
+
+  /** Takes a snapshot, which must hold all that was told to anybody before. */
+  CompletableFuture<Catalog> snapshot(String gateway) {
+    int writes = acknowledged.size();
+    int revocations = revoked.size();
+    List<Catalog> seen = List.copyOf(seenByEra.values());
+    return cluster
+        .gateway(gateway)
+        .ledger()
+        .snapshot()
+        .thenApply(
+            catalog -> {
+              long era = catalog.history().era();
+              seenByEra.merge(
+                  era, catalog, (one, other) -> one.version() > other.version() ? one : other);
+              if (!costs.mayAnswerLate()
+                  || chronicle.branches.keySet().stream().allMatch(other -> other <= era)) {
+                seen.forEach(earlier -> checkFollows(catalog, earlier));
+                acknowledged.subList(0, writes).forEach(write -> checkHolds(catalog, write));
+                revoked.subList(0, revocations).stream()
+                    .filter(token -> token.worksIn(catalog))
+                    .forEach(token -> chronicle.failed("the revoked " + token + " works again"));
+              }
+              return catalog;
+            });
+  }
+
+  private void checkFollows(Catalog catalog, Catalog earlier) {
+    History history = catalog.history();
+    boolean follows =
+        history.name() == earlier.history().name() || !costs.mayLeaveWritesBehind()
+            ? catalog.version() >= earlier.version()
+                && history.includes(earlier.history().era(), earlier.version())
+            : costs.mayHaveForked() || history.ancestry().covers(earlier.history().ancestry());
+    if (!follows) {
+      chronicle.failed(
+          "a read of version %d lacks version %d, which was seen"
+              .formatted(catalog.version(), earlier.version()));
+    }
+  }
+
+  private void checkHolds(Catalog catalog, Acknowledged write) {
+    Branch branch = chronicle.branches.get(catalog.history().era());
+    Written here = branch.writes.get(write.name);
+    if (here != null && here.version() <= catalog.version()) {
+      return;
+    }
+    boolean leftBehind =
+        costs.mayLeaveWritesBehind() && write.written.history() != catalog.history().name();
+    write
+        .written
+        .stores()
+        .forEach(
+            (name, birth) -> {
+              Store store = catalog.layout().store(name);
+              boolean served =
+                  store != null
+                      && birth.equals(branch.births.get(name))
+                      && !catalog.outages().covers(store.id());
+              boolean excused =
+                  !served
+                      || isAccountedFor(name, write.written)
+                      || costs.mayHaveForked()
+                      || costs.mayHaveTrusted(
+                          chronicle.keeperSets.get(name).stream().flatMap(List::stream));
+              if (!leftBehind || !excused) {
+                chronicle.failed(
+                    "a read of version %d lacks the acknowledged %s in store %s"
+                        .formatted(catalog.version(), write.name, name));
+              }
+            });
+  }
+
+  private boolean isAccountedFor(String store, Written written) {
+    return chronicle.wasDropped(store, written)
+        || salvaged.getOrDefault(store, List.of()).stream()
+            .anyMatch(log -> log.contains(written.position()));
+  }
+
+  /** Asks one replica, whose answer must be exactly its shard as of the catalog. */
+  CompletableFuture<?> read(String gateway, Catalog catalog, int shard, String node) {
+    return cluster
+        .simulator
+        .host(gateway)
+        .call(node, "fragment", 6_000, _ -> cluster.node(node).read(shard, catalog))
+        .thenAccept(
+            found -> {
+              chronicle.count("answered read");
+              List<ShardCommits.Link> due =
+                  chronicle.branches.get(catalog.history().era()).chain(shard, catalog.version());
+              if (!found.equals(due)
+                  || catalog.outages().covers(catalog.layout().shard(shard).store())) {
+                chronicle.failed(
+                    "%s answered for shard %d at version %d with %s, not %s"
+                        .formatted(node, shard, catalog.version(), found, due));
+              }
+            });
+  }
+
+  /** Asks every copy of every shard. It fails unless all answer. */
+  CompletableFuture<?> readAll(String gateway) {
+    return snapshot(gateway)
+        .thenCompose(
+            catalog ->
+                CompletableFuture.allOf(
+                    catalog.layout().shards().stream()
+                        .filter(shard -> !shard.retired())
+                        .flatMap(
+                            shard ->
+                                shard.nodes().stream()
+                                    .map(node -> read(gateway, catalog, shard.id(), node)))
+                        .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  /** For when all branches have met, and every fenced store has been salvaged. */
+  void checkOutcomes() {
+    Branch last = chronicle.newest();
+    for (Acknowledged write : acknowledged) {
+      write
+          .written
+          .stores()
+          .forEach(
+              (store, birth) -> {
+                if (!last.writes.containsKey(write.name)
+                    && !isAccountedFor(store, write.written)
+                    && (birth.equals(last.births.get(store)) || !isSetAside(write.written))) {
+                  chronicle.failed("the acknowledged " + write.name + " is lost in store " + store);
+                }
+              });
+    }
+    for (Request request : requests) {
+      if (request.isRefused()
+          && chronicle.branches.values().stream()
+              .anyMatch(branch -> branch.writes.containsKey(request.name()))) {
+        chronicle.failed(
+            request.name() + " was applied, and answered with " + request.failure().getMessage());
+      }
+    }
+  }
+
+  /** A store that the last history does not have cannot be fenced, but its log must stay. */
+  private boolean isSetAside(Written written) {
+    return cluster.nodes.keySet().stream()
+        .flatMap(node -> chronicle.inspect(node).stream())
+        .anyMatch(log -> log.lineage().contains(written.position()));
+  }
+}

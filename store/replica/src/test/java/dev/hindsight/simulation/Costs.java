@@ -1,0 +1,100 @@
+package dev.hindsight.simulation;
+
+import dev.hindsight.ledger.protocol.StartOrder;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** What has befallen a cluster, as far as the manual says that it may cost something. */
+final class Costs {
+  private final int minority;
+  private final Set<String> failedMembers = new HashSet<>();
+  private final Set<String> nodesThatLostData = new HashSet<>();
+  private boolean ledgerLost;
+  private boolean majorityIsEnough;
+  private boolean forced;
+  private boolean forked;
+  private boolean twoLedgers;
+  private boolean nodesExcused;
+  private boolean storeLost;
+
+  Costs(int members) {
+    minority = members / 2;
+  }
+
+  void memberLostData(String member) {
+    failedMembers.add(member);
+    weighMembers();
+  }
+
+  void memberCaughtUp(String member) {
+    failedMembers.remove(member);
+  }
+
+  void nodeLostData(String node) {
+    nodesThatLostData.add(node);
+  }
+
+  void storeLostData() {
+    storeLost = true;
+  }
+
+  void ordered(StartOrder order) {
+    majorityIsEnough = true;
+    nodesExcused |= !order.without().isEmpty();
+    weighMembers();
+  }
+
+  /** After an operator's order, one member that has lost data may speak for the ledger. */
+  private void weighMembers() {
+    if (failedMembers.size() > (majorityIsEnough ? 0 : minority)) {
+      ledgerLost = true;
+      forked |= forced;
+    }
+  }
+
+  void oldMembersRunOn() {
+    twoLedgers = true;
+    ledgerLost = true;
+  }
+
+  void founded(boolean byForce) {
+    forced |= byForce;
+  }
+
+  boolean isLedgerIntact() {
+    return !ledgerLost;
+  }
+
+  boolean isFenceNeedless() {
+    return !storeLost && !mayLeaveWritesBehind();
+  }
+
+  boolean wasForced() {
+    return forced;
+  }
+
+  /** Their stores are then waived or fenced. */
+  boolean mayLeaveWritesBehind() {
+    return forced && ledgerLost;
+  }
+
+  /** Whether a branch may answer without another's writes, until the two meet. */
+  boolean mayHaveForked() {
+    return forked || (forced && twoLedgers);
+  }
+
+  /** Whether an era that is over may still answer. */
+  boolean mayAnswerLate() {
+    return twoLedgers;
+  }
+
+  boolean hasLostData(String node) {
+    return nodesThatLostData.contains(node);
+  }
+
+  /** Whether a start without some nodes may have trusted a keeper that had lost data. */
+  boolean mayHaveTrusted(Stream<String> keepers) {
+    return nodesExcused && keepers.anyMatch(this::hasLostData);
+  }
+}

@@ -1,0 +1,127 @@
+package dev.hindsight.simulation;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.ledger.keeper.Standing;
+import dev.hindsight.replica.SimulatedNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Wipes disks and puts old ones back: any number of the members', and a minority of any shard's.
+ */
+final class DiskLosses {
+  private final SimulatedCluster cluster;
+  private final Simulator simulator;
+  private final List<Map<String, SimulatedRaft.Disk>> ledgerBackups = new ArrayList<>();
+  private final Map<String, SimulatedNode.Disk> nodeBackups = new HashMap<>();
+
+  /** The voters of each shard, in every layout that has been asked for. */
+  private final Set<List<String>> voterSets = new LinkedHashSet<>();
+
+  /** The nodes that have lost data, and not yet caught up. */
+  private final Set<String> failed = new TreeSet<>();
+
+  private boolean replaced;
+
+  DiskLosses(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    simulator = cluster.simulator;
+    ledgerBackups.add(cluster.emptyLedger());
+    admits(cluster.plan.layout());
+  }
+
+  /** Whether a layout keeps the failed nodes a minority. If so, later losses do too. */
+  boolean admits(Layout layout) {
+    List<List<String>> sets =
+        layout.shards().stream().filter(shard -> !shard.isDropped()).map(Shard::voters).toList();
+    boolean safe = sets.stream().allMatch(this::isMostlySound);
+    if (safe) {
+      voterSets.addAll(sets);
+    }
+    return safe;
+  }
+
+  private boolean isMostlySound(List<String> voters) {
+    return 2 * voters.stream().filter(failed::contains).count() < voters.size();
+  }
+
+  void backUp() {
+    simulator.note("backup " + ledgerBackups.size());
+    ledgerBackups.add(cluster.copyOfLedger());
+    String node = simulator.pick(cluster.plan.nodes());
+    nodeBackups.put(node, cluster.copyOf(node));
+  }
+
+  void loseNode() {
+    cluster.chronicle.branches.values().forEach(branch -> admits(branch.layout()));
+    failed.removeIf(this::hasCaughtUp);
+    String node = simulator.pick(cluster.plan.nodes());
+    if (failed.add(node) && !voterSets.stream().allMatch(this::isMostlySound)) {
+      failed.remove(node);
+      return;
+    }
+    int kind = simulator.random.nextInt(3);
+    simulator.note(List.of("wipe ", "damage ", "put back ").get(kind) + node);
+    cluster.chronicle.count("lost disk of a node");
+    cluster.putBack(
+        node,
+        switch (kind) {
+          case 0 -> new SimulatedNode.Disk();
+          case 1 -> cluster.node(node).disk().damaged(simulator.random);
+          default -> nodeBackups.getOrDefault(node, new SimulatedNode.Disk());
+        });
+  }
+
+  /** Nobody gives a node back what it had of another branch, or what it kept for a store before. */
+  private boolean hasCaughtUp(String node) {
+    Standing standing = cluster.node(node).notes().standing();
+    boolean hasKept =
+        cluster.chronicle.keeperSets.values().stream()
+            .flatMap(Set::stream)
+            .anyMatch(keepers -> keepers.contains(node));
+    return !cluster.costs.mayLeaveWritesBehind()
+        && cluster.operator.isCaughtUp(node)
+        && (!hasKept || standing == Standing.CURRENT || standing == Standing.RETIRED);
+  }
+
+  private Map<String, SimulatedRaft.Disk> anyBackup() {
+    int backup =
+        simulator.random.nextInt(3) == 0
+            ? 0
+            : Math.max(0, ledgerBackups.size() - 1 - simulator.random.nextInt(4));
+    simulator.note("take backup " + backup);
+    return ledgerBackups.get(backup);
+  }
+
+  void loseMembers() {
+    do {
+      String member = simulator.pick(cluster.members);
+      simulator.note("put back member " + member);
+      cluster.putBack(Map.of(member, anyBackup().get(member)));
+    } while (simulator.random.nextInt(3) == 0);
+  }
+
+  void loseLedger() {
+    simulator.note("put back the ledger");
+    cluster.chronicle.count("lost ledger");
+    cluster.putBack(anyBackup());
+  }
+
+  void replaceMembers() {
+    if (!replaced) {
+      replaced = true;
+      simulator.note("replace the members, while the old ones run on");
+      cluster.chronicle.count("two ledgers");
+      cluster.replaceMembers(
+          anyBackup(),
+          List.of(
+              simulator.pick(List.of(SimulatedCluster.GATEWAY, SimulatedCluster.STAGING_GATEWAY))));
+    }
+  }
+}

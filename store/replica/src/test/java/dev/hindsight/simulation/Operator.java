@@ -1,0 +1,226 @@
+package dev.hindsight.simulation;
+
+import static dev.hindsight.simulation.SimulatedCluster.OPERATOR;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Outages;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.Roster;
+import dev.hindsight.ledger.keeper.KeptOutlines;
+import dev.hindsight.ledger.keeper.Standing;
+import dev.hindsight.ledger.log.Lineage;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.MemberStatus;
+import dev.hindsight.ledger.protocol.StartOrder;
+import dev.hindsight.replica.SimulatedNode;
+import dev.hindsight.wire.Service;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+
+/** Gives the commands that an operator has, and follows what their refusals say. */
+final class Operator {
+  private static final long RECOVERY_MILLIS = 120_000;
+  private static final Pattern STORE = Pattern.compile("store ([A-Z]\\w*)");
+
+  private final SimulatedCluster cluster;
+  private final Simulator simulator;
+  private final Chronicle chronicle;
+
+  Operator(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    simulator = cluster.simulator;
+    chronicle = cluster.chronicle;
+  }
+
+  private CompletableFuture<byte[]> order(String member, StartOrder order) {
+    cluster.noteCaughtUpMembers();
+    cluster.costs.ordered(order);
+    return cluster
+        .host(OPERATOR)
+        .call(member, Service.LEDGER, order.encode(LedgerRequest.START.begin()).toBytes(), 60_000);
+  }
+
+  void override() {
+    simulator.note("override");
+    cluster.members.forEach(member -> order(member, StartOrder.UNFORCED));
+  }
+
+  /** Gives the refusal, or the empty string. */
+  CompletableFuture<String> force(Collection<String> waived, List<String> without, long history) {
+    StartOrder order = new StartOrder(List.copyOf(waived), without, history, List.of());
+    String member = cluster.statuses().stream().map(MemberStatus::name).findFirst().orElse("1");
+    return order(member, order)
+        .handle(
+            (_, failure) -> {
+              String refusal = failure == null ? "" : HindsightException.of(failure).getMessage();
+              simulator.note(order + " " + refusal);
+              return refusal;
+            });
+  }
+
+  /** Forces a start, and waives more or fewer stores as long as it is told to. */
+  CompletableFuture<String> insist(
+      Set<String> waived, List<String> without, long history, int tries) {
+    return force(waived, without, history)
+        .thenCompose(
+            refusal -> {
+              Set<String> next = new TreeSet<>(waived);
+              List<String> named =
+                  STORE.matcher(refusal).results().map(match -> match.group(1)).toList();
+              if (refusal.contains("to be heard") || refusal.contains("waive it too")) {
+                next.addAll(named);
+              } else if (refusal.contains("only a silent") || refusal.contains("there is no")) {
+                named.forEach(next::remove);
+              }
+              return next.equals(waived) || tries == 1
+                  ? CompletableFuture.completedFuture(refusal)
+                  : insist(next, without, history, tries - 1);
+            });
+  }
+
+  long anyHistory() {
+    return simulator.pick(
+        chronicle.branches.values().stream()
+            .map(branch -> branch.outline().ancestry().name())
+            .distinct()
+            .toList());
+  }
+
+  /** Looks at the logs that the running nodes have set aside for a store, and ends its fence. */
+  CompletableFuture<Boolean> salvage(Store store, boolean replace) {
+    List<Lineage> logs = new ArrayList<>();
+    cluster.nodes.forEach(
+        (name, node) ->
+            node.notes().fences().stream()
+                .filter(fence -> node.host().isUp() && fence.store().equals(store.name()))
+                .flatMap(
+                    fence ->
+                        KeptOutlines.behind(fence, cluster.copyOf(name).keeperFolder()).stream())
+                .forEach(log -> logs.add(log.lineage())));
+    cluster.clients.salvaged.computeIfAbsent(store.name(), _ -> new ArrayList<>()).addAll(logs);
+    WriteId id =
+        new WriteId(chronicle.newest().catalog().version(), simulator.random.nextLong(), 0);
+    return cluster
+        .gateway(OPERATOR)
+        .ledger()
+        .submit(new Command.Salvage(id, store.id(), logs, replace))
+        .thenCompose(
+            outcome ->
+                replace
+                        && outcome instanceof Outcome.Committed
+                        && store.equals(cluster.layout().store(store.name()))
+                    ? cluster
+                        .clients
+                        .write(
+                            OPERATOR,
+                            cluster.layout().shardsOf(store.id()),
+                            write -> write.emptying(store.mask()).withIdempotencyKey(""))
+                        .tries()
+                        .getFirst()
+                        .thenApply(_ -> true)
+                    : CompletableFuture.completedFuture(outcome instanceof Outcome.Committed));
+  }
+
+  List<Store> fenced() {
+    Outages outages = chronicle.newest().catalog().outages();
+    return Store.idsIn(outages.fenced() & ~outages.waived())
+        .mapToObj(cluster.layout()::store)
+        .toList();
+  }
+
+  /** Waits for a cluster without faults to serve. It helps only where a start was forced. */
+  void restoreService() {
+    long deadlineMillis = simulator.nowMillis() + RECOVERY_MILLIS;
+    String trouble = "";
+    for (int sound = 0; sound < 2; sound = trouble.isEmpty() ? sound + 1 : 0) {
+      if (simulator.nowMillis() > deadlineMillis && sound == 0) {
+        chronicle.failed("it does not recover: " + trouble);
+        return;
+      }
+      simulator.run(1_000);
+      if (cluster.costs.mayLeaveWritesBehind()
+          || (!cluster.costs.isLedgerIntact()
+              && cluster.statuses().stream().allMatch(MemberStatus::awaitsStores))) {
+        cluster.configureAllNodes();
+      }
+      if (cluster.costs.wasForced()) {
+        help();
+      }
+      trouble = trouble();
+    }
+  }
+
+  private void help() {
+    if (cluster.costs.mayLeaveWritesBehind()
+        && cluster.statuses().stream()
+            .allMatch(status -> status.state().contains("an operator") || status.awaitsStores())) {
+      chronicle.count("choice of a history");
+      cluster.await(insist(Set.of(), List.of(), anyHistory(), 8));
+    }
+    if (cluster.costs.mayHaveForked()) {
+      // A gateway refuses a history that has not skipped past all that it has seen.
+      SimulatedCluster.GATEWAYS.forEach(cluster::start);
+    }
+    fenced().forEach(store -> cluster.await(salvage(store, true)));
+  }
+
+  private String trouble() {
+    Branch branch = chronicle.newest();
+    if (!cluster.statuses().stream()
+        .allMatch(status -> status.serves() && status.era() == branch.outline().last().era())) {
+      return cluster.statuses().stream().map(MemberStatus::state).toList().toString();
+    }
+    if (!branch.keeping().handovers().isEmpty() || branch.catalog().outages().stores() != 0) {
+      return branch.keeping().toString();
+    }
+    for (String node : cluster.nodes.keySet()) {
+      if (!isCaughtUp(node)) {
+        return node
+            + " serves "
+            + Arrays.toString(cluster.node(node).serving())
+            + " with "
+            + cluster.node(node).notes();
+      }
+    }
+    for (String gateway : List.of(SimulatedCluster.GATEWAY, SimulatedCluster.STAGING_GATEWAY)) {
+      Request request =
+          cluster.clients.write(
+              gateway,
+              cluster.layout().shards().stream().filter(shard -> !shard.retired()).toList(),
+              write -> write);
+      CompletableFuture<Boolean> works =
+          request
+              .tries()
+              .getFirst()
+              .thenCompose(_ -> cluster.clients.readAll(gateway))
+              .thenApply(_ -> true);
+      if (cluster.await(works).isEmpty()) {
+        return "gateway " + gateway + " gets " + works;
+      }
+    }
+    return "";
+  }
+
+  /** Whether it serves its shards, and counts as a keeper if it is one. */
+  boolean isCaughtUp(String name) {
+    SimulatedNode node = cluster.node(name);
+    Catalog catalog = chronicle.newest().catalog();
+    return node.host().isUp()
+        && catalog.layout().shardsOn(name).stream()
+            .allMatch(shard -> shard.retired() || node.serves(shard.id(), catalog.history().name()))
+        && ((node.notes().standing() == Standing.CURRENT
+                && node.notes().promise() == catalog.history().era())
+            || Roster.of(catalog.layout(), 0).keepers().values().stream()
+                .noneMatch(keepers -> keepers.contains(name)));
+  }
+}

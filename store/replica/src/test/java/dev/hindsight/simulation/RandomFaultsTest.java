@@ -1,0 +1,73 @@
+package dev.hindsight.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** {@code -Dseeds=N} runs more {@link Storm}s, and {@code -DfirstSeed=N} others. */
+@ExtendWith(NoSurprises.class)
+class RandomFaultsTest {
+  private static final int USUAL_SEEDS = 40;
+  private static final List<String> EVENTS =
+      List.of(
+          "acknowledged",
+          "answered read",
+          "Commit",
+          "unstaged Commit",
+          "revoked",
+          "copy of a shard",
+          "failed sync",
+          "lost disk of a node",
+          "lost ledger",
+          "two ledgers",
+          "cold start",
+          "forced start",
+          "Rejoin",
+          "Fence",
+          "Salvage",
+          "HandedOver",
+          "AddVoter",
+          "DropNode",
+          "SplitShard",
+          "AddStore",
+          "DropStore",
+          "AddMirror");
+
+  @Test
+  void noOrderOfFaultsBreaksAPromise() {
+    long first = Long.getLong("firstSeed", 0);
+    int seeds = Integer.getInteger("seeds", USUAL_SEEDS);
+    Map<String, Integer> counts = new TreeMap<>();
+    for (long seed = first; seed < first + seeds; seed++) {
+      Storm storm = new Storm(seed);
+      String name = "seed " + seed;
+      assertEquals(
+          List.of(),
+          storm.run(),
+          () -> String.join("\n", storm.cluster.simulator.story()) + "\n" + name);
+      storm.cluster.chronicle.counts.forEach(
+          (event, count) -> counts.merge(event, count, Integer::sum));
+    }
+    for (String event : EVENTS) {
+      assertTrue(
+          counts.getOrDefault(event, 0) >= seeds / 30, "too little " + event + ": " + counts);
+    }
+    assertTrue(
+        Math.min(counts.get("acknowledged"), counts.get("answered read")) > 20 * (seeds - 1),
+        counts::toString);
+  }
+
+  @Test
+  void aSeedAlwaysTellsTheSameStory() {
+    Storm first = new Storm(1);
+    Storm second = new Storm(1);
+
+    assertEquals(first.run(), second.run());
+    assertEquals(first.cluster.simulator.story(), second.cluster.simulator.story());
+  }
+}
