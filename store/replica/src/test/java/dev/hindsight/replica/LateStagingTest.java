@@ -38,7 +38,7 @@ class LateStagingTest {
     Encoder change = new Encoder();
     ShardChange.NONE.encode(change);
     WritePart batch =
-        new WritePart(change.toBytes(), List.of(), List.of(SegmentFile.of(1, 1, file)), "");
+        new WritePart(change.toBytes(), List.of(), List.of(SegmentFile.of(1, 1, file)));
     WriteId id = new WriteId(0, 1, 1);
     CompletableFuture<byte[]> segment = new CompletableFuture<>();
     try (LocalNetworks networks = new LocalNetworks();
@@ -52,7 +52,7 @@ class LateStagingTest {
       disk.sync().join();
 
       Map<WriteId, WritePart> staged = new HashMap<>();
-      disk.readLog(entry -> entry.updateStaged(staged));
+      new ShardFolder(folder.resolve("a")).readLog(entry -> entry.updateStaged(staged));
       assertEquals(Map.of(), staged);
     }
   }

@@ -15,6 +15,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
+import dev.hindsight.writer.CopyHolders;
 import dev.hindsight.writer.Write;
 import dev.hindsight.writer.Writer;
 import java.io.IOException;
@@ -47,15 +48,20 @@ final class LocalCluster implements AutoCloseable {
 
   /** Store left has shards 0 and 1, store right has shard 2, and every node holds them all. */
   LocalCluster(Path folder) {
+    this(folder, CopyHolders.NONE);
+  }
+
+  /** Small writes are staged only for the stores that may not be copied. */
+  LocalCluster(Path folder, CopyHolders copies) {
     this.folder = folder;
     ledger =
         new MemoryLedger(
             Layout.EMPTY
                 .with(new LayoutChange.AddStore("left", List.of(VOTERS, VOTERS)))
                 .with(new LayoutChange.AddStore("right", List.of(VOTERS))));
-    writer = new Writer(networks.start("gateway"), ledger, folder.resolve("gateway"));
+    writer = new Writer(networks.start("gateway"), ledger, copies, folder.resolve("gateway"));
     VOTERS.forEach(this::start);
-    VOTERS.forEach(node -> await(() -> server(node).ready()));
+    VOTERS.forEach(node -> await(() -> serves(node)));
   }
 
   static List<Quad> quads(Term graph, int from, int to) {
@@ -83,8 +89,14 @@ final class LocalCluster implements AutoCloseable {
     return servers.get(node);
   }
 
+  /** Its keeper is sent no log, so the node as a whole is never ready. */
+  boolean serves(String node) {
+    return server(node).serving().length == ledger.latest().layout().shardsOn(node).size();
+  }
+
   void start(String node) {
-    servers.put(node, ReplicaServer.start(folderOf(node), networks.start(node), ledger));
+    servers.put(node, ReplicaServer.start(folderOf(node), networks.start(node), ledger, List.of()));
+    ledger.recipients.put(node, server(node));
   }
 
   void stop(String node) {
@@ -94,20 +106,27 @@ final class LocalCluster implements AutoCloseable {
 
   /** Everything that a node holds at the newest version, once it answers. */
   Set<Quad> content(String node) {
-    Catalog catalog = ledger.latest();
+    return content(server(node), node, ledger.latest());
+  }
+
+  static Set<Quad> content(ReplicaServer server, String node, Catalog catalog) {
     Set<Quad> quads = new HashSet<>();
     for (Shard shard : catalog.layout().shardsOn(node)) {
       if (!shard.retired()) {
-        await(() -> read(node, catalog, shard, quads));
+        await(() -> read(server, catalog, shard, quads));
       }
     }
     return quads;
   }
 
-  private boolean read(String node, Catalog catalog, Shard shard, Set<Quad> into) {
+  private static boolean read(ReplicaServer server, Catalog catalog, Shard shard, Set<Quad> into) {
     try (ShardView view =
         Fiber.await(
-            server(node).open(shard.id(), catalog.version(), catalog.lastCommit(shard.id())))) {
+            server.open(
+                shard.id(),
+                catalog.history().name(),
+                catalog.version(),
+                catalog.lastCommit(shard.id())))) {
       ShardView.Cursor cursor = view.cursor();
       cursor.seekQuads(ShardView.ANY, ShardView.ANY, ShardView.ANY, null);
       long count = cursor.skipAll();

@@ -2,28 +2,32 @@ package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.CommitListener;
-import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.ShardCommits.Link;
+import dev.hindsight.ledger.keeper.Delivery;
+import dev.hindsight.ledger.keeper.Replicas;
 import dev.hindsight.ledger.state.LedgerState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The ledger's real state machine, without Raft. It answers at once, and remembers every commit.
+ * The ledger's real state machine, without Raft or keepers. It answers at once, and remembers every
+ * commit.
  */
 final class MemoryLedger implements LedgerClient {
   /** The ids of the commits that were offered while it had no leader. */
@@ -32,7 +36,16 @@ final class MemoryLedger implements LedgerClient {
   /** So many more commits find no leader. */
   final AtomicInteger leaderlessOffers = new AtomicInteger();
 
+  /** Every store holds the commits up to this version, and passes no barrier that is past it. */
+  volatile long heldVersion = Long.MAX_VALUE;
+
+  final AtomicInteger barriers = new AtomicInteger();
+
+  /** By node. */
+  final Map<String, Replicas> recipients = new ConcurrentHashMap<>();
+
   private final LedgerState state;
+  private long index;
   private final Map<Integer, List<Link>> chains = new HashMap<>();
   private CompletableFuture<Layout> nextLayout = new CompletableFuture<>();
 
@@ -62,14 +75,30 @@ final class MemoryLedger implements LedgerClient {
       return CompletableFuture.failedFuture(
           new HindsightException(ErrorCode.LEDGER_UNREACHABLE, "nobody leads the ledger"));
     }
-    Outcome outcome = state.execute(command);
+    if (command instanceof Command.Barrier
+        && barriers.incrementAndGet() > 0
+        && latest().version() > heldVersion) {
+      return CompletableFuture.completedFuture(new Outcome.Unheld("its keepers are behind"));
+    }
+    Outcome outcome = state.execute(command, ++index);
     if (command instanceof Command.Commit commit && outcome instanceof Outcome.Committed done) {
       for (int i = 0; i < done.previous().size(); i++) {
-        chains
-            .computeIfAbsent(commit.record().shards()[i], _ -> new ArrayList<>())
-            .add(new Link(done.version(), done.previous().get(i), commit.record().id()));
+        int shard = commit.record().shards()[i];
+        Link link = new Link(done.version(), done.previous().get(i), commit.record().id());
+        chains.computeIfAbsent(shard, _ -> new ArrayList<>()).add(link);
+        deliver(new Delivery.Item(shard, link, commit.record().carried()));
       }
     }
+    state
+        .keeping()
+        .candidates()
+        .keySet()
+        .forEach(node -> state.execute(new Command.CaughtUp(node), ++index));
+    state
+        .keeping()
+        .handovers()
+        .forEach(
+            (store, open) -> state.execute(new Command.HandedOver(store, open.index()), ++index));
     if (command instanceof Command.Amend) {
       nextLayout.complete(latest().layout());
       nextLayout = new CompletableFuture<>();
@@ -77,10 +106,31 @@ final class MemoryLedger implements LedgerClient {
     return CompletableFuture.completedFuture(outcome);
   }
 
+  private void deliver(Delivery.Item item) {
+    Shard shard = latest().layout().shard(item.shard());
+    recipients.forEach(
+        (node, replicas) -> {
+          if (item.link().version() <= heldVersion || shard.isMirror(node)) {
+            CompletableFuture.runAsync(
+                () -> replicas.deliver(new Delivery(0, true, List.of(item))));
+          }
+        });
+  }
+
   @Override
   public synchronized CompletableFuture<ShardCommits> commits(
       int shard, long after, long epoch, long waitMillis) {
-    return CompletableFuture.completedFuture(state.commits(shard, after));
+    ShardCommits all = state.commits(shard, after);
+    return CompletableFuture.completedFuture(
+        new ShardCommits(
+            all.links(),
+            all.lastCommit(),
+            all.truncatedThrough(),
+            all.layoutEpoch(),
+            all.floor(),
+            Math.min(heldVersion, latest().version()),
+            all.history(),
+            all.carried()));
   }
 
   @Override
@@ -89,11 +139,6 @@ final class MemoryLedger implements LedgerClient {
     return layout.epoch() > knownEpoch
         ? CompletableFuture.completedFuture(layout)
         : nextLayout.copy().completeOnTimeout(layout, waitMillis, TimeUnit.MILLISECONDS);
-  }
-
-  @Override
-  public synchronized CompletableFuture<Dossier> dossier(Dossier.Request request) {
-    return CompletableFuture.completedFuture(state.dossier(request).get());
   }
 
   @Override

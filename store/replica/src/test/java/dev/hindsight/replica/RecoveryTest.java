@@ -189,8 +189,7 @@ class RecoveryTest {
     await(
         () ->
             Stream.of(cluster.folderOf("a").toFile().list())
-                .allMatch(
-                    List.of("layout", "dossier", "homes", "proofs", "keys", "pulse")::contains));
+                .allMatch(List.of("keeper", "pulse")::contains));
   }
 
   @Test

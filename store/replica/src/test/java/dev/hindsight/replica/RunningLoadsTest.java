@@ -66,7 +66,7 @@ class RunningLoadsTest {
       cluster.stop(node);
       Folders.delete(cluster.folderOf(node));
       cluster.start(node);
-      await(() -> cluster.server(node).ready());
+      await(() -> cluster.serves(node));
     }
 
     VOTERS.forEach(this::assertHasTheFile);

@@ -132,11 +132,10 @@ class WritesThroughFaultsTest {
   void whatADeadGatewayStagedMakesRoomForOtherWrites() {
     Fiber.await(cluster.ledger.amend(new Change.Setting("any", "set")));
     Network dead = cluster.networks.start("dead");
-    WritePart large = new WritePart(new byte[2 << 20], List.of(), List.of(), "");
+    WritePart large = new WritePart(new byte[2 << 20], List.of(), List.of());
     long version = cluster.ledger.latest().version();
     for (int i = 0; i < 8; i++) {
-      byte[] stage =
-          new ReplicaRequest.Stage(new WriteId(version, 7, i), large, 0, false).encode(SHARD);
+      byte[] stage = new ReplicaRequest.Stage(0, new WriteId(version, 7, i), large).encode(SHARD);
       VOTERS.forEach(node -> Fiber.await(dead.call(node, Service.REPLICA, stage, 60_000)));
     }
     Fiber.sleepNanos(TimeUnit.SECONDS.toNanos(6));

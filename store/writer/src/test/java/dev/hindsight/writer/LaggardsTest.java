@@ -2,18 +2,21 @@ package dev.hindsight.writer;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.util.stream.IntStream;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Shard;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LaggardsTest {
   @Test
-  void patienceFollowsTheUsualTimeAndNotOneStall() {
+  void aVoterThatWasLateIsAskedLast() {
+    Shard shard =
+        Layout.EMPTY.with(new LayoutChange.AddStore("s", List.of(List.of("a", "b", "c")))).shard(0);
     Laggards laggards = new Laggards();
-    IntStream.range(0, 200).forEach(_ -> laggards.staged(1));
-    laggards.staged(60_000);
-    assertEquals(7, laggards.patienceMillis());
+    laggards.note("b");
+    laggards.note("a");
 
-    IntStream.range(0, 200).forEach(_ -> laggards.staged(10));
-    assertEquals(34, laggards.patienceMillis());
+    assertEquals(List.of("c", "b", "a"), laggards.order(shard));
   }
 }

@@ -45,10 +45,9 @@ class StagingTest {
     new Staging(
             network,
             Timers.SYSTEM,
-            new Laggards(),
             new SplitWrite(catalog, write),
             new WriteId(0, 1, 1),
-            new Majorities.Limits(0, answerMillis, false))
+            new Majorities.Limits(0, answerMillis))
         .start();
 
     assertEquals(List.of(answerMillis), network.timeoutsMillis());
