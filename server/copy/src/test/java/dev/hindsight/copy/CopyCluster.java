@@ -148,11 +148,11 @@ final class CopyCluster implements AutoCloseable {
               ReplicaServer.start(
                   folder.resolve(store), network, keep(RemoteLedger.connect(network, HUB)), HUB));
       ShardViews views =
-          (shard, version, last) ->
+          (shard, history, version, last) ->
               refusing.contains(store)
                   ? CompletableFuture.failedFuture(
                       new HindsightException(ErrorCode.NOT_READY, "down"))
-                  : replica.open(shard, version, last);
+                  : replica.open(shard, history, version, last);
       keep(ExtractService.start(network, views, folder.resolve(store + "-extracts")));
     }
     // The ledger serves once it has heard the stores.

@@ -67,7 +67,9 @@ class LostLedgerTest {
       Folders.delete(local.process("ledger-1").folder().resolve("ledger"));
       local.names().forEach(node -> cluster.command("start", node));
 
-      cluster.command("ledger-rebuild");
+      failsWith("store a to be heard", "cluster", "ledger-rebuild", "--wait=5s", "--dir", local.folder());
+      cluster.command("ledger-rebuild", "--waive=a");
+      cluster.command("salvage", "a");
 
       cluster.command("up");
       succeeds("update", url, "INSERT DATA { <urn:s> <urn:p> 'new' . <urn:t> <urn:p> 'new' }");

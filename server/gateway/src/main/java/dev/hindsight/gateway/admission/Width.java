@@ -19,8 +19,11 @@ final class Width {
 
   private static final long FLOODED_BRISK_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
+  private static final int ENDS_PER_NARROWING = 2;
+
   private final int most;
   private int current;
+  private long unstretched;
   private long behindNanos;
   private long lastLateNanos;
   private long dueNanos;
@@ -81,9 +84,12 @@ final class Width {
     return 2 * running > current && ranNanos <= BRISK_NANOS && lateNanos(now) == 0;
   }
 
-  /** Past its usual most, it narrows again unless it is to stretch. */
+  /**
+   * Past its usual most, it narrows again unless it is to stretch. It does so gently, since all in
+   * hand turn slow together.
+   */
   void finished(boolean heldUp, boolean stretch) {
-    if (heldUp || (current > most && !stretch)) {
+    if (heldUp || (current > most && !stretch && ++unstretched % ENDS_PER_NARROWING == 0)) {
       current = Math.max(Math.min(LEAST, most), current - 1);
     } else if (current < most || stretch) {
       current++;
