@@ -1,4 +1,7 @@
 package dev.hindsight.conformance;
+
+import dev.hindsight.catalog.LayoutChange;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 import static dev.hindsight.conformance.Shell.failsWith;

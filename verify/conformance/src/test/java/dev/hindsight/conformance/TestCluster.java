@@ -1,5 +1,7 @@
 package dev.hindsight.conformance;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import dev.hindsight.cli.Main;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.node.config.ClusterConfig;

@@ -22,8 +22,6 @@ import dev.hindsight.core.Term;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.protocol.MemberStatus;
-import dev.hindsight.replica.LedgerRebuild;
-import dev.hindsight.replica.NewestLayout;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import java.io.IOException;

@@ -36,7 +36,6 @@ import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.client.LedgerAdmin;
-import dev.hindsight.replica.LedgerRebuild;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
@@ -459,9 +458,9 @@ class LostHistoryTest {
               SmallCluster.LAYOUT.store(0).graph());
       Encoder change = new Encoder();
       ShardChange.of(List.of(), List.of(), List.of(quad)).encode(change);
-      WritePart half = new WritePart(change.toBytes(), List.of(), List.of(), "").sharedBy(0b11);
+      WritePart half = new WritePart(change.toBytes(), List.of(), List.of());
       byte[] stage =
-          new ReplicaRequest.Stage(new WriteId(catalog(cluster).version(), 1, 1), half, 0, false)
+          new ReplicaRequest.Stage(0, new WriteId(catalog(cluster).version(), 1, 1), half)
               .encode(SmallCluster.LAYOUT.shardFor(0, quad.subject().hash()).id());
       Network writer = cluster.networks.start("writer");
       SmallCluster.await(
@@ -622,7 +621,7 @@ class LostHistoryTest {
                     List.of(
                         new ShardBatch(
                             shard.id(),
-                            new WritePart(change.toBytes(), List.of(), List.of(), "")))));
+                            new WritePart(change.toBytes(), List.of(), List.of())))));
     return ledger.submit(new Command.Commit(record, layout.epoch(), List.of(), null, "")).join();
   }
 

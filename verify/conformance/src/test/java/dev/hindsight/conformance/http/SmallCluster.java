@@ -28,7 +28,6 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Network;
-import dev.hindsight.writer.LeaderCourier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
