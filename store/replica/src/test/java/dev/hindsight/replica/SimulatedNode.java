@@ -105,9 +105,7 @@ public final class SimulatedNode implements Replicas {
       return platters.getOrDefault(shard, new Platter()).lastCommit();
     }
 
-    public int stagedBatches(int shard) {
-      return platters.get(shard).staged().size();
-    }
+    
   }
 
   private final World world;
@@ -310,7 +308,12 @@ public final class SimulatedNode implements Replicas {
         .forEach(shard -> shard.disk.compact());
   }
 
-  private Replica replicaOf(int shard) {
+  public int stagedBatches(int shard) {
+compact();
+return platters().get(shard).staged().size();
+}
+
+private Replica replicaOf(int shard) {
     return shards.containsKey(shard) && host.isUp() ? shards.get(shard).replica : null;
   }
 

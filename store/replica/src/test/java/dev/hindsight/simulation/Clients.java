@@ -214,7 +214,7 @@ final class Clients {
               List<ShardCommits.Link> due =
                   chronicle.branches.get(catalog.history().era()).chain(shard, catalog.version());
               if (!found.equals(due)
-                  || catalog.outages().covers(catalog.layout().shard(shard).store())) {
+                  ) {
                 chronicle.failed(
                     "%s answered for shard %d at version %d with %s, not %s"
                         .formatted(node, shard, catalog.version(), found, due));

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** {@code -Dseeds=N} runs more {@link Storm}s, and {@code -DfirstSeed=N} others. */
+/** {@code -Dseeds=N} runs more {@link Storm}s, and {@code -Dseed=N} others. */
 @ExtendWith(NoSurprises.class)
 class RandomFaultsTest {
   private static final int USUAL_SEEDS = 40;
@@ -40,7 +40,7 @@ class RandomFaultsTest {
 
   @Test
   void noOrderOfFaultsBreaksAPromise() {
-    long first = Long.getLong("firstSeed", 0);
+    long first = Long.getLong("seed", 0);
     int seeds = Integer.getInteger("seeds", USUAL_SEEDS);
     Map<String, Integer> counts = new TreeMap<>();
     for (long seed = first; seed < first + seeds; seed++) {

@@ -1,0 +1,460 @@
+package dev.hindsight.simulation;
+
+import dev.hindsight.ledger.start.ColdStart;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.catalog.LayoutChange;
+import java.util.List;
+import dev.hindsight.ledger.protocol.LogOwner;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.hindsight.core.Quad;
+import dev.hindsight.ledger.keeper.Report;
+import dev.hindsight.replica.SimulatedNode;
+import dev.hindsight.ledger.keeper.Standing;
+import dev.hindsight.ledger.keeper.Survey;
+import dev.hindsight.core.Term;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.hindsight.writer.Write;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+/** Starts below the quorum, and the meeting of their branches. */
+class ForcedStartScenesTest extends Scene {
+  /** Of two stores, only A holds what happens. Then the ledger is lost, and goes on from B. */
+  private void leaveBehind(Runnable lost) {
+    starve("b");
+    lost.run();
+    kill("a");
+    loseLedger();
+    waive("A");
+  }
+
+  private void salvage(String store, boolean replace) {
+    assertEquals(Optional.of(true), cluster.await(cluster.operator.salvage(store(store), replace)));
+  }
+
+  @Test
+  void onlyTheSilentAreWaivedAndAllOfThemButNeverAllStores() {
+    begin("a b c d");
+    kill("ab");
+
+    assertContains("not every store", force("ABCD", ""));
+    assertContains("store C answers", force("ABC", ""));
+    assertContains("store A to be heard", force("B", ""));
+  }
+
+  @Test
+  void oneStoreOfThreeGoesOnAloneAndTheOthersRejoinUnfenced() {
+    begin("a b c");
+    starve("a");
+    write("BC");
+    kill("bc");
+    waive("BC");
+
+    write("A");
+    assertEquals(ErrorCode.WRITE_NOT_APPLIED, answered(send(GATEWAY, "AB")).failure().code());
+    start("bc");
+    assertFenced("");
+  }
+
+  @Test
+  void whileAStoreIsWaivedNoGraphGetsAHome() {
+    begin("a b");
+    kill("b");
+    waive("B");
+    Term graph = Term.iri("urn:new");
+    Request request = cluster.clients.write(GATEWAY, cluster.layout().shardsOf(0), write -> Write.of(List.of(), List.of(), write.inserts().stream().map(quad -> new Quad(quad.subject(), quad.predicate(), quad.object(), graph)).toList()));
+
+    assertContains("store B", answered(request).failure().getMessage());
+  }
+
+  @Test
+  void aMinorityOfKeepersIsNotHeardWhoeverIsExcused() {
+    begin("abc d");
+    starve("cd");
+    write("A");
+    kill("ab");
+    loseLedger();
+
+    assertContains("store A to be heard", force("", "ab"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"G, A", "G, AB", "S, A", "S, AB"})
+  void aStoreWithAWriteThatWasLeftBehindIsFencedThoughItNeverHeardThatItSettled(String gateway, String stores) {
+    begin("a b");
+    leaveBehind(() -> {
+      Request request = send(gateway, stores);
+      simulator.lose = message -> shipsTo(isExecuted(request) ? "ab" : "b", message);
+      simulator.run(200);
+    });
+    start("a");
+
+    assertFenced("A");
+    assertFalse(answers(GATEWAY, 0, "a"));
+    assertTrue(answered(send(GATEWAY, "A")).isRefused());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevocationThatWasLeftBehindHoldsAndIsSetAsideButFencesNobody(boolean root) {
+    begin("a b");
+    Clients.Token token = issueToken(root);
+    simulator.run(100);
+    leaveBehind(() -> revoke(token));
+    start("a");
+
+    assertFenced("");
+    assertEquals(2, cluster.chronicle.inspect("a").size());
+  }
+
+  @Test
+  void aStoreIsNotFencedForItsMirrorOnAnother() {
+    begin("a b");
+    amend(new LayoutChange.AddMirror("B", "A"));
+    simulator.run(3_000);
+    leaveBehind(() -> answered(send(GATEWAY, "B")));
+    write("B");
+    start("a");
+
+    assertFenced("");
+  }
+
+  @Test
+  void aNodeWithSeveralStoresKeepsTheFencedLogAndServesTheOthers() {
+    begin("a b a");
+    starve("b");
+    write("A");
+    kill("a");
+    loseLedger();
+    waive("AC");
+    start("a");
+
+    assertFenced("A");
+    write("BC");
+    cutPower();
+    assertServes();
+    assertTrue(answers(GATEWAY, 2, "a"));
+    assertFalse(answers(GATEWAY, 0, "a"));
+  }
+
+  @Test
+  void aWriteToAnotherShardThanTheFirstFencesTheWholeStore() {
+    begin("a,c b");
+    starve("b");
+    assertTrue(answered(cluster.clients.write(GATEWAY, List.of(cluster.layout().shard(1)), write -> write)).isAcknowledged());
+    kill("ac");
+    loseLedger();
+    waive("A");
+    start("c");
+    simulator.run(5_000);
+
+    assertFalse(answers(GATEWAY, 1, "c"));
+    start("a");
+    assertFenced("A");
+    assertFalse(answers(GATEWAY, 1, "c"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"X", "Y"})
+  void aStoreThatWasAddedInALostBranchIsNotTakenForTheNextWithItsId(String next) {
+    begin("a b");
+    leaveBehind(() -> {
+      amend(new LayoutChange.AddStore("X", List.of(List.of("a"))));
+      write("X");
+    });
+    start("a");
+    assertFenced("");
+    amend(new LayoutChange.AddStore(next, List.of(List.of("a"))));
+
+    assertFenced(next.equals("X") ? "X" : "");
+  }
+
+  @Test
+  void aStoreThatWasDroppedInALostBranchStillHasItsData() {
+    begin("a b,c");
+    starve("bc");
+    amend(new LayoutChange.DropStore("B"));
+    simulator.run(10_000);
+    kill("a");
+    loseLedger();
+    waive("A");
+
+    assertTrue(answers(GATEWAY, 1, "b") && answers(GATEWAY, 2, "c"));
+  }
+
+  @Test
+  void aStoreThatMovedInALostBranchIsFenced() {
+    begin("a b");
+    amend(new LayoutChange.AddFollower(0, "p"));
+    write("B");
+    leaveBehind(() -> {
+      amend(new LayoutChange.AddVoter(0, "p"), new LayoutChange.DropNode(0, "a"));
+      awaitStanding("a", Standing.RETIRED);
+      write("A");
+      kill("p");
+    });
+    start("a");
+
+    assertFenced("A");
+  }
+
+  @Test
+  void aStagedBatchIsKeptWhileAStoreIsOutOfService() {
+    begin("a b");
+    leaveBehind(() -> attempt(STAGING, "AB"));
+    write("B");
+    simulator.run(100_000);
+
+    assertEquals(1, cluster.node("b").stagedBatches(1));
+  }
+
+  @Test
+  void aWaivedStoreRejoinsOnlyOnceItIsHeard() {
+    begin("acd b");
+    SimulatedNode.Disk old = cluster.copyOf("a");
+    starve("bd");
+    write("A");
+    kill("acd");
+    loseLedger();
+    waive("A");
+    cluster.putBack("a", old);
+    start("d");
+    simulator.run(10_000);
+
+    assertTrue(catalog().outages().covers(0));
+    start("c");
+    assertFenced("A");
+  }
+
+  @Test
+  void aStoreThatHasRejoinedRefusesTheOldLedger() {
+    begin("a b");
+    List<String> old = Plan.letters("123aG");
+    simulator.lose = message -> message.crosses(old);
+    cluster.replaceMembers(cluster.emptyLedger(), List.of(GATEWAY));
+    assertEquals("", force("A", ""));
+    assertServes();
+    simulator.lose = message -> message.touches(cluster.members) ? message.crosses(old) : shipsTo("a", message);
+    await(() -> cluster.chronicle.counts.containsKey("Rejoin"));
+
+    assertFalse(attempt(GATEWAY, "A").isAcknowledged());
+  }
+
+  @Test
+  void aReplicaDoesNotAnswerTheHistoryThatItHasLeft() {
+    begin("a b");
+    List<String> old = Plan.letters("123b");
+    simulator.lose = message -> message.crosses(old) && !message.touches(List.of(GATEWAY));
+    cluster.replaceMembers(cluster.emptyLedger(), List.of("b", GATEWAY));
+    assertEquals("", force("B", ""));
+    assertServes();
+    simulator.run(12_000);
+    write(OPERATOR, "A");
+
+    assertFalse(answers(GATEWAY, 0, "a"));
+  }
+
+  /** A forced start on A alone, of which the ledger and the two other stores then know nothing. */
+  private long fork() {
+    begin("a b c");
+    kill("bc");
+    waive("BC");
+    long forced = catalog().history().name();
+    write("A");
+    revoke(issueToken(false));
+    kill("a");
+    wipe("pqr");
+    start("bc");
+    loseLedger();
+    assertServes();
+    write("B");
+    return forced;
+  }
+
+  @Test
+  void aLedgerThatHasRunOnInAReplacedHistoryStopsWhenItMeetsTheOther() {
+    fork();
+    start("a");
+    await(() -> !serves());
+
+    assertWaitsFor("an operator");
+  }
+
+  @Test
+  void aKeeperDoesNotGoBackToAReplacedHistoryEvenInALaterEra() {
+    long forced = fork();
+    LogOwner.keeper("b").call(cluster.host(OPERATOR), new Survey(ColdStart.eraAbove(forced, 1, simulator.random), null).encode(), 1_000, Report::decode);
+    await(() -> catalog().history().era() > forced);
+    start("a");
+    await(() -> !serves());
+
+    assertEquals(forced, cluster.node("a").notes().ancestry().name());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, B", "false, A"})
+  void theOperatorMayNameEitherHistoryAndMustWaiveWhatItFences(boolean takesForced, String loser) {
+    long forced = fork();
+    long history = takesForced ? forced : 0;
+    start("a");
+    await(() -> !serves());
+
+    assertContains("store " + loser + " holds writes", cluster.await(cluster.operator.force(List.of(), List.of(), history)).orElseThrow());
+    assertEquals(Optional.of(""), cluster.await(cluster.operator.force(List.of(loser), List.of(), history)));
+    assertServes();
+    assertFenced(loser);
+  }
+
+  @Test
+  void twoForcedStartsThatNeverHeardOfEachOtherNeedAnOperator() {
+    begin("a b");
+    kill("b");
+    waive("B");
+    write("A");
+    wipe("pqr");
+    start("b");
+    leaveBehind(() -> {});
+    write("B");
+    start("a");
+    loseLedger();
+
+    assertWaitsFor("several histories");
+  }
+
+  @Test
+  void aForcedStartPassesTheErasOfStoresThatItCannotHear() {
+    begin("a b c");
+    kill("a");
+    for (int start = 0; start < 3; start++) {
+      cutPower();
+      assertServes();
+    }
+    long unheard = catalog().history().era();
+    kill("bc");
+    wipe("pqr");
+    start("a");
+    loseLedger();
+    waive("BC");
+
+    assertTrue(catalog().history().era() > unheard);
+  }
+
+  @Test
+  void anExcusedNodeFencesItsStoreWhenItReturnsWithAWriteThatTheOthersLost() {
+    begin("abc");
+    SimulatedNode.Disk old = cluster.copyOf("a");
+    starve("c");
+    write("A");
+    kill("b");
+    cluster.putBack("a", old);
+    loseLedger();
+    starve("");
+    assertEquals("", force("", "b"));
+    assertServes();
+    write("A");
+    start("b");
+
+    assertFenced("A");
+  }
+
+  @Test
+  void aFencedMinorityOfKeepersMayBeReplacedInstead() {
+    begin("abc");
+    starve("bc");
+    attempt(GATEWAY, "A");
+    kill("a");
+    loseLedger();
+    starve("");
+    assertEquals("", force("", "a"));
+    assertServes();
+    write("A");
+    start("a");
+    assertFenced("A");
+    wipe("a");
+
+    assertFenced("");
+  }
+
+  @Test
+  void aStoreThatHasLostAllItsDisksRejoinsFenced() {
+    begin("a b");
+    kill("a");
+    waive("A");
+    cluster.costs.storeLostData();
+    wipe("a");
+
+    assertFenced("A");
+  }
+
+  @Test
+  void aFenceOutlivesASalvageThatIsItselfLeftBehind() {
+    begin("a b");
+    leaveBehind(() -> write("A"));
+    start("a");
+    assertFenced("A");
+    starve("a");
+    cluster.operator.salvage(store("A"), true);
+    simulator.run(2_000);
+    kill("b");
+    loseLedger();
+    waive("B");
+
+    assertTrue(catalog().outages().covers(0));
+  }
+
+  @Test
+  void aSalvagedStoreIsNotServedBeforeItsLoad() {
+    begin("a b");
+    leaveBehind(() -> write("A"));
+    start("a");
+    assertFenced("A");
+    cluster.operator.salvage(store("A"), true);
+    await(() -> cluster.layout().shard(0).retired());
+    kill(OPERATOR);
+    simulator.run(5_000);
+
+    assertTrue(answered(send(GATEWAY, "A")).isRefused());
+    assertFenced("A");
+  }
+
+  /** The old log's tail takes the very versions that a later era gave to other writes. */
+  private void giveVersionsTwice(String store) {
+    starve("abc");
+    attempt(GATEWAY, store);
+    attempt(GATEWAY, store);
+    Map<String, SimulatedRaft.Disk> withTail = cluster.copyOfLedger();
+    loseLedger();
+    starve("b");
+    assertServes();
+    assertTrue(isExecuted(answered(send(GATEWAY, store))));
+    simulator.run(3_000);
+    kill("ac");
+    putBack(withTail);
+    waive("AC");
+    start("ac");
+  }
+
+  @Test
+  void aMirrorGivesUpACommitWhoseVersionTheForcedStartGaveToAnother() {
+    begin("a b c");
+    amend(new LayoutChange.AddMirror("B", "A"));
+    simulator.run(3_000);
+    giveVersionsTwice("B");
+
+    assertFenced("");
+  }
+
+  @Test
+  void soDoesAStoreWhoseFenceEndsWithoutALoad() {
+    begin("a b c");
+    giveVersionsTwice("A");
+    assertFenced("A");
+
+    salvage("A", false);
+  }
+}
