@@ -154,13 +154,15 @@ final class HostedShard {
     if (holdsLegacyDroppedCommit()) {
       folders.setAside(shard);
     }
-    if (folders.isLeftBehind(shard, known, history)) {
+    long shared = lastSharedCommit(history);
+    if (folders.isLeftBehind(shard, known, history)
+        || (shared < Long.MAX_VALUE && shared < folders.lastCommit(shard))) {
       // A layout does not say which history it is of.
       Catalog catalog = unlessStopped(world.ledger().snapshot());
       if (catalog.history().name() != history.name() || catalog.layout().epoch() != known.epoch()) {
         throw new HindsightException(ErrorCode.NOT_READY, "the layout has changed");
       }
-      folders.rewind(shard, known, history);
+      folders.rewind(shard, known, history, shared);
     }
     Provenance found = folders.of(shard).provenance();
     if (found != null && found.mirror() && !wanted.mirror()) {
@@ -169,6 +171,18 @@ final class HostedShard {
     if (!wanted.equals(found)) {
       folders.of(shard).note(wanted);
     }
+  }
+
+  /** Past all, unless the folder is of another history. */
+  private long lastSharedCommit(History history) {
+    ShardFolder folder = folders.of(shard);
+    Provenance found = folder.provenance();
+    if (found == null || found.history() == history.name()) {
+      return Long.MAX_VALUE;
+    }
+    return unlessStopped(
+        new CommonPast(world.ledger(), shard, history, folder.flushedVersion(), found.mirror())
+            .end(folder.links()));
   }
 
   /** An earlier release's folder may end in a commit that its ledger went on without. */

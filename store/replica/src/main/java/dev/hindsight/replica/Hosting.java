@@ -1,5 +1,6 @@
 package dev.hindsight.replica;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Catalog;
@@ -237,7 +238,7 @@ final class Hosting implements AutoCloseable {
         || folders.isLeftBehind(id, catalog.layout(), catalog.history())
         || folders.lastCommit(id) > catalog.lastCommit(id)) {
       unlessClosed(() -> folders.setAside(id));
-    } else if (shard.isDropped() || isHeld(shard, catalog)) {
+    } else if (isHeld(shard, catalog)) {
       LOG.info("deleting shard {}, which this node no longer holds", id);
       unlessClosed(() -> folders.delete(id));
     }
@@ -247,6 +248,12 @@ final class Hosting implements AutoCloseable {
    * Whether the shard's store holds all that led to a catalog, so that no forced start undoes it.
    */
   private boolean isHeld(Shard shard, Catalog catalog) {
+    if (shard.isDropped()) {
+      // Its other keepers may be gone for good, so only this node's is waited for.
+      return !requireNonNull(keeper.notes())
+          .keeps()
+          .contains(catalog.layout().store(shard.store()));
+    }
     try {
       Fiber.await(world.barriers().pass(shard.store()));
       Catalog after = Fiber.await(world.ledger().snapshot());

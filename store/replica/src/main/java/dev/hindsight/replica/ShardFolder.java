@@ -3,13 +3,13 @@ package dev.hindsight.replica;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.SealedFile;
+import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.storage.ShardStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -51,18 +51,23 @@ record ShardFolder(Path path) {
 
   /** The last of which it has a readable trace. */
   long lastCommit() {
-    AtomicLong last = new AtomicLong(flushedVersion());
+    return links().stream().map(ShardCommits.Link::version).reduce(flushedVersion(), Math::max);
+  }
+
+  /** Of the commits that can be read in its log, oldest first. */
+  List<ShardCommits.Link> links() {
+    List<ShardCommits.Link> links = new ArrayList<>();
     try {
       readLog(
           entry -> {
             if (entry instanceof LogEntry.Applied(Commit commit)) {
-              last.accumulateAndGet(commit.link().version(), Math::max);
+              links.add(commit.link());
             }
           });
     } catch (IOException | HindsightException unreadable) {
       LOG.warn("The log in {} cannot be read: {}", path, unreadable.getMessage());
     }
-    return last.get();
+    return links;
   }
 
   /**

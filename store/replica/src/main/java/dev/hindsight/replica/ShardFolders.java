@@ -10,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,17 +72,18 @@ final class ShardFolders {
    * Sets aside a folder that was left behind. If the commits that a history lacks are only in its
    * log, the next folder starts with the others, since every peer may have been left behind too.
    */
-  void rewind(int shard, Layout layout, History history) throws IOException {
+  void rewind(int shard, Layout layout, History history, long lastShared) throws IOException {
+    LongPredicate lost = version -> version > lastShared || history.skipped(version);
     ShardFolder old = of(shard);
     Folders.delete(rewound(shard));
-    if (!history.skipped(old.flushedVersion())
+    if (!lost.test(old.flushedVersion())
         && !Provenance.isOfAnotherShard(
             old.provenance(), shard, lastCommit(shard), layout, history)) {
       old.copyTo(
           rewound(shard),
           entry ->
               !(entry instanceof LogEntry.Applied(Commit commit)
-                  && history.skipped(commit.link().version())));
+                  && lost.test(commit.link().version())));
     }
     setAside(shard);
     finishRewind(shard);

@@ -3,6 +3,7 @@ package dev.hindsight.replica;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.simulation.Simulator;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.WritePart;
@@ -33,10 +34,12 @@ final class SimulatedDisk implements ShardDisk {
       return copy;
     }
 
+    List<ShardCommits.Link> links() {
+      return commitsIn(log.stream()).map(Commit::link).toList();
+    }
+
     long lastCommit() {
-      return commitsIn(log.stream())
-          .map(commit -> commit.link().version())
-          .reduce(versionOf(flushed), Math::max);
+      return links().stream().map(ShardCommits.Link::version).reduce(versionOf(flushed), Math::max);
     }
 
     Map<WriteId, WritePart> staged() {

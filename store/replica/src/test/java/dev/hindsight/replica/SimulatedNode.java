@@ -104,8 +104,6 @@ public final class SimulatedNode implements Replicas {
     public long lastCommit(int shard) {
       return platters.getOrDefault(shard, new Platter()).lastCommit();
     }
-
-    
   }
 
   private final World world;
@@ -255,7 +253,9 @@ public final class SimulatedNode implements Replicas {
       if (succeeded || !isHere(shard)) {
         stop(shard.id());
       }
-      if (succeeded && mayTouch(shard, catalog)) {
+      if (succeeded
+          && mayTouch(shard, catalog)
+          && !(shard.isDropped() && notes().keeps().contains(followed.store(shard.store())))) {
         deletions.add(
             surroundings
                 .barriers()
@@ -309,11 +309,11 @@ public final class SimulatedNode implements Replicas {
   }
 
   public int stagedBatches(int shard) {
-compact();
-return platters().get(shard).staged().size();
-}
+    compact();
+    return platters().get(shard).staged().size();
+  }
 
-private Replica replicaOf(int shard) {
+  private Replica replicaOf(int shard) {
     return shards.containsKey(shard) && host.isUp() ? shards.get(shard).replica : null;
   }
 

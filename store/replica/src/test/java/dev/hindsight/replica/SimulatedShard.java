@@ -10,6 +10,7 @@ import dev.hindsight.replica.SimulatedDisk.Platter;
 import dev.hindsight.simulation.Simulator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 
 /**
  * Keeps one real {@link Replica} running, as a {@link HostedShard} does with a thread and files.
@@ -91,18 +92,27 @@ final class SimulatedShard {
   private CompletableFuture<Platter> claim(Layout known, History history) {
     Provenance wanted = Provenance.of(known, id, host.self(), history);
     CompletableFuture<?> own =
-        node.isLeftBehind(id, known, history)
-            ? world
-                .ledger()
-                .snapshot()
-                .thenAccept(
-                    catalog -> {
-                      require(
-                          catalog.history().name() == history.name()
-                              && catalog.layout().epoch() == known.epoch());
-                      rewind(known, history);
-                    })
-            : CompletableFuture.completedFuture(null);
+        CompletableFuture.completedFuture(history)
+            .thenCompose(this::lastSharedCommit)
+            .thenCompose(
+                shared -> {
+                  if (shared >= platter().lastCommit() && !node.isLeftBehind(id, known, history)) {
+                    return CompletableFuture.completedFuture(null);
+                  }
+                  return world
+                      .ledger()
+                      .snapshot()
+                      .thenAccept(
+                          catalog -> {
+                            require(
+                                catalog.history().name() == history.name()
+                                    && catalog.layout().epoch() == known.epoch());
+                            rewind(
+                                known,
+                                history,
+                                version -> version > shared || history.skipped(version));
+                          });
+                });
     return own.thenCompose(
             _ -> {
               Provenance found = platter().provenance;
@@ -117,14 +127,27 @@ final class SimulatedShard {
             });
   }
 
-  private void rewind(Layout known, History history) {
+  private CompletableFuture<Long> lastSharedCommit(History history) {
+    Provenance found = platter().provenance;
+    return found == null || found.history() == history.name()
+        ? CompletableFuture.completedFuture(Long.MAX_VALUE)
+        : new CommonPast(
+                world.ledger(),
+                id,
+                history,
+                SimulatedDisk.versionOf(platter().flushed),
+                found.mirror())
+            .end(platter().links());
+  }
+
+  private void rewind(Layout known, History history, LongPredicate lost) {
     Platter old = node.platters().remove(id);
-    if (!history.skipped(SimulatedDisk.versionOf(old.flushed))
+    if (!lost.test(SimulatedDisk.versionOf(old.flushed))
         && !Provenance.isOfAnotherShard(old.provenance, id, old.lastCommit(), known, history)) {
       old.log.removeIf(
           entry ->
               entry instanceof LogEntry.Applied(Commit commit)
-                  && history.skipped(commit.link().version()));
+                  && lost.test(commit.link().version()));
       old.provenance = null;
       node.platters().put(id, old);
     }

@@ -152,8 +152,9 @@ final class Clients {
 
   private void checkFollows(Catalog catalog, Catalog earlier) {
     History history = catalog.history();
+    boolean whole = history.name() == earlier.history().name() || !costs.mayLeaveWritesBehind();
     boolean follows =
-        history.name() == earlier.history().name() || !costs.mayLeaveWritesBehind()
+        whole
             ? catalog.version() >= earlier.version()
                 && history.includes(earlier.history().era(), earlier.version())
             : costs.mayHaveForked() || history.ancestry().covers(earlier.history().ancestry());
@@ -213,8 +214,7 @@ final class Clients {
               chronicle.count("answered read");
               List<ShardCommits.Link> due =
                   chronicle.branches.get(catalog.history().era()).chain(shard, catalog.version());
-              if (!found.equals(due)
-                  ) {
+              if (!found.equals(due)) {
                 chronicle.failed(
                     "%s answered for shard %d at version %d with %s, not %s"
                         .formatted(node, shard, catalog.version(), found, due));

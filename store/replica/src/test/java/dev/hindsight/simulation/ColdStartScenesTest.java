@@ -1,26 +1,29 @@
 package dev.hindsight.simulation;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.Change;
-import dev.hindsight.ledger.start.ColdStart;
-import java.util.concurrent.CompletableFuture;
-import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.ledger.protocol.LedgerRequest;
-import java.util.List;
-import dev.hindsight.ledger.protocol.LogOwner;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.hindsight.ledger.keeper.Report;
-import dev.hindsight.replica.SimulatedNode;
-import dev.hindsight.ledger.keeper.Survey;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-/** Losses of the ledger that need no operator. Most are traces of a model with one rule taken out. */
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.ledger.keeper.Report;
+import dev.hindsight.ledger.keeper.Survey;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.LogOwner;
+import dev.hindsight.ledger.start.ColdStart;
+import dev.hindsight.replica.SimulatedNode;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Losses of the ledger that need no operator. Most are traces of a model with one rule taken out.
+ */
 class ColdStartScenesTest extends Scene {
   @Test
   void afterAPowerCutOneDeadStoreOfThreeIsNotWaitedFor() {
@@ -102,7 +105,8 @@ class ColdStartScenesTest extends Scene {
     simulator.lose = message -> message.body() == LedgerRequest.KEEP;
     cluster.replaceMembers(cluster.emptyLedger(), List.of(GATEWAY));
     awaitFounding();
-    simulator.lose = message -> message.body() == LedgerRequest.KEEP && !message.touches(cluster.members);
+    simulator.lose =
+        message -> message.body() == LedgerRequest.KEEP && !message.touches(cluster.members);
     simulator.run(4_000);
 
     assertFalse(attempt(GATEWAY, "A").isAcknowledged());
@@ -117,7 +121,9 @@ class ColdStartScenesTest extends Scene {
     cluster.replaceMembers(cluster.emptyLedger(), List.of("a", GATEWAY));
     awaitFounding();
     cluster.putBack("b", unsealed);
-    simulator.lose = message -> message.touches(old) ? message.touches(Plan.letters("cpqr")) : shipsTo("bc", message);
+    simulator.lose =
+        message ->
+            message.touches(old) ? message.touches(Plan.letters("cpqr")) : shipsTo("bc", message);
     simulator.holdMillis = message -> isTo("a", message) && message.crosses(old) ? 60_000 : 0;
     simulator.run(5_000);
     CompletableFuture<Catalog> change = ask(new Change.Setting("key", "value"));
@@ -173,7 +179,8 @@ class ColdStartScenesTest extends Scene {
   void aDeposedLeadersTailDoesNotBeatWhatKeepersHold() {
     begin("a");
     String deposed = cluster.leader().orElseThrow();
-    simulator.lose = message -> message.crosses(List.of(deposed)) && !message.crosses(cluster.members);
+    simulator.lose =
+        message -> message.crosses(List.of(deposed)) && !message.crosses(cluster.members);
     attempt(GATEWAY, "A");
     kill(deposed + GATEWAY);
     await(this::serves);
@@ -195,7 +202,10 @@ class ColdStartScenesTest extends Scene {
     simulator.run(5_000);
     cluster.putBack("a", old);
     AtomicInteger calls = new AtomicInteger();
-    simulator.lose = message -> shipsTo("c", message) || (shipsTo("a", message) && calls.incrementAndGet() > callsOfTheLeader);
+    simulator.lose =
+        message ->
+            shipsTo("c", message)
+                || (shipsTo("a", message) && calls.incrementAndGet() > callsOfTheLeader);
     simulator.run(1_000);
     kill("b");
     loseLedger();
@@ -217,7 +227,8 @@ class ColdStartScenesTest extends Scene {
   void aLeaderThatMeetsAHigherPromiseStartsColdAgain() {
     begin("a b c");
     long later = ColdStart.eraAbove(catalog().history().era(), 5, simulator.random);
-    LogOwner.keeper("a").call(cluster.host(OPERATOR), new Survey(later, null).encode(), 1_000, Report::decode);
+    LogOwner.keeper("a")
+        .call(cluster.host(OPERATOR), new Survey(later, null).encode(), 1_000, Report::decode);
 
     await(() -> catalog().history().era() > later);
   }
@@ -225,7 +236,10 @@ class ColdStartScenesTest extends Scene {
   @Test
   void anEmptyLedgerDoesNotStartAnewBesideNodesThatHaveGivenUpKeeping() {
     begin(new Plan(Plan.of("a").layout(), 3, false, false));
-    amend(new LayoutChange.AddFollower(0, "p"), new LayoutChange.AddVoter(0, "p"), new LayoutChange.DropNode(0, "a"));
+    amend(
+        new LayoutChange.AddFollower(0, "p"),
+        new LayoutChange.AddVoter(0, "p"),
+        new LayoutChange.DropNode(0, "a"));
     write("A");
     simulator.run(10_000);
     loseLedger();
@@ -236,13 +250,16 @@ class ColdStartScenesTest extends Scene {
   @Test
   void aNodeOutsideTheFirstLayoutStopsAnEmptyLedger() {
     begin("a");
-    amend(new LayoutChange.AddFollower(0, "p"), new LayoutChange.AddVoter(0, "p"), new LayoutChange.DropNode(0, "a"));
+    amend(
+        new LayoutChange.AddFollower(0, "p"),
+        new LayoutChange.AddVoter(0, "p"),
+        new LayoutChange.DropNode(0, "a"));
     write("A");
     kill("p");
     wipe("a");
     loseLedger();
 
-    assertWaitsFor("p, where store A may have moved");
+    assertWaitsFor("start p");
   }
 
   @Test

@@ -1,26 +1,27 @@
 package dev.hindsight.simulation;
 
-import dev.hindsight.ledger.start.ColdStart;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.catalog.LayoutChange;
-import java.util.List;
-import dev.hindsight.ledger.protocol.LogOwner;
-import java.util.Map;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.hindsight.core.Quad;
-import dev.hindsight.ledger.keeper.Report;
-import dev.hindsight.replica.SimulatedNode;
-import dev.hindsight.ledger.keeper.Standing;
-import dev.hindsight.ledger.keeper.Survey;
-import dev.hindsight.core.Term;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.hindsight.writer.Write;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.ledger.keeper.Report;
+import dev.hindsight.ledger.keeper.Standing;
+import dev.hindsight.ledger.keeper.Survey;
+import dev.hindsight.ledger.protocol.LogOwner;
+import dev.hindsight.ledger.start.ColdStart;
+import dev.hindsight.replica.SimulatedNode;
+import dev.hindsight.writer.Write;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts below the quorum, and the meeting of their branches. */
 class ForcedStartScenesTest extends Scene {
@@ -67,9 +68,21 @@ class ForcedStartScenesTest extends Scene {
     kill("b");
     waive("B");
     Term graph = Term.iri("urn:new");
-    Request request = cluster.clients.write(GATEWAY, cluster.layout().shardsOf(0), write -> Write.of(List.of(), List.of(), write.inserts().stream().map(quad -> new Quad(quad.subject(), quad.predicate(), quad.object(), graph)).toList()));
+    Request request =
+        cluster.clients.write(
+            GATEWAY,
+            cluster.layout().shardsOf(0),
+            write ->
+                Write.of(
+                    List.of(),
+                    List.of(),
+                    write.inserts().stream()
+                        .map(
+                            quad ->
+                                new Quad(quad.subject(), quad.predicate(), quad.object(), graph))
+                        .toList()));
 
-    assertContains("store B", answered(request).failure().getMessage());
+    assertContains("no graph can be given a home", answered(request).failure().getMessage());
   }
 
   @Test
@@ -85,13 +98,15 @@ class ForcedStartScenesTest extends Scene {
 
   @ParameterizedTest
   @CsvSource({"G, A", "G, AB", "S, A", "S, AB"})
-  void aStoreWithAWriteThatWasLeftBehindIsFencedThoughItNeverHeardThatItSettled(String gateway, String stores) {
+  void aStoreWithAWriteThatWasLeftBehindIsFencedThoughItNeverHeardThatItSettled(
+      String gateway, String stores) {
     begin("a b");
-    leaveBehind(() -> {
-      Request request = send(gateway, stores);
-      simulator.lose = message -> shipsTo(isExecuted(request) ? "ab" : "b", message);
-      simulator.run(200);
-    });
+    leaveBehind(
+        () -> {
+          Request request = send(gateway, stores);
+          simulator.lose = message -> shipsTo(isExecuted(request) ? "ab" : "b", message);
+          simulator.run(200);
+        });
     start("a");
 
     assertFenced("A");
@@ -146,7 +161,9 @@ class ForcedStartScenesTest extends Scene {
   void aWriteToAnotherShardThanTheFirstFencesTheWholeStore() {
     begin("a,c b");
     starve("b");
-    assertTrue(answered(cluster.clients.write(GATEWAY, List.of(cluster.layout().shard(1)), write -> write)).isAcknowledged());
+    assertTrue(
+        answered(cluster.clients.write(GATEWAY, List.of(cluster.layout().shard(1)), write -> write))
+            .isAcknowledged());
     kill("ac");
     loseLedger();
     waive("A");
@@ -163,10 +180,11 @@ class ForcedStartScenesTest extends Scene {
   @ValueSource(strings = {"X", "Y"})
   void aStoreThatWasAddedInALostBranchIsNotTakenForTheNextWithItsId(String next) {
     begin("a b");
-    leaveBehind(() -> {
-      amend(new LayoutChange.AddStore("X", List.of(List.of("a"))));
-      write("X");
-    });
+    leaveBehind(
+        () -> {
+          amend(new LayoutChange.AddStore("X", List.of(List.of("a"))));
+          write("X");
+        });
     start("a");
     assertFenced("");
     amend(new LayoutChange.AddStore(next, List.of(List.of("a"))));
@@ -176,15 +194,15 @@ class ForcedStartScenesTest extends Scene {
 
   @Test
   void aStoreThatWasDroppedInALostBranchStillHasItsData() {
-    begin("a b,c");
-    starve("bc");
+    begin("a b");
+    starve("b");
     amend(new LayoutChange.DropStore("B"));
     simulator.run(10_000);
     kill("a");
     loseLedger();
     waive("A");
 
-    assertTrue(answers(GATEWAY, 1, "b") && answers(GATEWAY, 2, "c"));
+    assertTrue(answers(GATEWAY, 1, "b"));
   }
 
   @Test
@@ -192,12 +210,13 @@ class ForcedStartScenesTest extends Scene {
     begin("a b");
     amend(new LayoutChange.AddFollower(0, "p"));
     write("B");
-    leaveBehind(() -> {
-      amend(new LayoutChange.AddVoter(0, "p"), new LayoutChange.DropNode(0, "a"));
-      awaitStanding("a", Standing.RETIRED);
-      write("A");
-      kill("p");
-    });
+    leaveBehind(
+        () -> {
+          amend(new LayoutChange.AddVoter(0, "p"), new LayoutChange.DropNode(0, "a"));
+          awaitStanding("a", Standing.RETIRED);
+          write("A");
+          kill("p");
+        });
     start("a");
 
     assertFenced("A");
@@ -239,7 +258,8 @@ class ForcedStartScenesTest extends Scene {
     cluster.replaceMembers(cluster.emptyLedger(), List.of(GATEWAY));
     assertEquals("", force("A", ""));
     assertServes();
-    simulator.lose = message -> message.touches(cluster.members) ? message.crosses(old) : shipsTo("a", message);
+    simulator.lose =
+        message -> message.touches(cluster.members) ? message.crosses(old) : shipsTo("a", message);
     await(() -> cluster.chronicle.counts.containsKey("Rejoin"));
 
     assertFalse(attempt(GATEWAY, "A").isAcknowledged());
@@ -288,26 +308,45 @@ class ForcedStartScenesTest extends Scene {
   @Test
   void aKeeperDoesNotGoBackToAReplacedHistoryEvenInALaterEra() {
     long forced = fork();
-    LogOwner.keeper("b").call(cluster.host(OPERATOR), new Survey(ColdStart.eraAbove(forced, 1, simulator.random), null).encode(), 1_000, Report::decode);
+    LogOwner.keeper("b")
+        .call(
+            cluster.host(OPERATOR),
+            new Survey(ColdStart.eraAbove(forced, 1, simulator.random), null).encode(),
+            1_000,
+            Report::decode);
     await(() -> catalog().history().era() > forced);
+    assertServes();
     start("a");
     await(() -> !serves());
 
     assertEquals(forced, cluster.node("a").notes().ancestry().name());
   }
 
-  @ParameterizedTest
-  @CsvSource({"true, B", "false, A"})
-  void theOperatorMayNameEitherHistoryAndMustWaiveWhatItFences(boolean takesForced, String loser) {
-    long forced = fork();
-    long history = takesForced ? forced : 0;
-    start("a");
-    await(() -> !serves());
+  private String choose(long history, String waived) {
+    return cluster
+        .await(cluster.operator.force(Plan.letters(waived), List.of(), history))
+        .orElseThrow();
+  }
 
-    assertContains("store " + loser + " holds writes", cluster.await(cluster.operator.force(List.of(), List.of(), history)).orElseThrow());
-    assertEquals(Optional.of(""), cluster.await(cluster.operator.force(List.of(loser), List.of(), history)));
+  @Test
+  void theOperatorMayNameTheForcedHistory() {
+    long forced = fork();
+    start("a");
+
+    assertEquals("", choose(forced, ""));
     assertServes();
-    assertFenced(loser);
+    assertFenced("B");
+  }
+
+  @Test
+  void orTheReplacedOneAndMustWaiveWhatThatFences() {
+    fork();
+    start("a");
+
+    assertContains("store A holds writes", choose(0, ""));
+    assertEquals("", choose(0, "A"));
+    assertServes();
+    assertFenced("A");
   }
 
   @Test

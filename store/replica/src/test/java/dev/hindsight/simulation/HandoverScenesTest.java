@@ -1,28 +1,28 @@
 package dev.hindsight.simulation;
 
-import dev.hindsight.catalog.Catalog;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.hindsight.ledger.state.Keeping;
-import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.ledger.protocol.LedgerRequest;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Set;
-import dev.hindsight.replica.SimulatedNode;
-import dev.hindsight.ledger.keeper.Standing;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.LayoutChange.AddFollower;
 import dev.hindsight.catalog.LayoutChange.AddStore;
 import dev.hindsight.catalog.LayoutChange.AddVoter;
 import dev.hindsight.catalog.LayoutChange.DropNode;
 import dev.hindsight.catalog.LayoutChange.DropStore;
+import dev.hindsight.ledger.keeper.Standing;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.state.Keeping;
+import dev.hindsight.replica.SimulatedNode;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of the keepers and of the stores, with a loss of the ledger at the worst moment. */
 class HandoverScenesTest extends Scene {
@@ -89,7 +89,8 @@ class HandoverScenesTest extends Scene {
   /** Whether node p has caught up, so that the next try makes it a keeper. */
   private boolean isProposed() {
     Keeping keeping = cluster.chronicle.newest().keeping();
-    return !keeping.handovers().isEmpty() || keeping.candidates().values().stream().anyMatch(Keeping.Candidate::caughtUp);
+    return !keeping.handovers().isEmpty()
+        || keeping.candidates().values().stream().anyMatch(Keeping.Candidate::caughtUp);
   }
 
   @Test
@@ -179,7 +180,9 @@ class HandoverScenesTest extends Scene {
 
   /** Puts back a ledger that ends with a change which the next era went on without. */
   private void goOnWithout(LayoutChange change, String starved, Runnable nextEra) {
-    simulator.lose = message -> message.body() == LedgerRequest.KEEP && (isProposed() || change instanceof DropNode);
+    simulator.lose =
+        message ->
+            message.body() == LedgerRequest.KEEP && (isProposed() || change instanceof DropNode);
     ask(change);
     simulator.run(500);
     Map<String, SimulatedRaft.Disk> withChange = cluster.copyOfLedger();
@@ -194,10 +197,13 @@ class HandoverScenesTest extends Scene {
   @Test
   void andTheLayoutAtItsLastSettledEntry() {
     begin("a b");
-    goOnWithout(ADD_STORE, "ap", () -> {
-      write("B");
-      kill("b");
-    });
+    goOnWithout(
+        ADD_STORE,
+        "ap",
+        () -> {
+          write("B");
+          kill("b");
+        });
 
     assertWaitsFor("store B");
   }
@@ -210,10 +216,13 @@ class HandoverScenesTest extends Scene {
   @Test
   void aForcedStartHearsAStoreInEachOfThoseLayouts() {
     begin("ab c");
-    goOnWithout(new DropNode(0, "a"), "b", () -> {
-      keepTheOtherNodeAndWrite();
-      kill("ac");
-    });
+    goOnWithout(
+        new DropNode(0, "a"),
+        "b",
+        () -> {
+          keepTheOtherNodeAndWrite();
+          kill("ac");
+        });
 
     assertContains("store A to be heard", force("B", ""));
   }
@@ -221,10 +230,13 @@ class HandoverScenesTest extends Scene {
   @Test
   void soDoesAWaivedStoresReturn() {
     begin("ab c d e");
-    goOnWithout(new DropNode(0, "a"), "be", () -> {
-      keepTheOtherNodeAndWrite();
-      kill("abcd");
-    });
+    goOnWithout(
+        new DropNode(0, "a"),
+        "be",
+        () -> {
+          keepTheOtherNodeAndWrite();
+          kill("abcd");
+        });
     waive("ABC");
     start("b");
     simulator.run(10_000);

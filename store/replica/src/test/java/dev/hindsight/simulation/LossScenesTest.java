@@ -1,18 +1,19 @@
 package dev.hindsight.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
-import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.ledger.protocol.LedgerRequest;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.hindsight.replica.SimulatedNode;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.replica.SimulatedNode;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Losses of the ledger that once lost or tore a write, when it was rebuilt from the shards. */
 class LossScenesTest extends Scene {
@@ -46,7 +47,8 @@ class LossScenesTest extends Scene {
   void anOldLedgerTakesBackCommitsThatNoReplicaHasApplied(String gateway) {
     Map<String, SimulatedRaft.Disk> old = cluster.copyOfLedger();
     deafen("ghi");
-    List<Request> requests = List.of(attempt(gateway, "C"), attempt(gateway, "BC"), attempt(gateway, "C"));
+    List<Request> requests =
+        List.of(attempt(gateway, "C"), attempt(gateway, "BC"), attempt(gateway, "C"));
     kill("g");
     putBack(old);
     assertServes();
@@ -90,7 +92,8 @@ class LossScenesTest extends Scene {
   @Test
   void lateMessagesOfTheOldLedgerChangeNothing() {
     Map<String, SimulatedRaft.Disk> old = cluster.copyOfLedger();
-    simulator.holdMillis = message -> message.body() == LedgerRequest.KEEP || tellsOfACommit(message) ? 3_000 : 0;
+    simulator.holdMillis =
+        message -> message.body() == LedgerRequest.KEEP || tellsOfACommit(message) ? 3_000 : 0;
     Request request = attempt(GATEWAY, "C");
     putBack(old);
     simulator.mendNetwork();
@@ -241,7 +244,10 @@ class LossScenesTest extends Scene {
     Request request = attempt(STAGING, "CX");
     amend(new LayoutChange.SplitShard(3));
     for (int half : List.of(4, 5)) {
-      amend(new LayoutChange.AddFollower(half, "q"), new LayoutChange.AddVoter(half, "q"), new LayoutChange.DropNode(half, "p"));
+      amend(
+          new LayoutChange.AddFollower(half, "q"),
+          new LayoutChange.AddVoter(half, "q"),
+          new LayoutChange.DropNode(half, "p"));
     }
     wipe("p");
     restartEmpty();

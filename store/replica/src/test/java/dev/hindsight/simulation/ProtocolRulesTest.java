@@ -1,22 +1,23 @@
 package dev.hindsight.simulation;
 
-import java.util.ArrayList;
-import dev.hindsight.ledger.Command;
-import java.util.Comparator;
-import dev.hindsight.core.ErrorCode;
-import java.util.stream.IntStream;
-import dev.hindsight.ledger.protocol.LedgerRequest;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.Predicate;
-import dev.hindsight.writer.protocol.ReplicaRequest;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Orders of events around one write, each of which breaks a promise without some rule. */
 class ProtocolRulesTest extends Scene {
@@ -25,14 +26,19 @@ class ProtocolRulesTest extends Scene {
   }
 
   private long votersWithOnDisk(String voters, int shard) {
-    return Plan.letters(voters).stream().filter(node -> cluster.node(node).disk().lastCommit(shard) == catalog().lastCommit(shard)).count();
+    return Plan.letters(voters).stream()
+        .filter(node -> cluster.node(node).disk().lastCommit(shard) == catalog().lastCommit(shard))
+        .count();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aWipedOrRepairedHolderDoesNotCountTowardsACommit(boolean wiped) {
-    simulator.lose = message -> message.body() instanceof ReplicaRequest.Stage && isTo("c", message);
-    simulator.holdMillis = message -> message.from().equals(STAGING) && message.body() == LedgerRequest.SUBMIT ? 1_500 : 0;
+    simulator.lose =
+        message -> message.body() instanceof ReplicaRequest.Stage && isTo("c", message);
+    simulator.holdMillis =
+        message ->
+            message.from().equals(STAGING) && message.body() == LedgerRequest.SUBMIT ? 1_500 : 0;
     Request request = attempt(STAGING, "A");
     if (wiped) {
       wipe("b");
@@ -56,7 +62,11 @@ class ProtocolRulesTest extends Scene {
 
   @Test
   void aCommitThatNobodyAppliedOutlivesTheFloorAndAWipe() {
-    simulator.lose = message -> isTo("abc", message) && (tellsOfACommit(message) || (isTo("c", message) && message.body() instanceof ReplicaRequest.Stage));
+    simulator.lose =
+        message ->
+            isTo("abc", message)
+                && (tellsOfACommit(message)
+                    || (isTo("c", message) && message.body() instanceof ReplicaRequest.Stage));
     assertTrue(isExecuted(attempt(STAGING, "A")));
     simulator.run(100_000);
     wipe("a");
@@ -85,7 +95,10 @@ class ProtocolRulesTest extends Scene {
   /** Gives the leader first, and last the member that has missed a write. */
   private List<String> writeWithoutOneMember() {
     String leader = cluster.leader().orElseThrow();
-    List<String> members = cluster.members.stream().sorted(Comparator.comparing(name -> !name.equals(leader))).toList();
+    List<String> members =
+        cluster.members.stream()
+            .sorted(Comparator.comparing(name -> !name.equals(leader)))
+            .toList();
     cutOff(members.getLast());
     write("A");
     start(GATEWAY);
@@ -107,7 +120,12 @@ class ProtocolRulesTest extends Scene {
   void aMemberThatHasJustStartedAnswersNoReader() {
     List<String> members = writeWithoutOneMember();
     start(members.get(1));
-    simulator.lose = message -> message.body() == LedgerRequest.RAFT_APPEND || message.body() == LedgerRequest.RAFT_VOTE || message.body() == LedgerRequest.LEARN || (message.body() == LedgerRequest.READ && isTo(members.getFirst(), message));
+    simulator.lose =
+        message ->
+            message.body() == LedgerRequest.RAFT_APPEND
+                || message.body() == LedgerRequest.RAFT_VOTE
+                || message.body() == LedgerRequest.LEARN
+                || (message.body() == LedgerRequest.READ && isTo(members.getFirst(), message));
     simulator.run(200);
 
     assertFalse(answers(GATEWAY, 0, "a"));
@@ -117,7 +135,12 @@ class ProtocolRulesTest extends Scene {
   void aWriteIsAcknowledgedOnlyOnceMostMembersKnowItsVersion() {
     Request request = send(GATEWAY, "A");
     String leader = cluster.leader().orElseThrow();
-    simulator.lose = message -> isExecuted(request) && (message.body() == LedgerRequest.RAFT_APPEND || message.body() == LedgerRequest.LEARN || (message.body() == LedgerRequest.READ && isTo(leader, message)));
+    simulator.lose =
+        message ->
+            isExecuted(request)
+                && (message.body() == LedgerRequest.RAFT_APPEND
+                    || message.body() == LedgerRequest.LEARN
+                    || (message.body() == LedgerRequest.READ && isTo(leader, message)));
     simulator.run(100);
 
     assertTrue(answers(OPERATOR, 0, "a"));
@@ -139,7 +162,12 @@ class ProtocolRulesTest extends Scene {
   void aDeadStoreIsRefusedAtOnceWhenTooManyWritesWaitAndOthersGoOn() {
     write(STAGING, "A");
     cutOff("xy");
-    Request last = Stream.generate(() -> send(STAGING, "B")).limit(20_000).filter(Request::isRefused).findFirst().orElseThrow();
+    Request last =
+        Stream.generate(() -> send(STAGING, "B"))
+            .limit(20_000)
+            .filter(Request::isRefused)
+            .findFirst()
+            .orElseThrow();
 
     assertEquals(ErrorCode.OVERLOADED, last.failure().code());
     write(STAGING, "A");
@@ -148,7 +176,9 @@ class ProtocolRulesTest extends Scene {
 
   @Test
   void anOutcomeIsUnknownOnlyWhileTheLedgerIsSilent() {
-    Predicate<Message> answer = message -> message.isReply() && isTo(GATEWAY, message) && message.body() != LedgerRequest.READ;
+    Predicate<Message> answer =
+        message ->
+            message.isReply() && isTo(GATEWAY, message) && message.body() != LedgerRequest.READ;
     simulator.lose = answer;
     Request settled = attempt(GATEWAY, "A");
     simulator.mendNetwork();
@@ -160,7 +190,8 @@ class ProtocolRulesTest extends Scene {
 
   @Test
   void theBatchOfADeadGatewayIsDroppedOnceItsStoreHoldsAFloorAboveIt() {
-    simulator.lose = message -> message.from().equals(STAGING) && message.body() == LedgerRequest.SUBMIT;
+    simulator.lose =
+        message -> message.from().equals(STAGING) && message.body() == LedgerRequest.SUBMIT;
     attempt(STAGING, "A");
     kill(STAGING);
     simulator.run(100_000);
@@ -169,7 +200,8 @@ class ProtocolRulesTest extends Scene {
     starve("abc");
     write("B");
     simulator.run(100_000);
-    assertEquals(1, cluster.node("a").stagedBatches(0), "a forced start could still lower the floor");
+    assertEquals(
+        1, cluster.node("a").stagedBatches(0), "a forced start could still lower the floor");
 
     simulator.mendNetwork();
     simulator.run(20_000);
@@ -178,7 +210,11 @@ class ProtocolRulesTest extends Scene {
 
   @Test
   void aVoterThatALateStartHasOustedFindsOutFromTheFirstRefusedWrite() {
-    Plan.letters("abc").forEach(voter -> cluster.await(cluster.gateway(OPERATOR).ledger().submit(new Command.Incarnate(0, voter, 7))));
+    Plan.letters("abc")
+        .forEach(
+            voter ->
+                cluster.await(
+                    cluster.gateway(OPERATOR).ledger().submit(new Command.Incarnate(0, voter, 7))));
 
     write(STAGING, "A");
   }
@@ -217,7 +253,9 @@ class ProtocolRulesTest extends Scene {
   @Test
   void aSmallWriteCostsItsGatewayNoCallToAReplicaAndASilentVoterNoTime() {
     List<Message> calls = new ArrayList<>();
-    simulator.lose = message -> (message.body() instanceof ReplicaRequest && calls.add(message)) || isTo("a", message);
+    simulator.lose =
+        message ->
+            (message.body() instanceof ReplicaRequest && calls.add(message)) || isTo("a", message);
     long began = simulator.nowMillis();
     write("AB");
 

@@ -1,29 +1,30 @@
 package dev.hindsight.simulation;
 
-import java.util.function.BooleanSupplier;
-import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.Change;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.extension.ExtendWith;
-import dev.hindsight.ledger.protocol.LedgerRequest;
-import java.util.List;
-import java.util.Map;
-import dev.hindsight.ledger.protocol.MemberStatus;
-import dev.hindsight.writer.protocol.ReplicaRequest;
-import dev.hindsight.replica.SimulatedNode;
-import dev.hindsight.ledger.keeper.Standing;
-import dev.hindsight.ledger.protocol.StartOrder;
-import dev.hindsight.catalog.Store;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.ledger.keeper.Standing;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.MemberStatus;
+import dev.hindsight.ledger.protocol.StartOrder;
+import dev.hindsight.replica.SimulatedNode;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
 
 /**
- * The steps of which tests play one order of events. A string of letters names machines, or stores if they are capitals. After each test all faults end, and every promise must have held.
+ * The steps of which tests play one order of events. A string of letters names machines, or stores
+ * if they are capitals. After each test all faults end, and every promise must have held.
  */
 @ExtendWith(NoSurprises.class)
 abstract class Scene {
@@ -35,9 +36,10 @@ abstract class Scene {
   final Simulator simulator = new Simulator(0);
 
   @RegisterExtension
-  final TestExecutionExceptionHandler storyTeller = (_, failure) -> {
-    throw new AssertionError(story() + failure, failure);
-  };
+  final TestExecutionExceptionHandler storyTeller =
+      (_, failure) -> {
+        throw new AssertionError(story() + failure, failure);
+      };
 
   SimulatedCluster cluster;
 
@@ -63,11 +65,14 @@ abstract class Scene {
   }
 
   void await(BooleanSupplier condition) {
-    assertTrue(simulator.runUntil(condition, LONG_MILLIS), () -> "it never came about: " + cluster.statuses());
+    assertTrue(
+        simulator.runUntil(condition, LONG_MILLIS),
+        () -> "it never came about: " + cluster.statuses());
   }
 
   boolean serves() {
-    return cluster.leader().isPresent() && cluster.statuses().stream().allMatch(MemberStatus::serves);
+    return cluster.leader().isPresent()
+        && cluster.statuses().stream().allMatch(MemberStatus::serves);
   }
 
   void assertServes() {
@@ -98,7 +103,12 @@ abstract class Scene {
 
   /** Sends a keyed write to every shard of some stores. */
   Request send(String gateway, String stores) {
-    return cluster.clients.write(gateway, Plan.letters(stores).stream().flatMap(name -> cluster.layout().shardsOf(store(name).id()).stream()).toList(), write -> write);
+    return cluster.clients.write(
+        gateway,
+        Plan.letters(stores).stream()
+            .flatMap(name -> cluster.layout().shardsOf(store(name).id()).stream())
+            .toList(),
+        write -> write);
   }
 
   /** Gives it a moment, whatever comes of it. */
@@ -131,13 +141,23 @@ abstract class Scene {
 
   /** Whether a node answers a query, which is checked if it does. */
   boolean answers(String gateway, int shard, String node) {
-    return cluster.await(cluster.clients.snapshot(gateway).thenCompose(seen -> cluster.clients.read(gateway, seen, shard, node)).thenApply(_ -> true)).isPresent();
+    return cluster
+        .await(
+            cluster
+                .clients
+                .snapshot(gateway)
+                .thenCompose(seen -> cluster.clients.read(gateway, seen, shard, node))
+                .thenApply(_ -> true))
+        .isPresent();
   }
 
   /** Asks for a change again and again, and lets no time pass. */
   CompletableFuture<Catalog> ask(Change change) {
     Simulator.Host host = cluster.host(OPERATOR);
-    return cluster.clients.amend(OPERATOR, change).exceptionallyComposeAsync(_ -> ask(change), task -> host.after(100_000, task));
+    return cluster
+        .clients
+        .amend(OPERATOR, change)
+        .exceptionallyComposeAsync(_ -> ask(change), task -> host.after(100_000, task));
   }
 
   void amend(Change... changes) {
@@ -204,7 +224,10 @@ abstract class Scene {
   }
 
   static boolean tellsOfACommit(Message message) {
-    return message.body() == LedgerRequest.DELIVER || message.body() == LedgerRequest.COMMITS || message.body() instanceof ReplicaRequest.Pull || message.body() instanceof ReplicaRequest.Borrow;
+    return message.body() == LedgerRequest.DELIVER
+        || message.body() == LedgerRequest.COMMITS
+        || message.body() instanceof ReplicaRequest.Pull
+        || message.body() instanceof ReplicaRequest.Borrow;
   }
 
   /** The shards of these nodes learn of no commit, though their keepers get the entries. */
@@ -214,7 +237,11 @@ abstract class Scene {
 
   /** Gives the refusal, or the empty string. */
   String force(String waived, String without) {
-    return cluster.await(cluster.operator.force(Plan.letters(waived), Plan.letters(without), StartOrder.ANY_HISTORY)).orElseThrow();
+    return cluster
+        .await(
+            cluster.operator.force(
+                Plan.letters(waived), Plan.letters(without), StartOrder.ANY_HISTORY))
+        .orElseThrow();
   }
 
   void waive(String stores) {
@@ -226,7 +253,8 @@ abstract class Scene {
   void assertFenced(String stores) {
     await(() -> catalog().outages().waived() == 0);
     simulator.run(3_000);
-    assertEquals(Plan.letters(stores), cluster.operator.fenced().stream().map(Store::name).toList());
+    assertEquals(
+        Plan.letters(stores), cluster.operator.fenced().stream().map(Store::name).toList());
   }
 
   void awaitStanding(String node, Standing standing) {

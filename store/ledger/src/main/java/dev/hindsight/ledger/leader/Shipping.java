@@ -180,6 +180,9 @@ final class Shipping {
     Map<String, List<Store>> audience = view.keeping().audience(view.layout(), view.roster());
     Set<String> nodes = new TreeSet<>(setup.replicaNodes());
     view.layout().shards().forEach(shard -> nodes.addAll(shard.nodes()));
+    view.keeping().known().stream()
+        .filter(view.layout().addresses()::containsKey)
+        .forEach(nodes::add);
     cursors.values().stream().filter(Shipping::hasLog).forEach(cursor -> nodes.add(cursor.node));
     Store.idsIn(waived).forEach(store -> nodes.removeAll(Roster.keepersOf(view.layout(), store)));
     view.keeping().waived().values().forEach(sets -> sets.forEach(nodes::removeAll));

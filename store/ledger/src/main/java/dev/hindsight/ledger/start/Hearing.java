@@ -131,7 +131,14 @@ record Hearing(
    * A new cluster's keepers are empty. So is one that has lost everything, but for a silent node.
    */
   private boolean isYoung() {
-    return stages.getFirst().keeping.young();
+    return stages.getFirst().keeping.young() && !hasMoved();
+  }
+
+  /** Whether the log is outdated by a change of keepers that only their heirs know of. */
+  private boolean hasMoved() {
+    return stages.getFirst().roster().keepers().values().stream()
+        .flatMap(List::stream)
+        .anyMatch(keeper -> witnesses().has(keeper, notes -> notes.standing() == Standing.RETIRED));
   }
 
   /** No keeper can vouch for a log from before there were any, so the shards' own data must. */
@@ -196,9 +203,16 @@ record Hearing(
         "%s to be heard: %s, or run 'cluster ledger-waive' for a store that is gone, or 'cluster ledger-rebuild --without' for nodes"
             .formatted(
                 names((stores.isEmpty() ? layout().liveStores() : stores).stream(), " and "),
-                silent.isEmpty()
-                    ? "bring back the disks that most of its replicas have lost"
-                    : "start " + String.join(", ", silent)));
+                remedy(silent)));
+  }
+
+  private String remedy(List<String> silent) {
+    if (!silent.isEmpty()) {
+      return "start " + String.join(", ", silent);
+    }
+    return hasMoved()
+        ? "add the nodes that it has moved to to the ledger's cluster.json"
+        : "bring back the disks that most of its replicas have lost";
   }
 
   private static String names(Stream<Store> stores, String between) {
