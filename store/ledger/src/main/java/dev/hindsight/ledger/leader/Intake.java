@@ -69,13 +69,13 @@ final class Intake {
           .forEach(
               store ->
                   finding.add(
-                      presence.ofMajority(Roster.keepersOf(layout, store), -1, one.sinceMicros),
+                      presence.forWrite(Roster.keepersOf(layout, store), -1, one.sinceMicros),
                       () -> unreachable(layout, layout.shardsOf(store).getFirst())));
       for (int id :
           one.command instanceof Command.Commit commit ? commit.record().shards() : new int[0]) {
         if ((layout.storesOf(id) & stores) != 0 && !layout.shard(id).retired()) {
           finding.add(
-              presence.ofMajority(layout.shard(id).voters(), id, one.sinceMicros),
+              presence.forWrite(layout.shard(id).voters(), id, one.sinceMicros),
               () -> unreachable(layout, layout.shard(id)));
         }
       }

@@ -26,6 +26,10 @@ final class Presence {
   private static final long FRESH_MICROS_PER_NODE = 1_000;
 
   private static final long PATIENCE_MICROS = 250_000;
+
+  /** For so long, writes go on to a node that has only just fallen silent. */
+  private static final long DOUBT_MICROS = 500_000;
+
   private static final int ROUND_TRIPS = 4;
   private static final long PING_MILLIS = 5_000;
   private static final long NEVER = Long.MIN_VALUE / 2;
@@ -42,6 +46,7 @@ final class Presence {
     long heardMicros = NEVER;
     long failedMicros = NEVER;
     long pingedMicros = NEVER;
+    long doubtedMicros = NEVER;
     long lastPingMicros;
 
     /** The lesser of the last two, so that a pause does not count. */
@@ -116,6 +121,32 @@ final class Presence {
           .forEach(name -> ping(name, node(name)));
     }
     return verdict;
+  }
+
+  /**
+   * The same for a write to these nodes. Silence with no error is mostly a short pause, or a fault
+   * of one link, and a write that is proposed meanwhile is acknowledged as soon as that ends.
+   */
+  Verdict forWrite(List<String> names, int shard, long sinceMicros) {
+    Verdict verdict = ofMajority(names, shard, sinceMicros);
+    return verdict == Verdict.NO
+            && Roster.isMajority(
+                names,
+                name ->
+                    of(node(name), shard, sinceMicros) == Verdict.YES || mayBePausing(node(name)))
+        ? Verdict.YES
+        : verdict;
+  }
+
+  private boolean mayBePausing(Node node) {
+    long nowMicros = setup.home().nowMicros();
+    if (node.pingedMicros == NEVER
+        || node.failedMicros > node.heardMicros
+        || nowMicros - node.heardMicros > 1_000 * PING_MILLIS) {
+      return false;
+    }
+    node.doubtedMicros = node.doubtedMicros < node.heardMicros ? nowMicros : node.doubtedMicros;
+    return nowMicros - node.doubtedMicros < DOUBT_MICROS;
   }
 
   private Verdict of(Node node, int shard, long sinceMicros) {
