@@ -1,5 +1,7 @@
 # The commit protocol
 
+*Superseded for small writes, and for recovery, by [the kept log](kept-log.md).*
+
 Data goes straight to replicas, and only the order of commits goes through Raft. [Writes](../docs/writes.md)
 describes the result. This file has the choices inside that design.
 

@@ -1,5 +1,7 @@
 # Writes that wait for each other
 
+*Superseded by [the kept log](kept-log.md), but for its choice of Ratis and of relays.*
+
 **Problem.** With queries answered inside the gateway, a write's 1 to 2 ms of CPU is the next cost, and the ledger's leader was 57% busy at 150 writes a second.
 
 ## Where it goes

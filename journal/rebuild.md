@@ -1,5 +1,7 @@
 # What a rebuilt ledger can know
 
+*Superseded by [the kept log](kept-log.md).*
+
 **Problem.** `ledger-rebuild` is for a ledger whose majority has lost its data. It should keep every acknowledged write, and open nothing that was closed.
 Three holes were found: one by rereading the manual's caveats, and two by the fault checker's first runs of `lost-ledger`.
 

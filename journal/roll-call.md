@@ -1,5 +1,7 @@
 # Who can tell that the ledger is old
 
+*Superseded by [the kept log](kept-log.md).*
+
 **Problem.** With all three members' folders put back from copies, queries got status 200 without 1,072 writes. The old summary said that no store had the predicate, so no replica
 was asked, and none could object. The only guard was for a ledger with no write at all, and there every gateway asked every shard.
 

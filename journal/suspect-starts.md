@@ -1,5 +1,7 @@
 # Starting a ledger member whose disk may have been rolled back
 
+*Superseded for cold starts by [the kept log](kept-log.md).*
+
 **Problem.** Raft assumes that a member remembers its log, term and vote. One restored from an old copy
 remembers none of them and cannot tell. An earlier trial with plain Ratis lost 100 acknowledged writes that way.
 

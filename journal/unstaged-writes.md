@@ -1,5 +1,7 @@
 # Writes that are not staged
 
+*Superseded by [the kept log](kept-log.md), in which every small write travels.*
+
 **Problem.** Writes at 5% of the query rate took a third off a small cluster's peak, and their median had risen from 5 to 22 ms to about 50. [Patient writes](patient-writes.md) had shared what could be shared.
 A write still made three rounds in turn, each with its own wait: stage, commit, confirm. Its quads already travelled in the commit record, for the serving copies, so the first round only proved that the store was alive.
 

@@ -9,20 +9,16 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Conditional updates time out on a cold cluster (J6)](cold-rivals-time-out.md)
 - [Just after a start on a fraction of a core, requests time out (J5)](cold-start-gives-timeouts.md)
 - [A long answer whose client reads none of its others is refused late](download-past-share-refused-late.md)
-- [A store whose drop was lost with the ledger takes writes that a rebuild drops](dropped-store-takes-writes-in-a-waiver.md)
 - [A gateway kept running a plan that suited only another's queries](gateway-keeps-anothers-plan.md)
 - [A burst of heavy queries beside light ones was let in, and timed out](heavy-burst-times-out.md)
 - [A held write is torn if its shard's disks are replaced during the waiver](held-write-is-lost-with-its-disks.md)
 - [Two unacknowledged writes may change places in a waiver](held-write-passes-a-later-one.md)
 - [A very large `BIND` inside an `OPTIONAL` or a joined subquery breaks the answer off](large-bind-inside-optional-breaks-off.md)
 - [After longer queries, a slowed burst of shorter ones is refused though it would end in time](longer-history-refuses-shorter-burst.md)
-- [An idempotency key from before 0.3.0 ends with its token](old-keys-end-with-their-token.md)
 - [Two rebuilds that share no store may disagree](rebuilds-that-share-no-store-disagree.md)
 - [A dead store's copy can still be lost when a store with a prefix is replaced](restart-after-replace-drops-dead-stores-copy.md)
 - [A clear keeps no state for what several small writes add just before its commit](small-writes-before-clear-not-counted.md)
 - [Old versions of a node in an unrelated folder can push out kept states](unrelated-folders-push-out-kept-states.md)
-- [An unacknowledged write that only a waived store had proved is dropped, though a query saw it](waived-store-alone-proved-a-write.md)
-- [A gateway that lost its folder shows metrics to its revoked root token while the ledger is down](wiped-gateway-shows-metrics-to-revoked-root.md)
 
 ## Not reproduced
 
@@ -102,6 +98,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A store that was dropped and added again in a lost history lost its writes](dropped-and-readded-in-lost-history.md)
 - [A replica left out of a rebuild could return with a dropped commit](dropped-commit-returns-with-replica.md)
 - [Dropping a large graph kept no state](dropped-graph-cannot-be-rolled-back.md)
+- [A store whose drop was lost with the ledger takes writes that a rebuild drops](dropped-store-takes-writes-in-a-waiver.md)
 - [The node of a waived and dropped store gave a rebuild the lost history's layout](dropped-waived-node-misleads-rebuild.md)
 - [An archive of no bytes emptied a store](empty-archive-replaces-store.md)
 - [A delete of nothing gave the graph's name to the deleter's store](empty-delete-claims-graph-name.md)
@@ -205,6 +202,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [No leader was elected while all members' disks were slow](no-election-on-slow-disks.md)
 - [Nodes that share a disk each took a quarter of it for old versions](nodes-on-one-disk-push-out-kept-states.md)
 - [A NUL in a datatype stored another literal](nul-in-datatype-changes-literal.md)
+- [An idempotency key from before 0.3.0 ends with its token](old-keys-end-with-their-token.md)
 - [An old ledger reused versions under a running gateway](old-ledger-reuses-versions.md)
 - [An old ledger undid `cluster set`](old-ledger-reverts-settings.md)
 - [A revoked token came back with an old ledger](old-ledger-revives-token.md)
@@ -388,12 +386,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A waived store was skipped on an old proof](waive-answers-stale.md)
 - [A key that only a waived store's dossiers had was forgotten](waived-store-alone-kept-a-key.md)
 - [What only a waived store had noted was lost in a rebuild](waived-store-alone-noted-a-claim.md)
+- [An unacknowledged write that only a waived store had proved is dropped, though a query saw it](waived-store-alone-proved-a-write.md)
 - [One write made a returning waived store unreadable](waived-store-returns.md)
 - [A write that only a waived store had applied stayed there alone](waived-store-tears-write.md)
 - [A waiver's message advised dropping the default store](waiver-advises-impossible-drop.md)
 - [A waived store came back without a write whose key the rebuild had kept](waiver-ends-without-a-proven-write.md)
 - [A token worked again if only a waived store had noted its revocation](waiver-revives-token.md)
 - [Nothing was served while stray graphs could not be repaired](waiver-stops-upgraded-cluster.md)
+- [A gateway that lost its folder shows metrics to its revoked root token while the ledger is down](wiped-gateway-shows-metrics-to-revoked-root.md)
 - [Deletes ignored `store`, `using-graph-uri` and `delete`](write-parameters-not-heeded.md)
 - [A write just after an upgrade was undone by the repair of stray graphs](writes-before-stray-repair-undone.md)
 - [Writes were refused while only queries overloaded the gateway](writes-refused-at-peak-query-load.md)

@@ -12,10 +12,13 @@ tests:
       - { series: 'hindsight_node_disk_free_bytes{job="hindsight", instance="g1", node="db2"}', values: 500x30 }
       - { series: 'hindsight_node_certificate_end_timestamp_seconds{job="hindsight", instance="g1", node="db1"}', values: 86400x30 }
       - { series: 'hindsight_node_certificate_end_timestamp_seconds{job="hindsight", instance="g1", node="db2"}', values: 8640000x30 }
+      - { series: 'hindsight_store_writable{job="hindsight", instance="g1", store="genes"}', values: 0x30 }
+      - { series: 'hindsight_store_out_of_service{job="hindsight", instance="g1", store="genes"}', values: 1x30 }
     promql_expr_test:
       - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples:
           - { labels: '{alertname="HindsightLedgerMemberMissing", node="db2"}', value: 1 }
+          - { labels: '{alertname="HindsightStoreOutOfService"}', value: 1 }
           - { labels: '{alertname="HindsightDiskFilling", node="db1"}', value: 1 }
           - { labels: '{alertname="HindsightCertificateEnding", node="db1"}', value: 1 }

@@ -24,11 +24,17 @@ groups:
         annotations:
           summary: "Store {{ $labels.store }} is short of a replica. Start or replace its node."
       - alert: HindsightStoreTakesNoWrites
-        expr: max by (job, store) (hindsight_store_writable) == 0
+        expr: max by (job, store) (hindsight_store_writable unless hindsight_store_out_of_service == 1) == 0
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "A shard of store {{ $labels.store }} has no majority."
+          summary: "Store {{ $labels.store }} takes no writes: one of its shards has no majority, or over half of the stores are down."
+      - alert: HindsightStoreOutOfService
+        expr: max by (job, store) (hindsight_store_out_of_service) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Store {{ $labels.store }} is waived or fenced. Start its replicas, salvage it, or drop it."
       - alert: HindsightLedgerMemberMissing
         expr: max by (job, node) (hindsight_ledger_member_ready) == 0
         for: 2m

@@ -131,7 +131,7 @@ public final class Router implements Consumer<Exchange> {
       WriteKind.administering(route, call.exchange()).check(call.exchange());
     }
     if (route.usesHomes()) {
-      strays.await(call.exchange(), () -> call.rights().read() == Rights.ALL);
+      strays.await(call);
     }
     switch (route) {
       case SPARQL, UPDATE, EXPLAIN -> sparql.handle(route, call);

@@ -1,4 +1,6 @@
 package dev.hindsight.gateway.write;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.access.Rights;
 
 import static java.util.Objects.requireNonNull;
 
@@ -94,28 +96,24 @@ public final class StrayGraphs {
     return catalog != null && !isOpen(catalog);
   }
 
-  /**
-   * Keeps a request from taking a stray for a graph that does not exist.
-   *
-   * @param seesAll whether the caller may know every store's name
-   */
-  public void await(Exchange exchange, BooleanSupplier seesAll) {
+  /** Keeps a request from taking a stray for a graph that does not exist. */
+  public void await(Call call) {
     if (open) {
       return;
     }
     // Writes are judged by the latest catalog, which must not be from before a repair.
     Catalog catalog = backend.ledger().latest();
     if (catalog != null && Strays.putOff(catalog) != 0) {
-      catalog = exchange.await(backend.ledger().snapshot());
+      catalog = call.renewCatalog();
     }
     while (catalog == null || !isOpen(catalog)) {
-      if (System.nanoTime() - exchange.arrivalNanos() > Clock.realNanos(REQUEST_PATIENCE)) {
-        throw new HindsightException(ErrorCode.NOT_READY, explain(catalog, seesAll.getAsBoolean()));
+      if (System.nanoTime() - call.exchange().arrivalNanos() > Clock.realNanos(REQUEST_PATIENCE)) {
+        throw new HindsightException(ErrorCode.NOT_READY, explain(catalog, call.rights().read() == Rights.ALL));
       }
       if (catalog != null) {
         Fiber.sleepNanos(POLL.toNanos());
       }
-      catalog = exchange.await(backend.ledger().snapshot());
+      catalog = call.renewCatalog();
     }
   }
 

@@ -190,7 +190,7 @@ class LostHistoryTest {
       cluster.gateway();
       saveLedger();
       LedgerClient ledger = cluster.ledger();
-      SmallCluster.NODES.forEach(cluster.networks::isolate);
+      cluster.isolateStores();
       assertEquals(
           ErrorCode.WRITE_NOT_APPLIED,
           assertThrows(HindsightException.class, () -> Fiber.await(ledger.amend(store))).code());
@@ -486,7 +486,7 @@ class LostHistoryTest {
   void aSettingThatNoStoreCanKeepIsRefusedAndNotShown() throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       cluster.gateway();
-      List.of("a", "b").forEach(cluster.networks::stop);
+      cluster.isolateStores();
       CompletableFuture<Long> set = cluster.ledger().amend(new Change.Setting("withdrawn", "yes"));
       assertEquals(
           ErrorCode.WRITE_NOT_APPLIED,

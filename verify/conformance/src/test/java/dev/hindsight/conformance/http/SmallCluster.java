@@ -1,5 +1,9 @@
 package dev.hindsight.conformance.http;
 
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Outcome;
+import java.util.concurrent.TimeUnit;
+
 import java.util.HashMap;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.member.Member;
@@ -106,6 +110,16 @@ final class SmallCluster implements AutoCloseable {
     networks.stop(node);
     parts.remove(replicas.get(node));
     replicas.remove(node).close();
+  }
+
+  /** Cuts all stores off, and returns once the ledger has noticed. */
+  void isolateStores() {
+    NODES.forEach(networks::isolate);
+    LedgerClient ledger = ledger();
+    await(
+        () ->
+            ledger.submit(new Command.Barrier(0)).completeOnTimeout(null, 1, TimeUnit.SECONDS).join()
+                instanceof Outcome.Refused);
   }
 
   void awaitLedger() {
