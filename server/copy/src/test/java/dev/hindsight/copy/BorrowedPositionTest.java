@@ -1,5 +1,8 @@
 package dev.hindsight.copy;
 
+import dev.hindsight.catalog.Ancestry;
+import dev.hindsight.catalog.History;
+
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -53,7 +56,8 @@ class BorrowedPositionTest {
   }
 
   @Test
-  void norAfterARebuild() {
-    assertTrue(endsIfBorrowedAt(LENT.skippedTo(1_000_000_000, Map.of(0, 0L, 1, 0L))));
+  void norAfterAForcedStart() {
+    History forced = new History(new Ancestry(7, 1_000_000_000, List.of(0L)), List.of());
+    assertTrue(endsIfBorrowedAt(LENT.with(forced).skippedTo(1_000_000_000, Map.of(0, 0L, 1, 0L))));
   }
 }

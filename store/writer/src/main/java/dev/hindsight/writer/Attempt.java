@@ -68,6 +68,9 @@ final class Attempt {
   private boolean admitted;
   private int rounds;
 
+  /** Whether it names a store that it has no shard of, as when it gives a graph a home. */
+  private boolean namesUnwrittenStore;
+
   Attempt(
       Committer shared,
       Write write,
@@ -211,6 +214,7 @@ final class Attempt {
   }
 
   private void submit(Round round) {
+    namesUnwrittenStore = round.command.stores(round.catalog.layout()) != round.writtenStores();
     ledger
         .submit(round.command)
         .whenComplete(
@@ -244,7 +248,7 @@ final class Attempt {
         .whenComplete(
             (outcome, failure) -> {
               if (outcome instanceof Outcome.Committed
-                  && round.command.stores(round.catalog.layout()) != round.writtenStores()) {
+                  && namesUnwrittenStore) {
                 awaitHolding(round, cause.getMessage());
               } else if (outcome instanceof Outcome.Committed
                   || isRefusal(outcome, Outcome.Reason.ABORTED)) {
@@ -352,9 +356,9 @@ final class Attempt {
     }
   }
 
-  /** A repeat of a write that has committed needs no store. */
+  /** A repeat of a write that has committed needs no store, if its shards can vouch for all. */
   private void recallOrGiveUp(HindsightException cause) {
-    if (write.idempotencyKey().isEmpty() || cause.code() == ErrorCode.OVERLOADED) {
+    if (write.idempotencyKey().isEmpty() || namesUnwrittenStore || cause.code() == ErrorCode.OVERLOADED) {
       giveUp(cause);
       return;
     }

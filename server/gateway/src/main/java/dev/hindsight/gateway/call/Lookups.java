@@ -121,7 +121,7 @@ public record Lookups(Call call, @Nullable Transaction transaction) {
               call.query(
                   Queries.select(where, List.of("s", "o", "g")), Dataset.EVERYTHING, transaction);
           // Otherwise a predicate that other engines compute would be refused.
-          if (ForeignFeatures.isStored(predicate, query)) {
+          if (ForeignFeatures.isStored(predicate, OutageGate.checked(query))) {
             call.run(
                 query,
                 new Decoding(

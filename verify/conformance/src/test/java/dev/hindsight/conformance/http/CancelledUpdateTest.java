@@ -21,7 +21,7 @@ class CancelledUpdateTest {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client client = cluster.gateway();
       insert(client, 60, 1).ok();
-      cluster.networks.isolate("b");
+      cluster.isolate("b");
       var reply =
           CompletableFuture.supplyAsync(
               () -> insert(client, TIMEOUT_MILLIS / 1000, 2), Thread::startVirtualThread);

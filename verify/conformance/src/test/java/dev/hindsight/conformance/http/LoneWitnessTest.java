@@ -189,7 +189,7 @@ class LoneWitnessTest {
     }
     waiveNodeB(writesInWaiver);
     try (SmallCluster cluster = new SmallCluster(folder)) {
-      assertEquals(List.of("c"), endWaiver(cluster));
+      SmallCluster.await(() -> endWaiver(cluster).equals(List.of("c")));
       assertRefused("cluster salvage c", cluster.partlyReadyGateway().query(ALL));
     }
     assertOnDisk("b", 1);

@@ -190,7 +190,7 @@ class LostHistoryTest {
       cluster.gateway();
       saveLedger();
       LedgerClient ledger = cluster.ledger();
-      cluster.isolateStores();
+      cluster.isolate("a", "b");
       assertEquals(
           ErrorCode.WRITE_NOT_APPLIED,
           assertThrows(HindsightException.class, () -> Fiber.await(ledger.amend(store))).code());
@@ -486,7 +486,7 @@ class LostHistoryTest {
   void aSettingThatNoStoreCanKeepIsRefusedAndNotShown() throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       cluster.gateway();
-      cluster.isolateStores();
+      cluster.isolate("a", "b");
       CompletableFuture<Long> set = cluster.ledger().amend(new Change.Setting("withdrawn", "yes"));
       assertEquals(
           ErrorCode.WRITE_NOT_APPLIED,
@@ -636,7 +636,7 @@ class LostHistoryTest {
               "INSERT DATA { <urn:s> <urn:q> 0 . GRAPH <urn:store:b> { <urn:s> <urn:p> 1; <urn:r> 1 } }")
           .ok();
       client.awaitCopy(ALL);
-      (anotherStoreIsUp ? List.of("b") : List.of("a", "b")).forEach(cluster.networks::stop);
+      (anotherStoreIsUp ? List.of("b") : List.of("a", "b")).forEach(cluster::isolate);
       assertInstanceOf(Outcome.Refused.class, offerToTheLedgerAlone(cluster));
       assertEquals(List.of("1"), client.rows(ALL));
     }

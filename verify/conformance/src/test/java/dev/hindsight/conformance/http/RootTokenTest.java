@@ -95,7 +95,7 @@ class RootTokenTest {
   @Test
   void aNewTokenOnlyMonitorsUntilTheStoresCanKeepItsHash() {
     cluster.gateway();
-    cluster.isolateStores();
+    cluster.isolate("a", "b");
     Client root = cluster.unreadyGateway(BY_HAND, List.of(), List.of()).token(BY_HAND);
     assertTrue(root.get("/metrics").ok().body().contains("store_writable{store=\"a\"} 0"));
     assertEquals(503, root.get("/tokens").status());
@@ -109,7 +109,7 @@ class RootTokenTest {
     Client first = rootOfNewGateway(BY_HAND);
     Client second = cluster.gateway("another-root", List.of(), List.of());
     Client heir = heirOn(second, "another-root");
-    cluster.isolateStores();
+    cluster.isolate("a", "b");
     assertEquals("503 WRITE_NOT_APPLIED", heir.send("DELETE", "/tokens/root").problem());
     first.get("/tokens").ok();
 

@@ -1,5 +1,7 @@
 package dev.hindsight.conformance.http;
 
+import java.util.stream.Stream;
+
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
 import java.util.concurrent.TimeUnit;
@@ -112,14 +114,14 @@ final class SmallCluster implements AutoCloseable {
     replicas.remove(node).close();
   }
 
-  /** Cuts all stores off, and returns once the ledger has noticed. */
-  void isolateStores() {
-    NODES.forEach(networks::isolate);
+  /** Cuts stores off, and returns once the ledger has noticed, and so proposes nothing for them. */
+  void isolate(String... stores) {
+    Stream.of(stores).forEach(networks::isolate);
     LedgerClient ledger = ledger();
-    await(
-        () ->
-            ledger.submit(new Command.Barrier(0)).completeOnTimeout(null, 1, TimeUnit.SECONDS).join()
-                instanceof Outcome.Refused);
+    for (String store : stores) {
+      Command barrier = new Command.Barrier(NODES.indexOf(store));
+      await(() -> ledger.submit(barrier).completeOnTimeout(null, 1, TimeUnit.SECONDS).join() instanceof Outcome.Refused);
+    }
   }
 
   void awaitLedger() {
