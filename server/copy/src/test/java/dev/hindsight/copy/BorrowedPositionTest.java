@@ -1,12 +1,11 @@
 package dev.hindsight.copy;
 
-import dev.hindsight.catalog.Ancestry;
-import dev.hindsight.catalog.History;
-
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.ledger.LedgerClient;

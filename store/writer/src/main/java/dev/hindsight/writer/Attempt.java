@@ -247,8 +247,7 @@ final class Attempt {
         .submit(new Command.Abort(round.command.record().id()))
         .whenComplete(
             (outcome, failure) -> {
-              if (outcome instanceof Outcome.Committed
-                  && namesUnwrittenStore) {
+              if (outcome instanceof Outcome.Committed && namesUnwrittenStore) {
                 awaitHolding(round, cause.getMessage());
               } else if (outcome instanceof Outcome.Committed
                   || isRefusal(outcome, Outcome.Reason.ABORTED)) {
@@ -358,7 +357,9 @@ final class Attempt {
 
   /** A repeat of a write that has committed needs no store, if its shards can vouch for all. */
   private void recallOrGiveUp(HindsightException cause) {
-    if (write.idempotencyKey().isEmpty() || namesUnwrittenStore || cause.code() == ErrorCode.OVERLOADED) {
+    if (write.idempotencyKey().isEmpty()
+        || namesUnwrittenStore
+        || cause.code() == ErrorCode.OVERLOADED) {
       giveUp(cause);
       return;
     }

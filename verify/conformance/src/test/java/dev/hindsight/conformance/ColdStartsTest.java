@@ -1,23 +1,23 @@
 package dev.hindsight.conformance;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.time.Duration;
-import java.nio.file.Files;
-import dev.hindsight.core.Folders;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import static dev.hindsight.conformance.Shell.failsWith;
+import static dev.hindsight.conformance.Shell.succeeds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import static dev.hindsight.conformance.Shell.failsWith;
-import static dev.hindsight.conformance.Shell.succeeds;
 import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.core.Folders;
 import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.Secrets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Clusters of processes that lose their power, and more. */
 @Timeout(400)
@@ -33,7 +33,8 @@ class ColdStartsTest {
   private static String firstAnswer(Object... command) {
     AtomicReference<Shell> last = new AtomicReference<>();
     assertTrue(
-        Polling.await(Duration.ofMinutes(2), () -> last.updateAndGet(_ -> Shell.run(command)).status() == 0),
+        Polling.await(
+            Duration.ofMinutes(2), () -> last.updateAndGet(_ -> Shell.run(command)).status() == 0),
         () -> last.get().error());
     return last.get().out();
   }
@@ -52,9 +53,11 @@ class ColdStartsTest {
 
       assertEquals(
           "?o\n\"a\"\n\"b\"\n",
-          firstAnswer("query", url, VALUES.replace("{", "FROM <urn:store:a> FROM <urn:store:b> {")));
+          firstAnswer(
+              "query", url, VALUES.replace("{", "FROM <urn:store:a> FROM <urn:store:b> {")));
       succeeds("update", url, "INSERT DATA { GRAPH <urn:new> { <urn:s> <urn:p> 'd' } }");
-      Endpoint.Reply refusal = new Endpoint(cluster.gateway()).query(VALUES, "copies=off", Endpoint.TSV);
+      Endpoint.Reply refusal =
+          new Endpoint(cluster.gateway()).query(VALUES, "copies=off", Endpoint.TSV);
       assertTrue(refusal.status() == 503 && refusal.text().contains("store c"), refusal::text);
 
       cluster.command("up");
@@ -62,14 +65,24 @@ class ColdStartsTest {
     }
   }
 
-  /** Three machines in three zones, each with a member of the ledger and a replica of each store. */
+  /**
+   * Three machines in three zones, each with a member of the ledger and a replica of each store.
+   */
   private Path init() throws IOException {
     int port = TestCluster.freePorts();
-    Path hosts = Files.writeString(folder.resolve("hosts"), "127.0.0.1 east\n127.0.0.1 west\n127.0.0.1 north\n");
+    Path hosts =
+        Files.writeString(
+            folder.resolve("hosts"), "127.0.0.1 east\n127.0.0.1 west\n127.0.0.1 north\n");
     Path out = folder.resolve("out");
     succeeds(
-        "cluster", "init", "--hosts=" + hosts, "--out=" + out, "--stores=a,b,c", "--shards=1",
-        "--port=" + port, "--node-port=" + (port + 4));
+        "cluster",
+        "init",
+        "--hosts=" + hosts,
+        "--out=" + out,
+        "--stores=a,b,c",
+        "--shards=1",
+        "--port=" + port,
+        "--node-port=" + (port + 4));
     return out;
   }
 

@@ -22,7 +22,9 @@ class LostLedgerTest {
       String values = "SELECT ?o { ?s <urn:p> ?o } ORDER BY ?o";
       succeeds("update", url, "INSERT DATA { <urn:s> <urn:p> 'one' }");
       cluster.command("ledger-override");
-      assertTrue(succeeds("cluster", "ledger-rebuild", "--dir", local.folder()).contains("Nothing was forced"));
+      assertTrue(
+          succeeds("cluster", "ledger-rebuild", "--dir", local.folder())
+              .contains("Nothing was forced"));
 
       cluster.command("down");
       cluster.command("start", "node-1");
@@ -67,7 +69,8 @@ class LostLedgerTest {
       Folders.delete(local.process("ledger-1").folder().resolve("ledger"));
       local.names().forEach(node -> cluster.command("start", node));
 
-      failsWith("store a to be heard", "cluster", "ledger-rebuild", "--wait=5s", "--dir", local.folder());
+      failsWith(
+          "store a to be heard", "cluster", "ledger-rebuild", "--wait=5s", "--dir", local.folder());
       cluster.command("ledger-rebuild", "--waive=a");
       cluster.command("salvage", "a");
 

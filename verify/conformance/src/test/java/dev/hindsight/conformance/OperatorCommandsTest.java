@@ -1,9 +1,5 @@
 package dev.hindsight.conformance;
 
-import dev.hindsight.catalog.LayoutChange;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-
 import static dev.hindsight.conformance.Shell.failsWith;
 import static dev.hindsight.conformance.Shell.succeeds;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -15,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.cli.local.LocalCluster;
@@ -33,6 +30,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,7 +94,10 @@ class OperatorCommandsTest {
       cluster.command("add-store", "b", "--replicas=2", "--on=node-1,node-2");
       cluster.command("stop", "node-2");
       try (AdminClient operator = cluster.local().connect()) {
-        operator.ledger().amend(new LayoutChange.DropNode(shardOf("b", cluster).id(), "node-2")).join();
+        operator
+            .ledger()
+            .amend(new LayoutChange.DropNode(shardOf("b", cluster).id(), "node-2"))
+            .join();
       }
       var removal = CompletableFuture.runAsync(() -> cluster.command("remove-node", "node-2"));
       assertThrows(TimeoutException.class, () -> removal.get(2, TimeUnit.SECONDS));
@@ -107,7 +109,8 @@ class OperatorCommandsTest {
   @Test
   void aChangeThatTooFewStoresCanKeepAddsNoNode() throws IOException {
     try (TestCluster cluster =
-        TestCluster.up("--stores=a", "--replicas=1", "--ledgers=1", "--gateways=1", "--planners=1")) {
+        TestCluster.up(
+            "--stores=a", "--replicas=1", "--ledgers=1", "--gateways=1", "--planners=1")) {
       cluster.command("stop", "a-s0-r1");
       List<String> before = cluster.local().names();
       failsWith("store a", "cluster", "add-store", "b", "--dir", cluster.local().folder());

@@ -1,16 +1,16 @@
 package dev.hindsight.conformance;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.io.IOException;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.node.Polling;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(300)
@@ -21,15 +21,20 @@ class PausedStoreTest {
   @Test
   void aStoreThatPausesAmidWritesStallsNoQueryThatDoesNotAskIt() throws IOException {
     try (TestCluster cluster =
-        TestCluster.up("--stores=a,b", "--replicas=1", "--ledgers=1", "--gateways=1", "--planners=1");
+            TestCluster.up(
+                "--stores=a,b", "--replicas=1", "--ledgers=1", "--gateways=1", "--planners=1");
         ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor()) {
       Endpoint gateway = new Endpoint(cluster.gateway());
       gateway.update(INSERT.formatted("a", 0), "store=a").succeeded();
       gateway.update(INSERT.formatted("b", 0), "store=b").succeeded();
       Supplier<Endpoint.Reply> ofBoth =
-          () -> gateway.query("SELECT ?s { ?s <urn:p> 0 } ORDER BY ?s", "cache=off", Endpoint.TSV).succeeded();
+          () ->
+              gateway
+                  .query("SELECT ?s { ?s <urn:p> 0 } ORDER BY ?s", "cache=off", Endpoint.TSV)
+                  .succeeded();
       assertTrue(
-          Polling.await(Duration.ofMinutes(1), () -> ofBoth.get().header("Hindsight-Served").equals("copy")));
+          Polling.await(
+              Duration.ofMinutes(1), () -> ofBoth.get().header("Hindsight-Served").equals("copy")));
 
       AtomicInteger written = new AtomicInteger();
       for (int writer = 0; writer < 8; writer++) {
@@ -49,7 +54,8 @@ class PausedStoreTest {
           assertEquals("copy", reply.header("Hindsight-Served"));
           gateway.update(INSERT.formatted("a", number), "store=a").succeeded();
           String ofA = "SELECT ?s FROM <urn:store:a> { ?s <urn:p> %d }".formatted(number);
-          assertEquals("?s\n<urn:a:s>\n", gateway.query(ofA, "copies=off", Endpoint.TSV).succeeded().text());
+          assertEquals(
+              "?s\n<urn:a:s>\n", gateway.query(ofA, "copies=off", Endpoint.TSV).succeeded().text());
         }
         // Nothing settles now, and queries still go on.
         cluster.signal("a-", "-STOP");

@@ -22,7 +22,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -113,7 +112,8 @@ class RebuildTokensTest {
     addGateway("gateway-2", "only-in-the-operators-folder");
     loseLedger();
 
-    String printed = succeeds("cluster", "ledger-rebuild", FORCED, "--dir", out).lines().toList().getLast();
+    String printed =
+        succeeds("cluster", "ledger-rebuild", FORCED, "--dir", out).lines().toList().getLast();
 
     Folders.delete(folder.resolve("gateway-1/data"));
     machines.start("gateway-1");
@@ -138,7 +138,8 @@ class RebuildTokensTest {
     machines.signal("gateway-1", "-STOP");
     machines.start(NODE);
     var rebuild =
-        CompletableFuture.runAsync(() -> succeeds("cluster", "ledger-rebuild", FORCED, "--dir", out));
+        CompletableFuture.runAsync(
+            () -> succeeds("cluster", "ledger-rebuild", FORCED, "--dir", out));
     Fiber.sleepNanos(14_000_000_000L);
     machines.signal("gateway-1", "-CONT");
     rebuild.join();
@@ -182,13 +183,15 @@ class RebuildTokensTest {
     assertTrue(works(kept, NODE));
 
     loseLedger();
-    String printed = succeeds("cluster", "ledger-rebuild", FORCED, "--dir", out).lines().toList().getLast();
+    String printed =
+        succeeds("cluster", "ledger-rebuild", FORCED, "--dir", out).lines().toList().getLast();
     machines.awaitReady();
     assertTrue(works(printed, NODE));
     assertFalse(works(kept, NODE));
 
     Shell.interruptAtOutput("cluster", "ledger-rebuild", FORCED, "--dir", out);
-    String handedOver = succeeds("cluster", "ledger-rebuild", "--dir", out).lines().toList().getLast();
+    String handedOver =
+        succeeds("cluster", "ledger-rebuild", "--dir", out).lines().toList().getLast();
     assertEquals(List.of(true, false), List.of(works(handedOver, NODE), works(printed, NODE)));
   }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -59,9 +58,9 @@ class ReleasedClusterTest {
       // The first release refuses a ledger under any other name than its own.
       Path ledger = cluster.local().folder().resolve("nodes/node-2/ledger");
       assertTrue(Files.exists(ledger.resolve("raft-7")));
-while (Files.exists(ledger.resolve("raft-1"))) {
-Thread.sleep(10);
-}
+      while (Files.exists(ledger.resolve("raft-1"))) {
+        Thread.sleep(10);
+      }
     }
   }
 

@@ -5,7 +5,6 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.Challenges;
 import dev.hindsight.gateway.access.Origins;
 import dev.hindsight.gateway.access.Policies;
-import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.audit.AuditLog;
 import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Backend;

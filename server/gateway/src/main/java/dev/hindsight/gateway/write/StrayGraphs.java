@@ -1,6 +1,4 @@
 package dev.hindsight.gateway.write;
-import dev.hindsight.gateway.call.Call;
-import dev.hindsight.gateway.access.Rights;
 
 import static java.util.Objects.requireNonNull;
 
@@ -16,10 +14,11 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Backend;
+import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.call.OutageGate;
-import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;
 import dev.hindsight.sparql.ParsedQuery;
@@ -37,7 +36,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +106,8 @@ public final class StrayGraphs {
     }
     while (catalog == null || !isOpen(catalog)) {
       if (System.nanoTime() - call.exchange().arrivalNanos() > Clock.realNanos(REQUEST_PATIENCE)) {
-        throw new HindsightException(ErrorCode.NOT_READY, explain(catalog, call.rights().read() == Rights.ALL));
+        throw new HindsightException(
+            ErrorCode.NOT_READY, explain(catalog, call.rights().read() == Rights.ALL));
       }
       if (catalog != null) {
         Fiber.sleepNanos(POLL.toNanos());

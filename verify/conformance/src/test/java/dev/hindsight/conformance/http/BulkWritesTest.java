@@ -167,8 +167,7 @@ class BulkWritesTest {
   private static boolean commitsAClear(byte[] request) {
     Decoder in = new Decoder(request);
     LedgerRequest kind = LedgerRequest.of(in);
-    while (kind == LedgerRequest.SUBMIT
-        && in.hasMore()) {
+    while (kind == LedgerRequest.SUBMIT && in.hasMore()) {
       if (Codec.command(in) instanceof Command.Commit commit
           && (commit.record().wholeStores() != 0 || !commit.homeless().isEmpty())) {
         return true;

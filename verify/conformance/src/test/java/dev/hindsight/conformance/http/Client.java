@@ -104,6 +104,9 @@ record Client(String url, List<String> headers) {
   /** Repeats a query until a serving copy answers it. */
   void awaitCopy(String query) {
     SmallCluster.await(
-        () -> "copy".equals(get("/sparql?cache=off&query=" + encode(query)).header("Hindsight-Served")));
+        () ->
+            "copy"
+                .equals(
+                    get("/sparql?cache=off&query=" + encode(query)).header("Hindsight-Served")));
   }
 }

@@ -1,12 +1,8 @@
 package dev.hindsight.conformance.http;
 
-import java.util.concurrent.CompletableFuture;
-import dev.hindsight.ledger.RootHashes;
-import dev.hindsight.catalog.Store;
+import static dev.hindsight.conformance.http.LostHistoryTest.catalog;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-
-import static dev.hindsight.conformance.http.LostHistoryTest.catalog;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -15,21 +11,20 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.conformance.TestFolders;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.ledger.client.LedgerAdmin;
-import dev.hindsight.ledger.protocol.MemberStatus;
+import dev.hindsight.ledger.RootHashes;
 import dev.hindsight.wire.Fiber;
-import dev.hindsight.wire.Network;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -37,7 +32,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What one store alone has kept, when the ledger is lost and that store is waived. It comes back
@@ -85,7 +79,11 @@ class LoneWitnessTest {
   private static List<String> endWaiver(SmallCluster cluster) {
     LedgerClient ledger = cluster.ledger();
     SmallCluster.await(
-        () -> ledger.snapshot().handle((now, _) -> now != null && now.outages().waived() == 0).join());
+        () ->
+            ledger
+                .snapshot()
+                .handle((now, _) -> now != null && now.outages().waived() == 0)
+                .join());
     Catalog catalog = ledger.snapshot().join();
     return Store.idsIn(catalog.outages().fenced())
         .mapToObj(id -> catalog.layout().store(id).name())
@@ -181,7 +179,8 @@ class LoneWitnessTest {
   /** Both branches have a store c. Neither's writes go until an operator has chosen. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aStoreThatWasDroppedAndAddedAgainKeepsTheWritesOfBoth(boolean writesInWaiver) throws Exception {
+  void aStoreThatWasDroppedAndAddedAgainKeepsTheWritesOfBoth(boolean writesInWaiver)
+      throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client client = dropCInABranch(cluster);
       LostHistoryTest.amend(cluster.ledger(), adding("c", "b"));
@@ -237,7 +236,8 @@ class LoneWitnessTest {
 
   private static void insertInto(String store, Client client, int number) {
     String text = "INSERT DATA { <urn:s%1$d.> <urn:p> %1$d }".formatted(number);
-    SmallCluster.await(() -> client.send("POST", "/update?store=" + store, UPDATE, text).status() == 200);
+    SmallCluster.await(
+        () -> client.send("POST", "/update?store=" + store, UPDATE, text).status() == 200);
   }
 
   /** Finds the subject that {@link #insertInto} wrote in one of a node's files. */
@@ -288,7 +288,8 @@ class LoneWitnessTest {
       cluster.waive("b");
       LedgerClient ledger = cluster.ledger();
       CompletableFuture<Long> split = ledger.amend(new LayoutChange.SplitShard(2));
-      String refusal = assertThrows(HindsightException.class, () -> Fiber.await(split)).getMessage();
+      String refusal =
+          assertThrows(HindsightException.class, () -> Fiber.await(split)).getMessage();
       assertTrue(refusal.contains("store b is unreachable: it was waived"), refusal);
       LostHistoryTest.amend(ledger, adding("d", "a"));
       LostHistoryTest.amend(ledger, new LayoutChange.SplitShard(0));
@@ -332,10 +333,17 @@ class LoneWitnessTest {
       insertInto("b", client, 1);
       client.awaitCopy(ALL);
       cluster.fromLedger =
-          (node, _, request) -> !(node.equals("b") && new String(request, ISO_8859_1).contains("urn:s2."));
+          (node, _, request) ->
+              !(node.equals("b") && new String(request, ISO_8859_1).contains("urn:s2."));
       assertEquals(
           "503 WRITE_OUTCOME_UNKNOWN",
-          client.send("POST", "/update?store=b&timeout=1", UPDATE, "INSERT DATA { <urn:s2.> <urn:p> 2 }").problem());
+          client
+              .send(
+                  "POST",
+                  "/update?store=b&timeout=1",
+                  UPDATE,
+                  "INSERT DATA { <urn:s2.> <urn:p> 2 }")
+              .problem());
       assertEquals(List.of("1", "2"), client.rows(ALL));
     }
     Folders.delete(folder.resolve("ledger"));

@@ -1,18 +1,12 @@
 package dev.hindsight.conformance.http;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.hindsight.core.Decoder;
-import dev.hindsight.ledger.protocol.LedgerRequest;
-import dev.hindsight.wire.LocalNetworks;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import dev.hindsight.cli.Main;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -23,7 +17,9 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.WriteId;
+import dev.hindsight.cli.Main;
 import dev.hindsight.conformance.TestFolders;
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
@@ -36,8 +32,10 @@ import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.client.LedgerAdmin;
+import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
@@ -51,6 +49,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -58,7 +57,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What was acknowledged outlives the ledger's folder, even if no shard's data shows it. */
 @Timeout(240)
@@ -339,7 +337,10 @@ class LostHistoryTest {
 
   @Test
   void onlyAnAdminIsShownTheHashOfARootToken() throws Exception {
-    String salt = GatewaySettings.hashToken("root").substring(0, 16) + ":" + GatewaySettings.hashToken("guessable");
+    String salt =
+        GatewaySettings.hashToken("root").substring(0, 16)
+            + ":"
+            + GatewaySettings.hashToken("guessable");
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client client = cluster.gateway();
       Client ann = holderOf(client, "ann");
@@ -432,8 +433,11 @@ class LostHistoryTest {
                   network,
                   (_, _, request) ->
                       LedgerRequest.of(new Decoder(request)) == LedgerRequest.READ
-                          || !ended.compareAndExchange(false, new String(request, ISO_8859_1).contains("token/v1/")));
-      assertEquals(503, cluster.gateway().with("Idempotency-Key", "k").send("DELETE", "/tokens/ann").status());
+                          || !ended.compareAndExchange(
+                              false, new String(request, ISO_8859_1).contains("token/v1/")));
+      assertEquals(
+          503,
+          cluster.gateway().with("Idempotency-Key", "k").send("DELETE", "/tokens/ann").status());
       assertFalse(ledger.snapshot().join().settings().keySet().toString().contains("token/v1/"));
     }
     try (SmallCluster cluster = new SmallCluster(folder)) {
@@ -534,8 +538,7 @@ class LostHistoryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aWaivedStoreIsNeitherSkippedNorWrittenUntilItHasBeenHeard(boolean old)
-      throws Exception {
+  void aWaivedStoreIsNeitherSkippedNorWrittenUntilItHasBeenHeard(boolean old) throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client client = cluster.gateway();
       client.update("INSERT DATA { <urn:s> <urn:q> 0; <urn:p> 1 }").ok();
@@ -620,8 +623,7 @@ class LostHistoryTest {
                 ShardBatch.encode(
                     List.of(
                         new ShardBatch(
-                            shard.id(),
-                            new WritePart(change.toBytes(), List.of(), List.of())))));
+                            shard.id(), new WritePart(change.toBytes(), List.of(), List.of())))));
     return ledger.submit(new Command.Commit(record, layout.epoch(), List.of(), null, "")).join();
   }
 

@@ -5,11 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.conformance.TestFolders;
 import dev.hindsight.core.Folders;
-import dev.hindsight.ledger.client.LedgerAdmin;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,12 +67,12 @@ class OldLedgerTest {
       assertEquals("503 NOT_READY", client.get("/ready?stores=any").problem());
     }
     try (SmallCluster cluster = new SmallCluster(folder)) {
-Client client = cluster.gateway();
+      Client client = cluster.gateway();
       assertEquals(List.of("urn:s"), client.rows("SELECT ?s { ?s <urn:new> ?o }"));
     }
     try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
-cluster.waive("b");
-Client client = cluster.partlyReadyGateway();
+      cluster.waive("b");
+      Client client = cluster.partlyReadyGateway();
       assertEquals(List.of("1"), client.rows("SELECT ?o FROM <urn:store:a> { ?s <urn:p> ?o }"));
       assertEquals("503 STORE_UNREACHABLE", client.query("SELECT ?o { ?s <urn:p> ?o }").problem());
     }

@@ -1,24 +1,24 @@
 package dev.hindsight.conformance.http;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
-import dev.hindsight.ledger.Command;
-import dev.hindsight.core.Folders;
-import java.io.IOException;
-import dev.hindsight.ledger.LedgerClient;
-import java.util.List;
-import dev.hindsight.catalog.Outages;
-import java.nio.file.Path;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import dev.hindsight.catalog.WriteId;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Outages;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Folders;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.LedgerClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A running gateway, with store b in its copy and its cache, as that store is waived. */
 @Timeout(240)
@@ -35,7 +35,9 @@ class OutagesTest {
   void waiveB() {
     cluster = new SmallCluster(folder);
     client = cluster.gateway();
-    client.update("INSERT DATA { <urn:s> <urn:p> 1 GRAPH <urn:store:b> { <urn:s> <urn:p> 2 } }").ok();
+    client
+        .update("INSERT DATA { <urn:s> <urn:p> 1 GRAPH <urn:store:b> { <urn:s> <urn:p> 2 } }")
+        .ok();
     client.awaitCopy(ALL);
     SmallCluster.await(() -> "cache".equals(client.query(ALL).header("Hindsight-Served")));
     cluster.networks.isolate("b");
@@ -81,7 +83,13 @@ class OutagesTest {
   void aTokenThatMayNotReadItIsServedAndNeverHearsItsName() {
     String order = "{\"name\": \"ann\", \"admin\": [\"a\"]}";
     Client ann =
-        client.token(client.send("POST", "/tokens", "application/json", order).ok().json().get("token").asText());
+        client.token(
+            client
+                .send("POST", "/tokens", "application/json", order)
+                .ok()
+                .json()
+                .get("token")
+                .asText());
     assertEquals(List.of("1"), ann.rows(ALL));
     for (Client.Reply reply : List.of(ann.update(NEW_GRAPH), ann.get("/ready"))) {
       assertEquals(503, reply.status(), reply::body);
@@ -98,7 +106,12 @@ class OutagesTest {
     LedgerClient ledger = cluster.ledger();
     SmallCluster.await(() -> ledger.snapshot().join().outages().equals(new Outages(0, 0b10)));
     Supplier<Client.Reply> load =
-        () -> client.send("POST", "/load?store=b&replace=true&timeout=5", "text/turtle", "<urn:s> <urn:p> 4 .");
+        () ->
+            client.send(
+                "POST",
+                "/load?store=b&replace=true&timeout=5",
+                "text/turtle",
+                "<urn:s> <urn:p> 4 .");
     assertNotEquals(200, load.get().status());
 
     WriteId id = new WriteId(ledger.snapshot().join().version(), 1, 0);

@@ -1,10 +1,8 @@
 package dev.hindsight.conformance.http;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
-
 import static dev.hindsight.conformance.http.SmallCluster.await;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Change;
 import dev.hindsight.core.SealedFile;
@@ -20,7 +18,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Revoking root ends the token of a gateway that is down, whatever becomes of its folder. */
 @Timeout(180)
@@ -129,10 +126,13 @@ class RootTokenTest {
   @Test
   void aGatewayThatStartsWhileTheLedgerIsDownTellsMonitoringSo() throws Exception {
     String order = "{\"name\": \"monitor\", \"read\": [\"*\"]}";
-    Client.Reply made = rootOfNewGateway(BY_HAND).send("POST", "/tokens", "application/json", order);
+    Client.Reply made =
+        rootOfNewGateway(BY_HAND).send("POST", "/tokens", "application/json", order);
     cluster.stopLedger();
     assertLearnsOnlyThatTheLedgerIsDown(
-        cluster.unreadyGateway(BY_HAND, List.of(), List.of()).token(made.json().get("token").asText()));
+        cluster
+            .unreadyGateway(BY_HAND, List.of(), List.of())
+            .token(made.json().get("token").asText()));
   }
 
   @Test
@@ -141,7 +141,8 @@ class RootTokenTest {
     revokeRootElsewhere();
     restartWithoutGatewaysOrTheirNotes();
     cluster.stopLedger();
-    assertLearnsOnlyThatTheLedgerIsDown(cluster.unreadyGateway(BY_HAND, List.of(), List.of()).token(BY_HAND));
+    assertLearnsOnlyThatTheLedgerIsDown(
+        cluster.unreadyGateway(BY_HAND, List.of(), List.of()).token(BY_HAND));
   }
 
   @ParameterizedTest

@@ -1,18 +1,7 @@
 package dev.hindsight.conformance.http;
 
-import java.util.stream.Stream;
-
-import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.Outcome;
-import java.util.concurrent.TimeUnit;
-
-import java.util.HashMap;
-import dev.hindsight.ledger.client.LedgerAdmin;
-import dev.hindsight.ledger.member.Member;
-import dev.hindsight.ledger.protocol.StartOrder;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
@@ -24,8 +13,13 @@ import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.gateway.access.Policy;
 import dev.hindsight.gateway.routes.Fleet;
 import dev.hindsight.learning.log.PlannerServer;
+import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.client.RemoteLedger;
+import dev.hindsight.ledger.member.Member;
+import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.ledger.raft.LedgerServer;
 import dev.hindsight.operators.fragment.FragmentService;
 import dev.hindsight.query.prune.KeyFilterService;
@@ -41,12 +35,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** A cluster inside the test's process: stores a and b, each on one node, and any gateways. */
 final class SmallCluster implements AutoCloseable {
@@ -91,21 +88,28 @@ final class SmallCluster implements AutoCloseable {
     member =
         keep(
             LedgerServer.start(
-                folder.resolve("ledger"), LocalNetworks.filtered(hub, (node, service, request) -> fromLedger.passes(node, service, request)), hub.loops().next(), HUB, NODES, LAYOUT, _ -> {}));
+                folder.resolve("ledger"),
+                LocalNetworks.filtered(
+                    hub, (node, service, request) -> fromLedger.passes(node, service, request)),
+                hub.loops().next(),
+                HUB,
+                NODES,
+                LAYOUT,
+                _ -> {}));
     keep(PlannerServer.start(folder.resolve("planner"), HUB, hub)).ready().join();
     running.forEach(this::startReplica);
   }
 
   void startReplica(String node) {
-      NettyNetwork network = networks.start(node);
-      ReplicaServer replica =
-          keep(
-              ReplicaServer.start(
-                  folder.resolve(node), network, keep(RemoteLedger.connect(network, HUB)), HUB));
-      replicas.put(node, replica);
-      FragmentService.start(network, replica);
-      KeyFilterService.start(network, replica);
-      keep(ExtractService.start(network, replica, folder.resolve(node + "-extracts")));
+    NettyNetwork network = networks.start(node);
+    ReplicaServer replica =
+        keep(
+            ReplicaServer.start(
+                folder.resolve(node), network, keep(RemoteLedger.connect(network, HUB)), HUB));
+    replicas.put(node, replica);
+    FragmentService.start(network, replica);
+    KeyFilterService.start(network, replica);
+    keep(ExtractService.start(network, replica, folder.resolve(node + "-extracts")));
   }
 
   void stopReplica(String node) {
@@ -120,7 +124,10 @@ final class SmallCluster implements AutoCloseable {
     LedgerClient ledger = ledger();
     for (String store : stores) {
       Command barrier = new Command.Barrier(NODES.indexOf(store));
-      await(() -> ledger.submit(barrier).completeOnTimeout(null, 1, TimeUnit.SECONDS).join() instanceof Outcome.Refused);
+      await(
+          () ->
+              ledger.submit(barrier).completeOnTimeout(null, 1, TimeUnit.SECONDS).join()
+                  instanceof Outcome.Refused);
     }
   }
 
