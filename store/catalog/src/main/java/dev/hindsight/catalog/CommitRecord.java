@@ -60,7 +60,7 @@ public record CommitRecord(
       return new GraphHome(Term.string(claim.prefix().toString()), claim.store());
     }
 
-    boolean isName() {
+    public boolean isName() {
       return graph.kind() == TermKind.IRI || graph.kind() == TermKind.BLANK;
     }
 

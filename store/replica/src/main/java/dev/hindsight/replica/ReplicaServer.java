@@ -202,6 +202,15 @@ public final class ReplicaServer implements ShardViews, Replicas, AutoCloseable 
         hosting.keep(versions);
         yield NO_REPLY;
       }
+      case ReplicaRequest.ListRemains(String store) ->
+          keeper
+              .open()
+              .thenCompose(
+                  notes ->
+                      Blocking.call(
+                          ASIDE, () -> Remains.find(self, folders, store, notes).encode()));
+      case ReplicaRequest.ReadRemains read ->
+          Blocking.call(ASIDE, () -> Remains.read(folders, read));
       case ReplicaRequest.Count count ->
           open(shard, count.history(), count.version(), count.lastCommit())
               .thenCompose(view -> Blocking.call(ASIDE, () -> count(view, count.predicates())));

@@ -7,10 +7,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +23,7 @@ final class ShardFolders {
   private static final Logger LOG = LoggerFactory.getLogger(ShardFolders.class);
   private static final String PREFIX = "shard-";
   private static final String ASIDE = "aside";
+  private static final Pattern SET_ASIDE = Pattern.compile(PREFIX + "(\\d{1,9})\\.\\d+");
 
   /** What releases up to 0.3.0 rebuilt a ledger from. */
   private static final List<String> OBSOLETE =
@@ -40,6 +44,24 @@ final class ShardFolders {
 
   boolean has(int shard) {
     return Files.exists(of(shard).path());
+  }
+
+  Path root() {
+    return root;
+  }
+
+  /** Every shard's folder, also those that are set aside, with its shard's id. */
+  Map<Path, Integer> all() throws IOException {
+    Map<Path, Integer> all = new LinkedHashMap<>();
+    ids().forEach(shard -> all.put(of(shard).path(), shard));
+    Path aside = root.resolve(ASIDE);
+    for (Path path : Files.exists(aside) ? Folders.list(aside) : List.<Path>of()) {
+      Matcher name = SET_ASIDE.matcher(String.valueOf(path.getFileName()));
+      if (name.matches()) {
+        all.put(path, Integer.valueOf(name.group(1)));
+      }
+    }
+    return all;
   }
 
   List<Integer> ids() throws IOException {

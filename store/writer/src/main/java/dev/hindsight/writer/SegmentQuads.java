@@ -14,13 +14,13 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /** Reads a finished segment back, quad by quad. */
-final class SegmentQuads {
+public final class SegmentQuads {
   private static final int BATCH = 1024;
 
   private SegmentQuads() {}
 
   /** It blocks, and needs room for a folder beside the file. */
-  static void read(Path file, Consumer<Quad> quads) throws IOException {
+  public static void read(Path file, Consumer<Quad> quads) throws IOException {
     Path scratch = file.resolveSibling(file.getFileName() + "-read");
     try (ShardStore alone = ShardStore.open(scratch)) {
       alone.apply(1, ShardChange.NONE.withSegments(List.of(), List.of(file)));

@@ -33,7 +33,8 @@ import picocli.CommandLine.Parameters;
       LedgerCommands.Status.class,
       LedgerCommands.Resume.class,
       LedgerCommands.Waive.class,
-      LedgerCommands.Rebuild.class
+      LedgerCommands.Rebuild.class,
+      SalvageCommand.class
     })
 public final class ClusterCommand {
   @Command(

@@ -49,7 +49,7 @@ final class Journal implements AutoCloseable {
   Journal(Path folder) throws IOException {
     this.folder = Folders.create(folder);
     logs = Folders.create(folder.resolve("log"));
-    aside = Folders.create(folder.resolve("aside"));
+    aside = Folders.create(AsideLogs.folderOf(folder));
     NavigableSet<Long> found = numbersIn(logs);
     if (!found.isEmpty()) {
       number = found.removeLast();

@@ -93,7 +93,7 @@ public final class Keeper implements Network.Handler {
   }
 
   /** Opens its folder now, if the ledger has yet to call. */
-  public CompletableFuture<?> open() {
+  public CompletableFuture<Notes> open() {
     return onDisk(Journal::notes);
   }
 

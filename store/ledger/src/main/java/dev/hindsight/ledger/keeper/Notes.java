@@ -43,12 +43,12 @@ public record Notes(
     return new Notes(promise, standing, ancestry, keeps, others.distinct().toList());
   }
 
-  Encoder encode(Encoder out) {
+  public Encoder encode(Encoder out) {
     return Fence.encodeAll(
         stores(ancestry.encode(out.number(promise).number(standing.ordinal())), keeps), fences);
   }
 
-  static Notes decode(Decoder in) {
+  public static Notes decode(Decoder in) {
     return new Notes(
         in.number(),
         in.oneOf(Standing.values()),

@@ -79,6 +79,14 @@ public sealed interface ReplicaRequest {
    */
   record Probe() implements ReplicaRequest {}
 
+  /**
+   * Asks a node what it has of a store, in any history, for a salvage. The shard's id is ignored.
+   */
+  record ListRemains(String store) implements ReplicaRequest {}
+
+  /** Asks for a chunk of a file that was listed so. The shard's id is ignored. */
+  record ReadRemains(String path, long offset) implements ReplicaRequest {}
+
   /** The tags are sent: never reuse one. */
   default byte[] encode(int shard) {
     Encoder out = new Encoder(256).number(shard);
@@ -112,6 +120,8 @@ public sealed interface ReplicaRequest {
               .number(lastCommit)
               .list(predicates, Encoder::term);
       case ListUploads _ -> out.number(33);
+      case ListRemains(String store) -> out.number(50).string(store);
+      case ReadRemains(String path, long offset) -> out.number(51).string(path).number(offset);
       case Probe _ -> out.number(9);
       case ReadKept(long history, long reading, long page, long version, long lastCommit) ->
           out.number(30)
@@ -141,6 +151,8 @@ public sealed interface ReplicaRequest {
       case 32 -> new Count(in.number(), in.number(), in.number(), in.list(Decoder::term));
       case 33 -> new ListUploads();
       case 11 -> new Confirm(in.number(), in.number());
+      case 50 -> new ListRemains(in.string());
+      case 51 -> new ReadRemains(in.string(), in.number());
       default -> throw Decoder.malformed("unknown request to a replica");
     };
   }

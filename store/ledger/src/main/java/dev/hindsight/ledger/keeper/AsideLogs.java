@@ -1,0 +1,35 @@
+package dev.hindsight.ledger.keeper;
+
+import dev.hindsight.ledger.protocol.LogPage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The logs that a keeper has set aside, for a salvage. Methods block. */
+public final class AsideLogs {
+  private AsideLogs() {}
+
+  static Path folderOf(Path keeper) {
+    return keeper.resolve("aside");
+  }
+
+  /** Those in a keeper's folder. Each is named for its {@linkplain Fence#log number}. */
+  public static List<Path> in(Path keeper) throws IOException {
+    return Journal.numbersIn(folderOf(keeper)).stream()
+        .map(number -> folderOf(keeper).resolve(number.toString()))
+        .toList();
+  }
+
+  /** Passes on the records of a copy of one, up to any damage. It may change the copy. */
+  public static void read(Path copy, Consumer<byte[]> reader) throws IOException {
+    try (LogFolder log = new LogFolder(copy)) {
+      long cursor = 0;
+      for (boolean more = log.outline() != null; more; more = cursor != 0) {
+        LogPage page = log.read(0, cursor);
+        page.records().forEach(reader);
+        cursor = page.next();
+      }
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.keeper.AsideLogs;
+import dev.hindsight.ledger.log.Lineage;
+import dev.hindsight.ledger.protocol.LogOwner;
+import dev.hindsight.ledger.protocol.LogPage;
+import dev.hindsight.ledger.state.Keeping;
+import dev.hindsight.replica.Remains.ShardCopy;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the ledger and the nodes say of a store that may be fenced.
+ *
+ * @param present the ledger's own log
+ * @param remains by node, of those that answered
+ */
+record FencedStore(String name, Branch present, Map<String, Remains> remains) {
+  private static final long LISTING_MILLIS = 20_000;
+
+  /** Asks the ledger's members, and then these nodes and all in the layout. It blocks. */
+  static FencedStore survey(
+      Network network, LedgerClient ledger, List<String> members, List<String> nodes, String name) {
+    Branch present = readPresent(network, members, name, Fiber.await(ledger.snapshot()));
+    byte[] request = new ReplicaRequest.ListRemains(name).encode(0);
+    Stream<LogOwner> all =
+        Stream.concat(
+                nodes.stream(),
+                present.layout().shards().stream().flatMap(shard -> shard.nodes().stream()))
+            .distinct()
+            .map(node -> new LogOwner(node, Service.REPLICA));
+    return new FencedStore(
+        name,
+        present,
+        Fiber.await(
+            LogOwner.askAll(
+                network,
+                all,
+                new Encoder().raw(request, 0, request.length),
+                LISTING_MILLIS,
+                Remains::decode)));
+  }
+
+  private static Branch readPresent(
+      Network network, List<String> members, String name, Catalog seen) {
+    for (String member : members) {
+      Branch log = new Branch(name);
+      boolean fetched =
+          LogPage.fetch(
+                  network,
+                  LogOwner.member(member),
+                  new LogPage.Request(LogPage.COMMITTED, 0, 0),
+                  records -> CompletableFuture.runAsync(() -> records.forEach(log::add)))
+              .handle((_, failure) -> failure == null)
+              .join();
+      if (fetched && log.finish() && log.includes(seen.version())) {
+        return log;
+      }
+    }
+    throw new HindsightException(
+        ErrorCode.LEDGER_UNREACHABLE, "no member of the ledger gives its log");
+  }
+
+  @Nullable Store store() {
+    return present.layout().store(name);
+  }
+
+  boolean isWaived() {
+    Store store = store();
+    return store != null && present.state().keeping().waived().containsKey(store.id());
+  }
+
+  /** Null unless the ledger has fenced it. */
+  Keeping.@Nullable Fencing fencing() {
+    Store store = store();
+    return store == null ? null : present.state().keeping().fenced().get(store.id());
+  }
+
+  private List<Lineage> salvagedLogs() {
+    Store store = store();
+    return store == null
+        ? List.of()
+        : present.state().keeping().salvaged().getOrDefault(store.id(), List.of());
+  }
+
+  /** Whether a keeper has fenced it for an entry that no salvage has dealt with. */
+  boolean hasOpenFence() {
+    return remains.values().stream()
+        .flatMap(node -> node.fencesOf(name))
+        .anyMatch(
+            fence ->
+                !present.lineage().contains(fence.lost())
+                    && salvagedLogs().stream().noneMatch(log -> log.contains(fence.lost())));
+  }
+
+  /** Whether the ledger and the store's keepers have yet to find out what the others know. */
+  boolean isUnsettled() {
+    return isWaived()
+        || (store() != null && fencing() == null && hasOpenFence())
+        || keepersIn(present).stream()
+            .flatMap(node -> Stream.ofNullable(remains.get(node)))
+            .anyMatch(node -> node.notes().ancestry().name() != present.catalog().history().name());
+  }
+
+  static List<String> keepersIn(Branch branch) {
+    return branch.shards().isEmpty() ? List.of() : branch.shards().getFirst().voters();
+  }
+
+  /** The log of a salvage that has given the store new shards and not filled them, or null. */
+  @Nullable Lineage unfinished() {
+    List<Shard> shards = present.shards();
+    boolean renewed =
+        present.layout().shards().reversed().stream()
+            .filter(
+                shard ->
+                    shard.retired()
+                        && !shards.isEmpty()
+                        && shard.store() == shards.getFirst().store())
+            .limit(1)
+            .anyMatch(Shard::isSalvaged);
+    return renewed
+            && !salvagedLogs().isEmpty()
+            && shards.stream().allMatch(shard -> present.lastCommit(shard.id()) == 0)
+        ? salvagedLogs().getLast()
+        : null;
+  }
+
+  List<ShardCopy> copies() {
+    return remains.values().stream().flatMap(node -> node.shards().stream()).toList();
+  }
+
+  /** Replays the logs that have fenced it, and gives them with the furthest last. It blocks. */
+  List<Branch> lostBranches(Network network, Path scratch) throws IOException {
+    List<Branch> branches = new ArrayList<>();
+    Lineage begun = unfinished();
+    for (Remains node : remains.values()) {
+      for (Remains.Listing log : node.logs()) {
+        if (begun != null || node.hasFenced(log, name)) {
+          Branch branch = new Branch(name);
+          log.fetch(network, "", scratch);
+          AsideLogs.read(scratch, branch::add);
+          Folders.delete(scratch);
+          if (branch.finish()
+              && (node.hasFenced(log, name) || branch.lineage().equals(begun))
+              && branches.stream()
+                  .noneMatch(other -> other.lineage().contains(branch.lineage().last()))) {
+            branches.removeIf(other -> branch.lineage().contains(other.lineage().last()));
+            branches.add(branch);
+          }
+        }
+      }
+    }
+    branches.sort(Comparator.comparingLong(branch -> branch.lineage().last().era()));
+    return branches;
+  }
+
+  /**
+   * Whether its shards could serve the present history as they are. Commits that were left behind
+   * can be taken out of a folder only while they are in its log alone.
+   */
+  boolean canGoOn() {
+    return unfinished() == null && present.shards().stream().allMatch(this::canGoOn);
+  }
+
+  private boolean canGoOn(Shard shard) {
+    long forgotten = present.commits(shard.id(), 0).truncatedThrough();
+    return present.lastCommit(shard.id()) == 0
+        || copies().stream()
+            .anyMatch(
+                copy ->
+                    copy.isOf(present.layout(), shard.id())
+                        && !copy.setAside()
+                        && shard.nodes().contains(copy.files().node())
+                        && present.includes(copy.flushedVersion())
+                        && copy.lastCommit()
+                            >= Math.max(forgotten, present.commits(shard.id(), 0).held()));
+  }
+}

@@ -1,0 +1,296 @@
+package dev.hindsight.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.Roster;
+import dev.hindsight.ledger.state.Keeping;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import dev.hindsight.writer.Writer;
+import dev.hindsight.writer.protocol.Timers;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Brings back a store that a forced start has fenced: {@link #export}, and then {@link #load} or
+ * {@link #discard}. It runs in the operator's process, and can be run again after any step. Methods
+ * block; one runs on a folder at a time.
+ */
+public final class Salvage {
+  /** For the ledger to hear a store that has just come back. */
+  private static final long SETTLING_MILLIS = 20_000;
+
+  private static final long REST_NANOS = 200_000_000;
+
+  /**
+   * What an operator must know to choose. Each list has lines for people.
+   *
+   * @param losses why the export may lack writes of its own branch
+   * @param torn lost writes to several stores, of which a load brings back this store's part alone
+   * @param undone writes to the store that the export lacks
+   * @param renamed graphs whose names are now another store's
+   * @param mayDiscard whether the store could do without the export
+   */
+  public record Findings(
+      long quads,
+      List<String> losses,
+      List<String> torn,
+      List<String> undone,
+      List<String> renamed,
+      boolean mayDiscard) {
+    public boolean needsChoice() {
+      return !torn.isEmpty() || !undone.isEmpty() || !renamed.isEmpty();
+    }
+  }
+
+  private final Network network;
+  private final LedgerClient ledger;
+  private final Supplier<FencedStore> survey;
+  private final String name;
+  private final Path folder;
+  private FencedStore fenced;
+  private List<Shard> exportedShards = List.of();
+
+  /**
+   * Looks at the store, and fails if it is still waived.
+   *
+   * @param nodes the replica nodes of the cluster's configuration
+   * @param folder for this store's salvage alone. It needs room for about three times the store
+   */
+  public Salvage(
+      Network network,
+      LedgerClient ledger,
+      List<String> members,
+      List<String> nodes,
+      String name,
+      Path folder) {
+    this.network = network;
+    this.ledger = ledger;
+    this.name = name;
+    this.folder = folder;
+    survey = () -> FencedStore.survey(network, ledger, members, nodes, name);
+    fenced = settled(survey);
+  }
+
+  private static FencedStore settled(Supplier<FencedStore> survey) {
+    long endMillis = Timers.SYSTEM.nowMillis() + SETTLING_MILLIS;
+    FencedStore found = survey.get();
+    for (; found.isUnsettled(); found = survey.get()) {
+      if (Timers.SYSTEM.nowMillis() > endMillis) {
+        throw new HindsightException(
+            ErrorCode.STORE_UNREACHABLE,
+            found.isWaived()
+                ? found.present().catalog().outages().explain(requireNonNull(found.store()))
+                : "the replicas of store "
+                    + found.name()
+                    + " have yet to get the ledger's log; try again");
+      }
+      Fiber.sleepNanos(REST_NANOS);
+    }
+    if (found.store() == null && !found.hasOpenFence()) {
+      throw new HindsightException(
+          ErrorCode.UNKNOWN_STORE,
+          "there is no store "
+              + found.name()
+              + ", and no node that answers has one that was left behind");
+    }
+    return found;
+  }
+
+  public boolean isNeeded() {
+    return fenced.fencing() != null || fenced.store() == null;
+  }
+
+  /** Writes the store to the folder as its own branch had it. It changes nothing in the cluster. */
+  public Findings export() throws IOException {
+    StoreExport earlier = StoreExport.in(folder);
+    if (earlier != null
+        && earlier.logs().getLast().equals(fenced.unfinished())
+        && !fenced.hasOpenFence()) {
+      for (Path left : Folders.list(folder).stream().filter(Files::isDirectory).toList()) {
+        Folders.delete(left);
+      }
+      // The operator has chosen it already.
+      return new Findings(
+          earlier.count(_ -> {}), List.of(), List.of(), List.of(), List.of(), false);
+    }
+    tidy();
+    Path scratch = Folders.create(folder).resolve("scratch");
+    Branch present = fenced.present();
+    List<Branch> lost = fenced.lostBranches(network, scratch);
+    List<Branch> branches = lost.isEmpty() ? List.of(present) : lost;
+    Branch own = branches.getLast();
+    List<String> losses = new ArrayList<>(doubtsAbout(own));
+    StoreExport export =
+        new StoreExport(
+            folder,
+            branches.stream().map(Branch::lineage).toList(),
+            exportShards(own, scratch, losses),
+            homesIn(own));
+    export.seal();
+    Set<String> renamed = new TreeSet<>();
+    long quads =
+        export.count(
+            graph -> {
+              Term given = StoreExport.nameFor(graph, name, present.catalog());
+              if (!given.equals(graph)) {
+                renamed.add(graph + " becomes " + given);
+              }
+            });
+    List<String> undone =
+        Stream.concat(branches.stream(), Stream.of(present))
+            .flatMap(other -> other.writesAfter(own.partsFrom(other), false).stream())
+            .distinct()
+            .toList();
+    // Within one history no version is skipped, so a folder cannot tell which commits were lost.
+    boolean forked =
+        lost.stream()
+            .allMatch(
+                each -> each.catalog().history().name() != present.catalog().history().name());
+    return new Findings(
+        quads,
+        losses,
+        own.writesAfter(own.partsFrom(present), true),
+        undone,
+        List.copyOf(renamed),
+        forked && fenced.canGoOn());
+  }
+
+  private List<String> doubtsAbout(Branch own) {
+    List<String> keepers = FencedStore.keepersIn(own);
+    List<String> silent = silentAmong(keepers);
+    if (keepers.isEmpty()) {
+      return List.of(
+          "the store was dropped in the branch that was left behind, or its log is damaged");
+    }
+    if (own == fenced.present()) {
+      return List.of(
+          "no node has a log of what was left behind, so writes that only the store held may be gone"
+              + adviceFor(silent));
+    }
+    return silent.isEmpty()
+            || Roster.isMajority(
+                keepers,
+                node ->
+                    !silent.contains(node)
+                        && !requireNonNull(fenced.remains().get(node)).logs().isEmpty())
+        ? List.of()
+        : List.of(
+            "too few of the logs that were left behind were read, and another may go further"
+                + adviceFor(silent));
+  }
+
+  private List<String> silentAmong(List<String> nodes) {
+    return nodes.stream().filter(node -> !fenced.remains().containsKey(node)).toList();
+  }
+
+  private static String adviceFor(List<String> silent) {
+    return silent.isEmpty() ? "" : "; start " + String.join(", ", silent) + " if you can";
+  }
+
+  private List<String> exportShards(Branch own, Path scratch, List<String> losses)
+      throws IOException {
+    List<String> segments = new ArrayList<>();
+    exportedShards = own.shards();
+    for (Shard shard : exportedShards) {
+      ShardReplay.Result result =
+          new ShardReplay(network, own, shard, fenced.copies(), own == fenced.present(), scratch)
+              .exportTo(folder);
+      result.segment().ifPresent(file -> segments.add(String.valueOf(file.getFileName())));
+      String which = name + "/" + exportedShards.indexOf(shard);
+      long last = own.lastCommit(shard.id());
+      if (!own.includes(result.reached())) {
+        losses.add(
+            "%s has writes up to version %d that no log describes, and they may be parts of larger ones"
+                .formatted(which, result.reached()));
+      } else if (result.reached() != last) {
+        losses.add(
+            (result.reached() == 0
+                    ? "no node has the data of %s, so it comes back empty".formatted(which)
+                    : "%s reaches only version %d of %d".formatted(which, result.reached(), last))
+                + adviceFor(silentAmong(shard.nodes())));
+      }
+    }
+    return segments;
+  }
+
+  private GraphHomes homesIn(Branch own) {
+    return GraphHomes.of(
+        own.catalog().homes().entries().stream()
+            .filter(home -> own.layout().store(home.store()).name().equals(name))
+            .toList());
+  }
+
+  /** Replaces the store with the export, which ends the fence. Gives the version. */
+  public long load() throws IOException {
+    StoreExport export = requireNonNull(StoreExport.in(folder));
+    if (fenced.store() == null) {
+      Fiber.await(
+          ledger.amend(
+              new LayoutChange.AddStore(
+                  name, exportedShards.stream().map(Shard::voters).toList())));
+      fenced = settled(survey);
+    }
+    if (fenced.fencing() != Keeping.Fencing.SALVAGING || fenced.hasOpenFence()) {
+      decide(export, true);
+    }
+    long version;
+    try (Writer writer = new Writer(network, ledger, folder.resolveSibling("." + name + ".load"))) {
+      version = export.load(writer, requireNonNull(fenced.store()), Fiber.await(ledger.snapshot()));
+    }
+    tidy();
+    return version;
+  }
+
+  /** Ends the fence without the export. Only if its findings allow that. */
+  public void discard() throws IOException {
+    if (fenced.store() != null) {
+      decide(requireNonNull(StoreExport.in(folder)), false);
+    }
+    tidy();
+  }
+
+  private void decide(StoreExport export, boolean replace) {
+    WriteId id =
+        new WriteId(Fiber.await(ledger.snapshot()).version(), new SecureRandom().nextLong(), 0);
+    FencedStore now = survey.get();
+    if (now.present().catalog().history().name() != fenced.present().catalog().history().name()
+        || !now.present().writesAfter(fenced.present().catalog().version(), false).isEmpty()) {
+      throw new HindsightException(
+          ErrorCode.CONFLICT,
+          "store " + name + " has changed during the export; run the command again");
+    }
+    Outcome outcome =
+        Fiber.await(
+            ledger.submit(
+                new Command.Salvage(
+                    id, requireNonNull(fenced.store()).id(), export.logs(), replace)));
+    if (outcome instanceof Outcome.Refused refused) {
+      throw new HindsightException(ErrorCode.NOT_READY, refused.message());
+    }
+  }
+
+  /** Deletes the export. */
+  public void tidy() throws IOException {
+    StoreExport.delete(folder);
+  }
+}

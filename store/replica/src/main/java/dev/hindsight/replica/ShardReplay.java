@@ -1,0 +1,212 @@
+package dev.hindsight.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.ShardCommits.Link;
+import dev.hindsight.replica.Remains.ShardCopy;
+import dev.hindsight.storage.Extract;
+import dev.hindsight.storage.ShardChange;
+import dev.hindsight.storage.ShardStore;
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.wire.Network;
+import dev.hindsight.writer.protocol.SegmentFile;
+import dev.hindsight.writer.protocol.WritePart;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings a copy of one shard to the end of a {@link Branch}: some node's data, and then each later
+ * commit, from the branch or from any node's log. It blocks.
+ */
+final class ShardReplay {
+  /**
+   * What it came to.
+   *
+   * @param reached the last commit that it could apply
+   * @param segment the shard's quads at that commit, if it has any
+   */
+  record Result(long reached, Optional<Path> segment) {}
+
+  private final Network network;
+  private final Branch branch;
+  private final Shard shard;
+  private final Path scratch;
+
+  /** The shard, and then those that it was split from. */
+  private final List<Shard> ancestors = new ArrayList<>();
+
+  private final List<ShardCopy> copies;
+
+  /** Whether a folder's commits count even if the branch lacks them, since their log is gone. */
+  private final boolean trustsFolders;
+
+  private final Map<Long, Link> links = new HashMap<>();
+  private final Map<WriteId, WritePart> batches = new HashMap<>();
+
+  ShardReplay(
+      Network network,
+      Branch branch,
+      Shard shard,
+      List<ShardCopy> found,
+      boolean trustsFolders,
+      Path scratch) {
+    this.network = network;
+    this.branch = branch;
+    this.shard = shard;
+    this.trustsFolders = trustsFolders;
+    this.scratch = scratch;
+    for (int id = shard.id(); id != Shard.NO_PARENT; id = ancestors.getLast().parent()) {
+      ancestors.add(branch.layout().shard(id));
+    }
+    copies =
+        found.stream()
+            .filter(copy -> !(trustsFolders && copy.setAside()))
+            .filter(
+                copy -> ancestors.stream().anyMatch(each -> copy.isOf(branch.layout(), each.id())))
+            .sorted(Comparator.comparingLong(ShardCopy::flushedVersion).reversed())
+            .toList();
+  }
+
+  Result exportTo(Path folder) throws IOException {
+    try {
+      for (Shard each : ancestors) {
+        branch
+            .linksOf(each.id())
+            .values()
+            .forEach(link -> learn(link, branch.batchOf(each.id(), link.id())));
+      }
+      List<ShardCopy> bases = new ArrayList<>();
+      for (ShardCopy copy : copies) {
+        if (readLog(copy) && counts(copy, copy.flushedVersion()) && copy.flushedVersion() > 0) {
+          bases.add(copy);
+        }
+      }
+      try (ShardStore data = openFirstSound(bases)) {
+        for (Link link; (link = links.get(data.appliedVersion())) != null; ) {
+          WritePart batch = batches.get(link.id());
+          if (batch == null || !obtain(batch.files())) {
+            break;
+          }
+          data.apply(
+              link.version(),
+              ShardChange.decode(new Decoder(batch.change()))
+                  .withSegments(pathsOf(batch.subtracted()), pathsOf(batch.added())));
+        }
+        if (data.appliedVersion() != branch.lastCommit(shard.id()) && copies.stream().allMatch(copy -> copy.lastCommit() == 0)) {
+  // Its first few writes, which a young log still has, are no part of what it held last.
+  return new Result(0, Optional.empty());
+}
+try (ShardView view = data.view(data.appliedVersion())) {
+          return new Result(
+              data.appliedVersion(),
+              view.extract(new Extract(_ -> true, shard::owns, () -> {}), folder));
+        }
+      }
+    } finally {
+      Folders.delete(scratch);
+    }
+  }
+
+  private boolean counts(ShardCopy copy, long commit) {
+    return trustsFolders || (branch.includes(commit) && commit <= branch.lastCommit(copy.shard()));
+  }
+
+  private void learn(Link link, @Nullable WritePart batch) {
+    links.put(link.previous(), link);
+    if (batch != null) {
+      batches.put(link.id(), batch);
+    }
+  }
+
+  /** Takes what a folder's log has. Returns false if that gives a version to another write. */
+  private boolean readLog(ShardCopy copy) throws IOException {
+    Path log = scratch.resolve(StagingLog.FOLDER);
+    Folders.delete(log);
+    copy.files().fetch(network, StagingLog.FOLDER + "/", log);
+    List<Commit> commits = new ArrayList<>();
+    LogParts.read(
+        log,
+        entry -> {
+          if (entry instanceof LogEntry.Staged(WriteId id, WritePart batch)) {
+            batches.put(id, batch);
+          } else if (entry instanceof LogEntry.Applied(Commit commit)
+              && counts(copy, commit.link().version())) {
+            commits.add(commit);
+          }
+        });
+    for (Commit commit : commits) {
+      if (!trustsFolders
+          && !links.getOrDefault(commit.link().previous(), commit.link()).equals(commit.link())) {
+        return false;
+      }
+      learn(commit.link(), commit.batch());
+    }
+    return true;
+  }
+
+  /** With no data to start from, it starts empty. */
+  private ShardStore openFirstSound(List<ShardCopy> bases) throws IOException {
+    Path data = scratch.resolve("data");
+    for (ShardCopy base : bases) {
+      base.files().fetch(network, base.data() + "/", data);
+      try {
+        return ShardStore.open(data);
+      } catch (HindsightException failure) {
+        if (failure.code() != ErrorCode.CORRUPT) {
+          throw failure;
+        }
+        Folders.delete(data);
+      }
+    }
+    return ShardStore.open(data);
+  }
+
+  private List<Path> pathsOf(List<SegmentFile> files) {
+    return files.stream().map(file -> scratch.resolve(nameOf(file))).toList();
+  }
+
+  private static String nameOf(SegmentFile file) {
+    return "%s/%s/%d"
+        .formatted(SegmentShelf.FOLDER, HexFormat.of().toHexDigits(file.load()), file.number());
+  }
+
+  /** Fetches a load's files, and says whether some node had each of them sound. */
+  private boolean obtain(List<SegmentFile> files) throws IOException {
+    for (SegmentFile file : files) {
+      if (!obtain(file)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean obtain(SegmentFile file) throws IOException {
+    Path target = scratch.resolve(nameOf(file));
+    Files.createDirectories(requireNonNull(target.getParent()));
+    for (ShardCopy copy : copies) {
+      if (copy.files().lengths().containsKey(nameOf(file))) {
+        Files.deleteIfExists(target);
+        copy.files().fetchFile(network, nameOf(file), target);
+        if (SegmentFile.of(file.load(), file.number(), target).equals(file)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,143 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.Strays;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.SealedFile;
+import dev.hindsight.core.Term;
+import dev.hindsight.ledger.log.Lineage;
+import dev.hindsight.storage.SegmentCensus;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.writer.BulkLoad;
+import dev.hindsight.writer.SegmentQuads;
+import dev.hindsight.writer.Write;
+import dev.hindsight.writer.Writer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fenced store's content, in a folder of segments. The file {@code export} is written last, and
+ * has the fields below. Methods block.
+ *
+ * @param logs the fenced logs that were looked at. It is of the last
+ * @param homes the store's graphs and prefixes in its branch
+ */
+record StoreExport(Path folder, List<Lineage> logs, List<String> segments, GraphHomes homes) {
+  private static final SealedFile KIND = new SealedFile("hindsight-salvage", 1);
+  private static final String NAME = "export";
+  private static final int HOMES_PER_WRITE = 1_000;
+
+  /** Null if the folder has no whole one. */
+  static @Nullable StoreExport in(Path folder) throws IOException {
+    if (!Files.exists(folder.resolve(NAME))) {
+      return null;
+    }
+    Decoder in = KIND.read(folder.resolve(NAME));
+    return new StoreExport(
+        folder,
+        in.list(Lineage::decode),
+        in.list(Decoder::string),
+        GraphHomes.decode(in, Store.MAX_STORES));
+  }
+
+  static void delete(Path folder) throws IOException {
+    Files.deleteIfExists(folder.resolve(NAME));
+    Folders.delete(folder);
+  }
+
+  void seal() throws IOException {
+    for (String segment : segments) {
+      Folders.sync(folder.resolve(segment));
+    }
+    KIND.write(
+        folder.resolve(NAME),
+        out ->
+            homes.encode(
+                out.list(logs, (_, log) -> log.encode(out)).list(segments, Encoder::string)));
+  }
+
+  /** Passes on the graphs that have quads, and gives the number of quads. */
+  long count(Consumer<Term> graphs) throws IOException {
+    long quads = 0;
+    for (String segment : segments) {
+      quads += SegmentCensus.of(folder.resolve(segment), 0, graphs).quads();
+    }
+    return quads;
+  }
+
+  /** The name that a graph gets: its own, unless another store has become the home of that. */
+  static Term nameFor(Term graph, String store, Catalog catalog) {
+    int home = catalog.home(graph);
+    return home == GraphHomes.NONE || catalog.layout().store(home).name().equals(store)
+        ? graph
+        : Strays.recovered(new Store(home, store), graph);
+  }
+
+  /** Replaces all of a store that has just got new shards, and gives the version. */
+  long load(Writer writer, Store store, Catalog catalog) throws IOException {
+    restoreHomes(writer, store, catalog);
+    // If the commit of a run that was killed arrives late, this must not undo the writes after it.
+    String key =
+        "salvage-%d-%d"
+            .formatted(
+                catalog.history().name(), catalog.layout().shardsOf(store.id()).getFirst().id());
+    BulkLoad load =
+        Fiber.await(
+            writer.beginLoad(
+                Write.EMPTY
+                    .emptying(store.mask())
+                    .withNewGraphStore(store.name())
+                    .withIdempotencyKey(key)));
+    try {
+      try (BulkLoad.Feed feed = load.inserter()) {
+        for (String segment : segments) {
+          SegmentQuads.read(
+              folder.resolve(segment),
+              quad ->
+                  feed.add(
+                      new Quad(
+                          quad.subject(),
+                          quad.predicate(),
+                          quad.object(),
+                          nameFor(quad.graph(), store.name(), catalog))));
+        }
+      }
+      return Fiber.await(load.commit());
+    } finally {
+      load.abort();
+    }
+  }
+
+  /** The load gives homes only to the graphs that have quads. */
+  private void restoreHomes(Writer writer, Store store, Catalog catalog) {
+    for (GraphHomes.Claim old : homes.claims()) {
+      GraphHomes.Claim claim = new GraphHomes.Claim(old.prefix(), store.id());
+      if (catalog.homes().allows(claim)) {
+        Fiber.await(writer.claim(claim));
+      }
+    }
+    List<Term> homeless =
+        homes.listed().keySet().stream()
+            .filter(graph -> catalog.home(graph) == GraphHomes.NONE)
+            .toList();
+    for (int from = 0; from < homeless.size(); from += HOMES_PER_WRITE) {
+      Fiber.await(
+          writer.write(
+              Write.EMPTY.withHomes(
+                  homeless.stream()
+                      .skip(from)
+                      .limit(HOMES_PER_WRITE)
+                      .collect(Collectors.toMap(graph -> graph, _ -> store.name())))));
+    }
+  }
+}
