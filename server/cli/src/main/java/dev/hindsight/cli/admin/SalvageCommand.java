@@ -1,38 +1,47 @@
 package dev.hindsight.cli.admin;
-import dev.hindsight.node.config.Role;
-import dev.hindsight.node.config.Usage;
 
-import dev.hindsight.core.Folders;
-import java.io.IOException;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
-import java.util.List;
-import java.nio.file.Path;
-
+import dev.hindsight.core.Folders;
+import dev.hindsight.node.config.Role;
+import dev.hindsight.node.config.Usage;
 import dev.hindsight.replica.Salvage;
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code hindsight cluster salvage}. */
-@Command(name = "salvage", description = {
-  "Bring back a store that a forced start has fenced.",
-  "It exports the store with the writes that were left behind, and replaces the store with that. If this would tear, undo or lose a write, it says which and changes nothing.",
-  "The store's old files are set aside, and never deleted."})
+@Command(
+    name = "salvage",
+    description = {
+      "Bring back a store that a forced start has fenced.",
+      "It exports the store with the writes that were left behind, and replaces the store with that. If this would tear, undo or lose a write, it says which and changes nothing.",
+      "The store's old files are set aside, and never deleted."
+    })
 final class SalvageCommand extends ChangeCommand {
   @Parameters(paramLabel = "STORE", description = "The fenced store.")
   String store = "";
 
-  @Option(names = "--load", description = "Load the export, although that tears or undoes the writes listed.")
+  @Option(
+      names = "--load",
+      description = "Load the export, although that tears or undoes the writes listed.")
   boolean load;
 
-  @Option(names = "--discard", description = "End the fence without the writes that were left behind.")
+  @Option(
+      names = "--discard",
+      description = "End the fence without the writes that were left behind.")
   boolean discard;
 
-  @Option(names = "--accept-loss", description = "Go on although disks are gone. The store comes back with what is left, which may be nothing.")
+  @Option(
+      names = "--accept-loss",
+      description =
+          "Go on although disks are gone. The store comes back with what is left, which may be nothing.")
   boolean acceptLoss;
 
   @Override
@@ -41,10 +50,19 @@ final class SalvageCommand extends ChangeCommand {
     // It becomes the name of a folder.
     Layout.EMPTY.with(new LayoutChange.AddStore(store, List.of(List.of("trial"))));
     Path exports = Folders.create(changer.cluster().folder().resolve("salvage"));
-    try (FileChannel turn = FileChannel.open(exports.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try (FileChannel turn =
+            FileChannel.open(
+                exports.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         FileLock _ = turn.lock()) {
       var config = changer.cluster().config();
-      Salvage salvage = new Salvage(changer.operator().network(), changer.operator().ledger(), config.namesWith(Role.LEDGER), config.namesWith(Role.REPLICA), store, exports.resolve(store));
+      Salvage salvage =
+          new Salvage(
+              changer.operator().network(),
+              changer.operator().ledger(),
+              config.namesWith(Role.LEDGER),
+              config.namesWith(Role.REPLICA),
+              store,
+              exports.resolve(store));
       if (salvage.isNeeded()) {
         run(salvage, changer);
       } else {
@@ -58,16 +76,22 @@ final class SalvageCommand extends ChangeCommand {
     Salvage.Findings found = salvage.export();
     System.out.printf("The export of store %s has %,d quads.%n", store, found.quads());
     list("It may be incomplete:", found.losses());
-    list("Writes to several stores were left behind. A load brings back only this store's part of:", found.torn());
+    list(
+        "Writes to several stores were left behind. A load brings back only this store's part of:",
+        found.torn());
     list("A load undoes these writes to the store, which the export lacks:", found.undone());
     list("These graphs now live in another store, so a load renames them:", found.renamed());
     if (discard) {
-      Usage.require(found.mayDiscard(), "no replica still has store %s as the present history knows it, so the export cannot be discarded; load it, or drop the store".formatted(store));
+      Usage.require(
+          found.mayDiscard(),
+          "no replica still has store %s as the present history knows it, so the export cannot be discarded; load it, or drop the store"
+              .formatted(store));
       salvage.discard();
       if (changer.operator().layout().store(store) != null) {
         changer.awaitStore(store);
       }
-      System.out.println("The cluster goes on without the writes to " + store + " that were left behind.");
+      System.out.println(
+          "The cluster goes on without the writes to " + store + " that were left behind.");
       return;
     }
     requireConsent(found);
@@ -78,9 +102,14 @@ final class SalvageCommand extends ChangeCommand {
 
   private void requireConsent(Salvage.Findings found) {
     boolean lossy = !found.losses().isEmpty();
-    Usage.require((load || !found.needsChoice()) && (acceptLoss || !lossy),
-        "store %s stays fenced. To replace it with the export, run this again with%s%s.%s".formatted(store, found.needsChoice() ? " --load" : "", lossy ? " --accept-loss" : "",
-            found.mayDiscard() ? " To end the fence without the export, use --discard." : ""));
+    Usage.require(
+        (load || !found.needsChoice()) && (acceptLoss || !lossy),
+        "store %s stays fenced. To replace it with the export, run this again with%s%s.%s"
+            .formatted(
+                store,
+                found.needsChoice() ? " --load" : "",
+                lossy ? " --accept-loss" : "",
+                found.mayDiscard() ? " To end the fence without the export, use --discard." : ""));
   }
 
   private static void list(String heading, List<String> lines) {
