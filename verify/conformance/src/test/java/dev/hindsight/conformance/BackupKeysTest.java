@@ -55,6 +55,22 @@ class BackupKeysTest {
     }
   }
 
+  /** Both are of one cluster of 0.3.0. That of format 5 has store b alone. */
+  @Test
+  void keptBackupsOfFormatsFourAndFiveAreRestoredWithTheStoresOfTheirKeys() throws IOException {
+    try (TestCluster fresh = TestCluster.up("--stores=a,b", "--nodes=1", "--replicas=1")) {
+      String url = "--url=" + fresh.gateway();
+      succeeds("restore", url, "--store=b", Path.of("src/test/old-backups/format-5"));
+      assertEquals(21, quads(fresh));
+      assertEquals(400, send(fresh, 7, "a", "b").status());
+
+      succeeds("restore", url, "--store=a", Path.of("src/test/old-backups/format-4"));
+      write(fresh, 7, "a", "b");
+      assertEquals(42, quads(fresh));
+      assertTrue(succeeds("export", url, "--store=a").contains("<urn:doc:of-a>"));
+    }
+  }
+
   @Test
   void oneStoreIsRestoredWithItsOwnKeysAlone(@TempDir Path folder) throws IOException {
     try (TestCluster old = TestCluster.up("--stores=a,b,c", "--nodes=1", "--replicas=1")) {

@@ -1,5 +1,9 @@
 package dev.hindsight.conformance;
 
+import dev.hindsight.core.Folders;
+import org.junit.jupiter.api.Test;
+
+import static dev.hindsight.conformance.Shell.succeeds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -13,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Opens the folders of clusters that each release left when it was killed under 24 writers. Never
+ * Opens the folders of clusters that each release left when it was killed or stopped under 24 writers. Never
  * rewrite one. Its {@code writes.txt} has each write's number, and its version or, if it got no
  * answer, a dash.
  */
@@ -23,8 +27,39 @@ class KilledClustersTest {
   @ParameterizedTest
   @ValueSource(strings = {"format-1", "format-3", "format-4"})
   void everyWriteIsWholeOrAbsentAndAppliesOnce(String format) throws IOException {
-    try (TestCluster cluster =
-        TestCluster.reopen(Path.of("src/test/old-clusters", format + "-killed.zip"))) {
+    try (TestCluster cluster = reopen(format + "-killed")) {
+      assertWhole(cluster);
+    }
+  }
+
+  /** Three members and three replicas, with tokens and a named graph from before the writers. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0-killed", "0.1.0-stopped", "0.2.0-killed", "0.2.0-stopped", "format-5-killed", "0.3.0-killed", "0.3.0-stopped"})
+  void membersWhoseLogsDifferKeepEveryWriteTokenAndHome(String sample) throws IOException {
+    try (TestCluster cluster = reopen(sample)) {
+      assertWhole(cluster);
+      Endpoint gateway = new Endpoint(cluster.gateway());
+      String tokens = gateway.send("GET", "/tokens", new byte[0]).succeeded().text();
+      assertTrue(tokens.contains("\"kept\"") && !tokens.contains("\"revoked\""), tokens);
+      assertTrue(succeeds("export", "--url=" + cluster.gateway(), "--store=b").contains("<urn:homed>"));
+    }
+  }
+
+  /** Two nodes were put back and went on. The third still has the write that they lost. */
+  @Test
+  void aCommitThatTheEarlierLedgerWentOnWithoutStaysOut() throws IOException {
+    try (TestCluster cluster = reopen("0.3.0-dropped-commit")) {
+      assertWhole(cluster);
+      Path aside = cluster.local().folder().resolve("nodes/node-3/replica/aside");
+      assertEquals(2, Folders.list(aside).size());
+    }
+  }
+
+  private static TestCluster reopen(String sample) throws IOException {
+    return TestCluster.reopen(Path.of("src/test/old-clusters", sample + ".zip"));
+  }
+
+  private static void assertWhole(TestCluster cluster) throws IOException {
       Endpoint gateway = new Endpoint(cluster.gateway());
       List<String[]> writes =
           Files.readAllLines(cluster.local().folder().resolve("writes.txt")).stream()
@@ -43,7 +78,6 @@ class KilledClustersTest {
       List<String> all = writes.stream().map(write -> "urn:w:" + write[0]).sorted().toList();
       assertEquals(all, subjects(gateway, "a"));
       assertEquals(all, subjects(gateway, "b"));
-    }
   }
 
   /** A write that applied twice has two blank nodes, and so two rows. */

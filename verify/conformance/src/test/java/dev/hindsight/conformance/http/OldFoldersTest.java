@@ -1,5 +1,8 @@
 package dev.hindsight.conformance.http;
 
+import dev.hindsight.core.Folders;
+import dev.hindsight.ledger.client.LedgerAdmin;
+
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -41,6 +44,19 @@ class OldFoldersTest {
         check(folder, archive.toString().contains("prefix"));
       }
     }
+  }
+
+  @Test
+  void oldShardsWhoseLedgerIsLostAreLeftForTheEarlierReleaseToRebuild() throws Exception {
+    TestFolders.unzip(KEPT.resolve("format-4-prefix.zip"), root);
+    Folders.delete(root.resolve("ledger"));
+    try (SmallCluster cluster = new SmallCluster(root, SmallCluster.NODES)) {
+      LedgerAdmin admin = cluster.admin();
+      SmallCluster.await(() -> admin.statuses().getFirst().state().contains("go back"));
+    }
+
+    assertTrue(Files.exists(root.resolve("a/dossier")));
+    assertTrue(Files.notExists(root.resolve("ledger/raft-7")));
   }
 
   @Test
