@@ -67,7 +67,7 @@ class BackupKeysTest {
       succeeds("restore", url, "--store=a", Path.of("src/test/old-backups/format-4"));
       write(fresh, 7, "a", "b");
       assertEquals(42, quads(fresh));
-      assertTrue(succeeds("export", url, "--store=a").contains("<urn:doc:of-a>"));
+      assertTrue(succeeds("export", url).contains("<urn:doc:of-a>"));
     }
   }
 

@@ -41,7 +41,9 @@ class KilledClustersTest {
       Endpoint gateway = new Endpoint(cluster.gateway());
       String tokens = gateway.send("GET", "/tokens", new byte[0]).succeeded().text();
       assertTrue(tokens.contains("\"kept\"") && !tokens.contains("\"revoked\""), tokens);
-      assertTrue(succeeds("export", "--url=" + cluster.gateway(), "--store=b").contains("<urn:homed>"));
+      gateway.update("INSERT DATA { GRAPH <urn:homed> { <urn:x> <urn:new> 2 } }", "").succeeded();
+ String predicates = gateway.send("GET", "/predicates", new byte[0]).succeeded().text();
+ assertTrue(predicates.indexOf("urn:new") > predicates.indexOf("\"b\""), predicates);
     }
   }
 

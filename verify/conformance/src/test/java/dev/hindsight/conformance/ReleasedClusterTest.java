@@ -34,7 +34,11 @@ class ReleasedClusterTest {
       gateway = new Endpoint(cluster.gateway());
       Set<String> quads = new TreeSet<>(round("one", 8));
       quads.addAll(round("two", 7));
-      assertHolds(quads, 25);
+// It was killed at version 25. The gateway takes one more for each token's salt.
+while (Long.parseLong(gateway.query("ASK {}", "", "text/csv").succeeded().header("Hindsight-Version")) < 27) {
+Thread.sleep(10);
+}
+assertHolds(quads, 27);
 
       assertEquals("2", repeat("one"));
       assertEquals("15", repeat("two"));
@@ -53,7 +57,7 @@ class ReleasedClusterTest {
       quads.remove("urn:store:a,urn:two:x,urn:n,7");
       quads.add("urn:store:a,urn:two:x,urn:n,8");
       quads.add("urn:store:b,urn:one:s7,urn:p,7");
-      assertHolds(quads, 27);
+      assertHolds(quads, 29);
 
       // The first release refuses a ledger under any other name than its own.
       Path ledger = cluster.local().folder().resolve("nodes/node-2/ledger");

@@ -1,19 +1,16 @@
 package dev.hindsight.ledger.raft;
 
-import dev.hindsight.ledger.state.Codec;
-import dev.hindsight.core.Encoder;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import dev.hindsight.ledger.KeyTable;
-import dev.hindsight.ledger.state.LedgerState;
-
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.KeyTable;
+import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.ledger.state.KeptLog;
+import dev.hindsight.ledger.state.LedgerState;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -24,6 +21,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,21 +86,32 @@ final class LegacyFolderTest {
   @ParameterizedTest
   @ValueSource(strings = {"0.1.0", "0.2.0"})
   void anEarlyLogLeadsToTheCatalogKeysAndCommitsOfItsSnapshot(String sample) throws IOException {
-    assertSameFromEachSnapshot(sample, log -> {
-      LedgerState state = log.state();
-      Encoder out = new Encoder().number(state.floor());
-      state.catalog().encode(out);
-      state.catalog().layout().shards().forEach(shard -> {
-        long truncated = state.commits(shard.id(), 0).truncatedThrough();
-        out.number(truncated).list(state.commits(shard.id(), truncated).links(), Codec::link);
-      });
-      byte[] keys = state.keysToSave(Long.MAX_VALUE);
-      out.bytes(KeyTable.select(keys, KeyTable.KEY_BYTES, IntStream.range(0, keys.length / KeyTable.KEY_BYTES)));
-      return HexFormat.of().formatHex(out.toBytes());
-    });
+    assertSameFromEachSnapshot(
+        sample,
+        log -> {
+          LedgerState state = log.state();
+          Encoder out = new Encoder().number(state.floor());
+          state.catalog().encode(out);
+          state
+              .catalog()
+              .layout()
+              .shards()
+              .forEach(
+                  shard -> {
+                    long truncated = state.commits(shard.id(), 0).truncatedThrough();
+                    out.number(truncated)
+                        .list(state.commits(shard.id(), truncated).links(), Codec::link);
+                  });
+          byte[] keys = state.keysToSave(Long.MAX_VALUE);
+          out.bytes(
+              KeyTable.select(
+                  keys, KeyTable.KEY_BYTES, IntStream.range(0, keys.length / KeyTable.KEY_BYTES)));
+          return HexFormat.of().formatHex(out.toBytes());
+        });
   }
 
-  private void assertSameFromEachSnapshot(String sample, Function<KeptLog, ?> compared) throws IOException {
+  private void assertSameFromEachSnapshot(String sample, Function<KeptLog, ?> compared)
+      throws IOException {
     unzip(sample);
     Map<Path, Integer> before = contents();
     KeptLog whole = read();
