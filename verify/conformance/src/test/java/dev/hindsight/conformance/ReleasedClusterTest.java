@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -35,7 +34,11 @@ class ReleasedClusterTest {
       gateway = new Endpoint(cluster.gateway());
       Set<String> quads = new TreeSet<>(round("one", 8));
       quads.addAll(round("two", 7));
-      assertHolds(quads, 25);
+// It was killed at version 25. The gateway takes one more for each token's salt.
+while (Long.parseLong(gateway.query("ASK {}", "", "text/csv").succeeded().header("Hindsight-Version")) < 27) {
+Thread.sleep(10);
+}
+assertHolds(quads, 27);
 
       assertEquals("2", repeat("one"));
       assertEquals("15", repeat("two"));
@@ -54,14 +57,14 @@ class ReleasedClusterTest {
       quads.remove("urn:store:a,urn:two:x,urn:n,7");
       quads.add("urn:store:a,urn:two:x,urn:n,8");
       quads.add("urn:store:b,urn:one:s7,urn:p,7");
-      assertHolds(quads, 27);
+      assertHolds(quads, 29);
 
       // The first release refuses a ledger under any other name than its own.
       Path ledger = cluster.local().folder().resolve("nodes/node-2/ledger");
       assertTrue(Files.exists(ledger.resolve("raft-7")));
-while (Files.exists(ledger.resolve("raft-1"))) {
-Thread.sleep(10);
-}
+      while (Files.exists(ledger.resolve("raft-1"))) {
+        Thread.sleep(10);
+      }
     }
   }
 

@@ -5,7 +5,6 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.Challenges;
 import dev.hindsight.gateway.access.Origins;
 import dev.hindsight.gateway.access.Policies;
-import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.audit.AuditLog;
 import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Backend;
@@ -131,7 +130,7 @@ public final class Router implements Consumer<Exchange> {
       WriteKind.administering(route, call.exchange()).check(call.exchange());
     }
     if (route.usesHomes()) {
-      strays.await(call.exchange(), () -> call.rights().read() == Rights.ALL);
+      strays.await(call);
     }
     switch (route) {
       case SPARQL, UPDATE, EXPLAIN -> sparql.handle(route, call);

@@ -14,10 +14,11 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Backend;
+import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.call.OutageGate;
-import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;
 import dev.hindsight.sparql.ParsedQuery;
@@ -35,7 +36,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -94,28 +94,25 @@ public final class StrayGraphs {
     return catalog != null && !isOpen(catalog);
   }
 
-  /**
-   * Keeps a request from taking a stray for a graph that does not exist.
-   *
-   * @param seesAll whether the caller may know every store's name
-   */
-  public void await(Exchange exchange, BooleanSupplier seesAll) {
+  /** Keeps a request from taking a stray for a graph that does not exist. */
+  public void await(Call call) {
     if (open) {
       return;
     }
     // Writes are judged by the latest catalog, which must not be from before a repair.
     Catalog catalog = backend.ledger().latest();
     if (catalog != null && Strays.putOff(catalog) != 0) {
-      catalog = exchange.await(backend.ledger().snapshot());
+      catalog = call.renewCatalog();
     }
     while (catalog == null || !isOpen(catalog)) {
-      if (System.nanoTime() - exchange.arrivalNanos() > Clock.realNanos(REQUEST_PATIENCE)) {
-        throw new HindsightException(ErrorCode.NOT_READY, explain(catalog, seesAll.getAsBoolean()));
+      if (System.nanoTime() - call.exchange().arrivalNanos() > Clock.realNanos(REQUEST_PATIENCE)) {
+        throw new HindsightException(
+            ErrorCode.NOT_READY, explain(catalog, call.rights().read() == Rights.ALL));
       }
       if (catalog != null) {
         Fiber.sleepNanos(POLL.toNanos());
       }
-      catalog = exchange.await(backend.ledger().snapshot());
+      catalog = call.renewCatalog();
     }
   }
 
