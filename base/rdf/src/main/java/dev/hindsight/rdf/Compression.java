@@ -1,6 +1,7 @@
 package dev.hindsight.rdf;
 
 import dev.hindsight.core.MemoryAccount;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
@@ -58,15 +59,12 @@ public final class Compression {
       return gunzip(buffered);
     }
     return BZip2CompressorInputStream.matches(start, start.length)
-        ? new BZip2CompressorInputStream(buffered, true)
+        ? new JoinedMembers(buffered, BZip2CompressorInputStream::new)
         : buffered;
   }
 
   /** The JDK's stream takes a later member's cut or damaged header for the end. */
   public static InputStream gunzip(InputStream packed) throws IOException {
-    return GzipCompressorInputStream.builder()
-        .setInputStream(packed)
-        .setDecompressConcatenated(true)
-        .get();
+    return new JoinedMembers(new BufferedInputStream(packed), GzipCompressorInputStream::new);
   }
 }

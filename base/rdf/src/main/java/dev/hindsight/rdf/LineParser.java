@@ -37,7 +37,6 @@ final class LineParser {
   private final boolean restoring;
   private final byte[] blankPrefix;
   private final QuadSink sink;
-  private boolean hasGivenStatement;
   private final Slice subject = new Slice();
   private final Slice predicate = new Slice();
   private final Slice object = new Slice();
@@ -86,12 +85,7 @@ final class LineParser {
       throw expected("the end of the line");
     }
     sink.accept(subject, predicate, object, named ? graph : null);
-    hasGivenStatement = true;
     return at;
-  }
-
-  boolean hasGivenStatement() {
-    return hasGivenStatement;
   }
 
   static boolean endsLine(byte unit) {

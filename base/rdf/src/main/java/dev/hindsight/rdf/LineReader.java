@@ -59,7 +59,6 @@ final class LineReader {
   private volatile boolean ended;
   private @Nullable RuntimeException failure;
   private long failedLine = Long.MAX_VALUE;
-  private volatile boolean hasStatement;
   private @Nullable String firstReject;
   private long firstRejectedLine = Long.MAX_VALUE;
 
@@ -70,7 +69,7 @@ final class LineReader {
   }
 
   /** Returns once no sink is in use any more. A short document is read by the caller alone. */
-  void read(List<? extends QuadSink> sinks, Executor threads) {
+  void read(List<WatchedSink> sinks, Executor threads) {
     Block first = new Block();
     if (cut(first)) {
       List<CompletableFuture<Void>> others = new ArrayList<>();
@@ -83,7 +82,7 @@ final class LineReader {
     if (failure != null) {
       throw failure;
     }
-    if (!hasStatement && firstReject != null) {
+    if (firstReject != null && WatchedSink.gotNothing(sinks)) {
       throw new HindsightException(
           ErrorCode.BAD_DATA, "no line is good; the first is " + firstReject);
     }
@@ -100,9 +99,6 @@ final class LineReader {
           turn.unlock();
         }
       } while (cut(block));
-      if (parser.hasGivenStatement()) {
-        hasStatement = true;
-      }
     } catch (RuntimeException | Error problem) {
       fail(block.firstLine, HindsightException.of(problem));
     } finally {

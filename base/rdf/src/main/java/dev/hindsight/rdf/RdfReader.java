@@ -15,6 +15,7 @@ import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
@@ -27,9 +28,13 @@ import org.tukaani.xz.MemoryLimitException;
  *
  * @param threads runs the extra readers of a long line-based document; they block
  * @param contexts opens a JSON-LD context that a document refers to, or refuses to
+ * @param emptyFiles hears the name of each file that has no statement, and may refuse it
  */
 public record RdfReader(
-    Executor threads, Function<URI, InputStream> contexts, OmissionSink omissions) {
+    Executor threads,
+    Function<URI, InputStream> contexts,
+    OmissionSink omissions,
+    Consumer<String> emptyFiles) {
   private static final int BUFFER_BYTES = 1 << 16;
   private static final int SIGNATURE_BYTES = 6;
 
@@ -41,6 +46,15 @@ public record RdfReader(
   /** A declaration, a comment or a tag. In Turtle, an angle bracket opens an IRI. */
   private static final Pattern XML_START =
       Pattern.compile("<(?:[?!]|[^\\s<>]++(?:\\s|$)|[\\w.-]++>)");
+
+  /** One that takes empty files. */
+  public RdfReader(Executor threads, Function<URI, InputStream> contexts, OmissionSink omissions) {
+    this(threads, contexts, omissions, _ -> {});
+  }
+
+  public RdfReader onEmptyFile(Consumer<String> listener) {
+    return new RdfReader(threads, contexts, omissions, listener);
+  }
 
   /**
    * Reads a document to its end. Each sink is used by one thread at a time, and some may get
@@ -83,11 +97,16 @@ public record RdfReader(
         InputStream unpacked = Compression.undone(packed, window)) {
       DeclaredCharset declared = new DeclaredCharset(unpacked, given.delivery().charset());
       InputStream plain = new BufferedInputStream(declared, BUFFER_BYTES);
+      ForeignFormat foreign = ForeignFormat.ofStart(peek(plain, ForeignFormat.START_BYTES));
+      if (foreign != null) {
+        throw given.failure(ErrorCode.BAD_DATA, 0, 0, foreign.problem());
+      }
       Document document =
           given.syntax() == Syntax.RDF_XML && isTurtle(plain)
               ? given.as(given.name(), Syntax.TURTLE)
               : given;
-      String problem = declared.problem(readText(plain, document, sinks));
+      List<WatchedSink> watched = sinks.stream().map(WatchedSink::new).toList();
+      String problem = declared.problem(readText(plain, document, watched));
       // Compression marks no end either, since any member may be the last.
       if (!document.delivery().framed()
           && document.syntax() != Syntax.RDF_XML
@@ -102,11 +121,14 @@ public record RdfReader(
       if (problem != null) {
         throw document.failure(ErrorCode.UNSUPPORTED_MEDIA_TYPE, 0, 0, problem);
       }
+      if (WatchedSink.gotNothing(watched)) {
+        emptyFiles.accept(document.name());
+      }
     }
   }
 
   /** Returns the encoding in which it read the text. */
-  private Charset readText(InputStream text, Document document, List<? extends QuadSink> sinks)
+  private Charset readText(InputStream text, Document document, List<WatchedSink> sinks)
       throws IOException {
     if (document.syntax() == Syntax.N_TRIPLES || document.syntax() == Syntax.N_QUADS) {
       new LineReader(text, document).read(sinks, threads);

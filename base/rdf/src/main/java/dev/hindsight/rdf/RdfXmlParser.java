@@ -19,6 +19,7 @@ import org.xml.sax.Attributes;
  * {@code rdf:ID} may be used twice, and need not be an XML name, as in many published files.
  */
 final class RdfXmlParser extends XmlDocument {
+  private static final String OWL = "http://www.w3.org/2002/07/owl#";
   private static final String RDF = "http://www.w3.org/1999/02/22-rdf-syntax-ns#";
   private static final String ITS = "http://www.w3.org/2005/11/its";
   private static final Term TYPE = rdf("type");
@@ -78,6 +79,13 @@ final class RdfXmlParser extends XmlDocument {
     open.element().base = document.base();
   }
 
+  /** Whether an element of OWL is the root of such a file, or one of the first in it. */
+  private boolean isOfOwlXml(String local, Attributes attributes) {
+    return open.size() == 1
+        ? attributes.getIndex("", "ontologyIRI") >= 0
+        : open.size() == 2 && local.matches("Prefix|Import|Declaration");
+  }
+
   @Override
   public void startElement(String namespace, String local, String name, Attributes attributes) {
     if (xml != null) {
@@ -92,6 +100,9 @@ final class RdfXmlParser extends XmlDocument {
     if (root && namespace.equals("http://www.w3.org/1999/xhtml")) {
       // Its elements could be read as classes and properties.
       throw bad("it is a web page, and not RDF/XML");
+    }
+    if (namespace.equals(OWL) && isOfOwlXml(local, attributes)) {
+      throw bad(ForeignFormat.OWL_XML.problem());
     }
     Element parent = open.element();
     Element element = element(parent, attributes);

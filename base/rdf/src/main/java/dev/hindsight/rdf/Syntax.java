@@ -52,7 +52,12 @@ public enum Syntax {
 
   /** The syntax that a name such as {@code DRUGS.NT.GZ} stands for. */
   public static @Nullable Syntax ofFile(String name) {
+    return named(extensionOf(name));
+  }
+
+  /** In lower case, and not that of its compression. */
+  static String extensionOf(String name) {
     String plain = PACKED.matcher(name).replaceFirst("");
-    return named(plain.substring(plain.lastIndexOf('.') + 1));
+    return plain.substring(plain.lastIndexOf('.') + 1).toLowerCase(Locale.ROOT);
   }
 }

@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import dev.hindsight.core.MemoryAccount;
+import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -53,7 +54,11 @@ final class ZstdFrames extends InputStream {
         packed.compact().put(input.readNBytes(packed.remaining())).flip();
       }
       boolean ended = !packed.hasRemaining();
-      if (ended && betweenFrames) {
+      if (betweenFrames && (ended || packed.get(packed.position()) == 0)) {
+        byte[] held = new byte[packed.remaining()];
+        packed.get(held);
+        JoinedMembers.passPadding(new ByteArrayInputStream(held));
+        JoinedMembers.passPadding(input);
         return false;
       }
       if (betweenFrames) {

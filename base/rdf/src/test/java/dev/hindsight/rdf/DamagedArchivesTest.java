@@ -106,8 +106,10 @@ class DamagedArchivesTest {
       }
       byte[] zeroed = file.clone();
       Arrays.fill(zeroed, at, Math.min(file.length, at + 63), (byte) 0);
-      // Zeros after a member of xz are its padding.
-      if (at != betweenMembers) {
+      // A whole member with only zeros after it is a sound file, with its padding.
+      if (betweenMembers < 0
+          || !Arrays.equals(
+              zeroed, Arrays.copyOf(Arrays.copyOf(file, betweenMembers), file.length))) {
         assertWholeOrRefused(whole, zeroed, "zeros from " + at);
       }
     }
@@ -229,6 +231,19 @@ class DamagedArchivesTest {
       String reason =
           assertThrows(HindsightException.class, () -> Reading.of(file, FILE)).getMessage();
       assertTrue(reason.contains("unpack it first") && !reason.contains("damaged"), reason);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gz", "bzip2", "xz", "zstd"})
+  void zerosMayFillTheLastBlockButHideNothing(String codec) throws IOException {
+    byte[] member = packed(codec, triples("a", 5));
+    byte[] file = ArrayUtils.addAll(member, member);
+    for (int zeros : new int[] {4, 512, 200_000}) {
+      byte[] padded = Arrays.copyOf(file, file.length + zeros);
+      assertEquals(10, Reading.of(padded, FILE).quads().size());
+      padded[padded.length - 1] = 'x';
+      assertThrows(HindsightException.class, () -> Reading.of(padded, FILE));
     }
   }
 }

@@ -582,4 +582,12 @@ class RdfReaderTest {
             .text()
             .length());
   }
+
+  @Test
+  void goodLinesBesideALongOneCountAsGood() {
+    String lines =
+        "<urn:s> <urn:p> \"%s\" .\nbad\n<urn:s> <urn:p> <urn:o> .\n".formatted("A".repeat(3 << 20));
+    Document skipping = new Document("genes", Syntax.N_TRIPLES, null, _ -> {});
+    assertEquals(2, Reading.of(lines.getBytes(UTF_8), skipping).quads().size());
+  }
 }

@@ -87,7 +87,9 @@ public final class LoadCommand implements Callable<Integer> {
     for (Path file : files) {
       Usage.require(
           format != null || file.equals(Upload.STANDARD_INPUT) || LoadPlan.isRdf(file),
-          "cannot tell the syntax of " + file + " from its name; give --format");
+          LoadPlan.foreignProblem(file)
+              .map(problem -> file + ": " + problem)
+              .orElse("cannot tell the syntax of " + file + " from its name; give --format"));
     }
     totalBytes = sizeOf(files);
     long start = System.nanoTime();

@@ -3,6 +3,7 @@ package dev.hindsight.cli.client;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.config.Usage;
+import dev.hindsight.rdf.ForeignFormat;
 import dev.hindsight.rdf.Syntax;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Works out which files go to which store, and refuses a bad request before any is sent. */
@@ -39,12 +41,20 @@ final class LoadPlan {
           files.add(entry);
         } else {
           System.err.println(
-              "Skipping " + TextTable.printable(entry.toString()) + ": not an RDF file.");
+              "Skipping %s: %s."
+                  .formatted(
+                      TextTable.printable(entry.toString()),
+                      foreignProblem(entry).orElse("not an RDF file")));
         }
       }
     }
     Usage.require(!files.isEmpty(), path + " has no RDF files, such as NAME.nt.gz or NAME.ttl");
     return files;
+  }
+
+  /** What a file is and what to do, if its name is that of a format that cannot be loaded. */
+  static Optional<String> foreignProblem(Path file) {
+    return Optional.ofNullable(ForeignFormat.ofFile(nameOf(file))).map(ForeignFormat::problem);
   }
 
   static boolean isRdf(Path file) {
