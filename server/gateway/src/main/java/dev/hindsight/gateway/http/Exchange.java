@@ -296,11 +296,17 @@ public final class Exchange {
     return HttpUtil.isContentLengthSet(request) || HttpUtil.isTransferEncodingChunked(request);
   }
 
-  /** Most DELETEs have neither a length nor a body, but Node.js sends a body with no length. */
+  /**
+   * Most DELETEs have neither a length nor a body, but Node.js sends a body with no length. A proxy
+   * passes on only the head of that, so a header that describes a body is taken for one.
+   */
   private boolean isDeleteWithHiddenBody() {
     return method().equals("DELETE")
         && !hasLength()
-        && (HttpUtil.is100ContinueExpected(request) || connection.isFollowedByStrayBytes());
+        && (!mediaType().isEmpty()
+            || header(HttpHeaderNames.CONTENT_ENCODING) != null
+            || HttpUtil.is100ContinueExpected(request)
+            || connection.isFollowedByStrayBytes());
   }
 
   /** Waits for the whole body, which must be within the limit of a query's or update's text. */
@@ -310,7 +316,9 @@ public final class Exchange {
       requireLength();
     } else if (isDeleteWithHiddenBody()) {
       connection.closeAfterResponse();
-      requireLength();
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          "this DELETE seems to have a body, and takes none; if it has none, send it with Content-Length: 0, or with no Content-Type");
     }
     return text.read(HttpUtil.getContentLength(request, 0L), scratch);
   }

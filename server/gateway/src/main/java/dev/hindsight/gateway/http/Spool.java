@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,12 +77,12 @@ final class Spool implements AutoCloseable {
         failure);
   }
 
-  /** Reads all that was added. */
+  /** Reads all that was added, any number of times. Only {@link #close} deletes it. */
   InputStream open() throws IOException {
     List<InputStream> parts = new ArrayList<>();
     first.forEach(piece -> parts.add(new ByteArrayInputStream(piece)));
     if (rest != null) {
-      parts.add(Channels.newInputStream(rest.position(0)));
+      parts.add(CloseShieldInputStream.wrap(Channels.newInputStream(rest.position(0))));
     }
     return new SequenceInputStream(Collections.enumeration(parts));
   }

@@ -10,6 +10,7 @@ import dev.hindsight.gateway.TestServer;
 import dev.hindsight.gateway.admission.Lane;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
@@ -113,7 +114,7 @@ class TextMemoryTest {
   }
 
   @Test
-  void oneThatFindsNoMemoryAsItArrivesIsKeptWholeOnDisk(@TempDir Path folder) {
+  void oneThatFindsNoMemoryAsItArrivesIsKeptWholeOnDisk(@TempDir Path folder) throws IOException {
     byte[] text = new byte[100 * Spool.PIECE_BYTES];
     long before = MemoryAccount.PROCESS.heldBytes();
     new Random(1).nextBytes(text);
@@ -125,6 +126,10 @@ class TextMemoryTest {
 
       assertTrue(
           MemoryAccount.PROCESS.heldBytes() - others.bytes() - before < text.length / 4 * 3L);
+      // A form that waits is read for its timeout first.
+      try (InputStream first = spool.open()) {
+        assertArrayEquals(text, first.readAllBytes());
+      }
       assertArrayEquals(text, spool.toArray());
     }
   }

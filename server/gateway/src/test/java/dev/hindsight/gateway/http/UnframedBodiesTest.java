@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A DELETE whose body passed for empty would drop a whole graph. */
 class UnframedBodiesTest {
-  private static final String HEAD = "DELETE / HTTP/1.1\r\nContent-Type: text/turtle\r\n";
+  private static final String HEAD = "DELETE / HTTP/1.1\r\n";
   private static final String LAST = HEAD + "Connection: close\r\n\r\n";
 
   private static List<String> statuses(String sent) throws IOException {
@@ -36,6 +36,14 @@ class UnframedBodiesTest {
   void soIsOneThatWaitsToBeInvited() throws IOException {
     assertEquals(
         List.of("400"), statuses(HEAD + "Expect: 100-continue\r\nConnection: close\r\n\r\n"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Content-Type: text/turtle", "Content-Encoding: identity"})
+  void soIsOneOfWhichAProxyHasLeftOnlyAHeader(String header) throws IOException {
+    String head = HEAD + header + "\r\nConnection: close\r\n";
+    assertEquals(List.of("400"), statuses(head + "\r\n"));
+    assertEquals(List.of("200"), statuses(head + "Content-Length: 0\r\n\r\n"));
   }
 
   @Test
