@@ -100,7 +100,7 @@ public final class RestoreCommand implements Callable<Integer> {
                           "replace",
                           store == null ? null : true,
                           "restore",
-                          store == null ? true : null)))
+                          true)))
               .path("triples")
               .asLong();
       restoreKeys(client, backup);

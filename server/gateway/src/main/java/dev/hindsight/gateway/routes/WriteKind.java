@@ -15,7 +15,7 @@ enum WriteKind {
           + " named-graph-uri"),
   ADD_FILES("graph store default format name base skip-bad keep-labels delete"),
   LOAD_FILES("graph store default format name base skip-bad keep-labels delete replace restore"),
-  REPLACE_BY_FILES("graph store default format name base skip-bad keep-labels replace"),
+  REPLACE_BY_FILES("graph store default format name base skip-bad keep-labels replace restore"),
   ROLLBACK("store to"),
   CLAIM("store prefix"),
   REPLACE_GRAPH("graph store default format name base skip-bad keep-labels"),

@@ -13,6 +13,7 @@ import dev.hindsight.gateway.http.Json;
 import dev.hindsight.query.Query;
 import dev.hindsight.rdf.Delivery;
 import dev.hindsight.rdf.Document;
+import dev.hindsight.rdf.ForeignFormat;
 import dev.hindsight.rdf.RdfReader;
 import dev.hindsight.rdf.Syntax;
 import dev.hindsight.rdf.TermRules;
@@ -82,6 +83,10 @@ public final class UploadedFiles {
 
   private final boolean skipping;
   private final boolean keepsLabels;
+
+  /** A failed export leaves an empty file. A backup has checksums, and a PUT is the standard's. */
+  private final boolean refusesEmptyFiles;
+
   private final List<String> rejects = new ArrayList<>();
   private final Omissions omissions = new Omissions();
   private boolean meantForGraph;
@@ -108,6 +113,9 @@ public final class UploadedFiles {
     base = givenBase == null ? usualBase : givenBase;
     skipping = call.parameters().flag("skip-bad");
     keepsLabels = keepsLabels(call);
+    refusesEmptyFiles =
+        (mode == Mode.REPLACE_GRAPH || mode == Mode.REPLACE_STORE)
+            && !call.parameters().flag("restore");
   }
 
   /** Whether a load names blank nodes by their labels, which may be those of any store's data. */
@@ -264,11 +272,14 @@ public final class UploadedFiles {
       return Syntax.N_QUADS;
     }
     if (syntax == null) {
+      ForeignFormat foreign = ForeignFormat.ofFile(name);
       throw new HindsightException(
           ErrorCode.UNSUPPORTED_MEDIA_TYPE,
-          "the syntax of "
-              + name
-              + " is not known; give its format: nt, nq, ttl, trig, rdf or jsonld");
+          foreign != null
+              ? name + ": " + foreign.problem()
+              : "the syntax of "
+                  + name
+                  + " is not known; give its format: nt, nq, ttl, trig, rdf or jsonld");
     }
     return syntax;
   }
@@ -310,7 +321,16 @@ public final class UploadedFiles {
   }
 
   private void parse(InputStream file, Document document) {
-    readerFor(call, omissions).read(file, document, intake.sinks());
+    readerFor(call, omissions).onEmptyFile(this::checkEmpty).read(file, document, intake.sinks());
+  }
+
+  private void checkEmpty(String file) {
+    if (refusesEmptyFiles) {
+      throw new HindsightException(
+          ErrorCode.BAD_DATA,
+          file
+              + " holds no statement, so nothing was replaced; leave it out, or use CLEAR to empty a graph or a store");
+    }
   }
 
   private void reject(String problem) {

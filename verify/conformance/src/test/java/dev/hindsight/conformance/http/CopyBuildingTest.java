@@ -88,7 +88,7 @@ class CopyBuildingTest {
           () -> comesFromACopy(gateway, ofDead, 1) && comesFromACopy(gateway, ofGraph, 1));
       cluster.networks.stop("b");
 
-      gateway.send("POST", "/load?store=a&replace=true", TRIPLES, "").ok();
+      gateway.send("POST", "/load?store=a&replace=true&restore=true", TRIPLES, "").ok();
       assertEquals(List.of(), gateway.rows(ofGraph));
       assertEquals(List.of("urn:c"), gateway.rows("SELECT ?o { ?s <urn:p> ?o }"));
 

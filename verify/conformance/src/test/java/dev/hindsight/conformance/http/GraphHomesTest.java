@@ -71,7 +71,12 @@ class GraphHomesTest {
   }
 
   private long replaceB(String quads) {
-    return version(client.send("POST", "/load?store=b&replace=true", "application/n-quads", quads));
+    return version(
+        client.send(
+            "POST",
+            "/load?store=b&replace=true&restore=" + quads.isEmpty(),
+            "application/n-quads",
+            quads));
   }
 
   private static long version(Client.Reply reply) {

@@ -2,11 +2,14 @@ package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.cli.Main;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.RemoteLedger;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +47,34 @@ class StoreLifeTest extends OnSmallCluster {
     assertEquals(3, client.quads().size());
     replace(client, "store=b", "<urn:last> <urn:p> <urn:o> .").ok();
     assertEquals(List.of("a,p,o,store:a", "last,p,o,store:b"), client.quads());
+  }
+
+  @Test
+  void aFileWithNoStatementReplacesNothing(@TempDir Path folder) throws IOException {
+    replace(client, "store=b", QUADS).ok();
+    List<String> before = client.quads();
+    for (String target : List.of("store=b", "graph=urn:named", "store=b&keep-labels=true")) {
+      for (String file : List.of("", "\n# The export failed.\n")) {
+        Client.Reply reply = replace(client, target, file);
+        assertEquals("400 BAD_DATA", reply.problem());
+        assertTrue(reply.body().contains("CLEAR"), reply.body());
+      }
+    }
+    Path good = Files.writeString(folder.resolve("good.nt"), "<urn:s> <urn:p> <urn:new> .");
+    Path bare = Files.writeString(folder.resolve("bare.ttl"), "@prefix : <urn:> .");
+    assertNotEquals(0, run(client, "load", "--replace", "--store", "b", good, bare));
+    assertEquals(before, client.quads());
+    assertEquals(0, run(client, "load", "--store", "b", bare));
+    client.send("PUT", "/data?graph=urn:named", "text/turtle", "").ok();
+    assertEquals(List.of("s,p,o,store:b"), client.quads());
+  }
+
+  @Test
+  void theBackupOfAnEmptyStoreIsRestored(@TempDir Path folder) {
+    assertEquals(0, run(client, "backup", "--store", "b", folder));
+    load("b", numbered(1));
+    assertEquals(0, run(client, "restore", "--store", "b", folder));
+    assertEquals(List.of(), client.quads());
   }
 
   @Test
