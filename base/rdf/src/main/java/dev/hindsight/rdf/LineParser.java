@@ -68,11 +68,7 @@ final class LineParser {
       throw expected("a predicate");
     }
     iri(predicate);
-    if (next() == '"') {
-      literal();
-    } else {
-      resource(object, "an object");
-    }
+    object("an object");
     boolean named = quads && next() != '.';
     if (named) {
       resource(graph, "a graph or '.'");
@@ -86,6 +82,25 @@ final class LineParser {
     }
     sink.accept(subject, predicate, object, named ? graph : null);
     return at;
+  }
+
+  /** Parses a line that is one term and nothing else. */
+  Term parseTerm(byte[] line) throws BadLine {
+    input = line;
+    at = 0;
+    object("a term");
+    if (next() != '\n' || at < line.length - 1) {
+      throw expected("the end of the term");
+    }
+    return object.toTerm();
+  }
+
+  private void object(String role) throws BadLine {
+    if (next() == '"') {
+      literal();
+    } else {
+      resource(object, role);
+    }
   }
 
   static boolean endsLine(byte unit) {

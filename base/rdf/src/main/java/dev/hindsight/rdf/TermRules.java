@@ -51,6 +51,24 @@ public final class TermRules {
     return term;
   }
 
+  /**
+   * The term of a request's parameter, in N-Triples syntax. A blank node keeps its label.
+   *
+   * @throws HindsightException if it is anything but one term
+   */
+  public static Term term(String parameter, String text) {
+    Document document = new Document(parameter, Syntax.N_TRIPLES, null, null);
+    try {
+      return new LineParser(document, "", (_, _, _, _) -> {})
+          .parseTerm((text + "\n").getBytes(UTF_8));
+    } catch (LineParser.BadLine bad) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          "'%.100s' must be one term of N-Triples, such as <urn:a>, \"a\"@en or \"1\"^^<DATATYPE>: %s"
+              .formatted(parameter, bad.getMessage()));
+    }
+  }
+
   /** Whether an IRI has a scheme. Such a one is kept as it is written. */
   public static boolean isAbsolute(String iri) {
     byte[] scheme = iri.substring(0, iri.indexOf(':') + 1).getBytes(UTF_8);

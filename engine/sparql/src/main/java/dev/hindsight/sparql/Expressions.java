@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.apache.jena.query.QueryParseException;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.E_BNode;
+import org.apache.jena.sparql.expr.E_Bound;
 import org.apache.jena.sparql.expr.E_Function;
 import org.apache.jena.sparql.expr.E_IRI;
 import org.apache.jena.sparql.expr.E_LogicalAnd;
@@ -69,6 +70,7 @@ final class Expressions {
   }
 
   Algebra extend(Algebra input, Var variable, Expr expression) {
+    names.bindings().requireFree(variable);
     if (input != lastExtend) {
       solution = null;
       solutionIsBound = false;
@@ -90,6 +92,8 @@ final class Expressions {
       case ExprVar variable -> names.variable(variable.asVar());
       case ExprAggregator aggregate -> names.variable(aggregate.getVar());
       case NodeValue constant -> names.operand(constant.asNode());
+      case E_Bound test when names.bindings().has(test.getArg().asVar()) ->
+          new Operand.Constant(Term.TRUE);
       case ExprFunctionOp test -> {
         Expression exists = new Expression.Exists(tested(test.getElement()));
         yield test instanceof E_NotExists ? new Expression.Call("!", List.of(exists)) : exists;

@@ -187,7 +187,7 @@ final class JenaParser extends SPARQLParser11 {
       if (group.get(at) instanceof ElementService service) {
         WrittenService written =
             new WrittenService(service, tokens().services.pop(), base, this::constant);
-        tokens().charge(written.query().length());
+        tokens().charge(written.length());
         group.getElements().set(at, written);
       }
     }

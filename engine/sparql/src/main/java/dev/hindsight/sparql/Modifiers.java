@@ -34,8 +34,10 @@ final class Modifiers {
   }
 
   static Algebra translate(Query query, List<Var> projected, Names names) {
-    return finished(
-        solutions(query, names), query, names.slots(projected), query.isDistinct(), names);
+    List<Var> ungrouped =
+        projected.stream().filter(it -> !query.getGroupBy().contains(it)).toList();
+    Algebra body = names.bindings().shown(solutions(query, names), ungrouped, names);
+    return finished(body, query, names.slots(projected), query.isDistinct(), names);
   }
 
   /** It also selects a witness for each variable that may hold a language tag. */
@@ -169,7 +171,8 @@ final class Modifiers {
       }
     }
     Names inner = outer.inner(keys.getVars());
-    Algebra input = extended(pattern(query, inner), keys, inner);
+    Algebra matched = inner.bindings().shown(pattern(query, inner), keys.getVars(), inner);
+    Algebra input = extended(matched, keys, inner);
     Expressions arguments = new Expressions(inner, input);
     List<Aggregate> aggregates = new ArrayList<>();
     for (ExprAggregator call : query.getAggregators()) {
@@ -180,7 +183,7 @@ final class Modifiers {
               : given.getList().stream().map(arguments::translate).toList();
       aggregates.add(aggregate(outer.slot(call.getVar()), call.getAggregator(), values));
     }
-    for (Var variable : unaggregated(query)) {
+    for (Var variable : outer.bindings().free(List.copyOf(unaggregated(query)))) {
       if (bound.contains(variable)
           && !keys.contains(variable)
           && !query.getProject().hasExpr(variable)) {

@@ -29,6 +29,7 @@ final class Names {
     final Map<Integer, Var> variables = new HashMap<>();
     final TagVariables tags = new TagVariables(this::freshSlot);
     final Deque<Algebra> substituting = new ArrayDeque<>();
+    Bindings bindings = new Bindings(Map.of());
     int slots;
     boolean remote;
 
@@ -55,6 +56,16 @@ final class Names {
 
   boolean isRemote() {
     return query.remote;
+  }
+
+  /** Has terms take the place of some variables, in every scope. */
+  Names binding(Bindings bindings) {
+    query.bindings = bindings;
+    return this;
+  }
+
+  Bindings bindings() {
+    return query.bindings;
   }
 
   /** A scope that has only the given variables in common with this one. */
@@ -87,7 +98,10 @@ final class Names {
   }
 
   Operand variable(Var variable) {
-    return new Operand.Variable(slot(variable));
+    Term bound = query.bindings.term(variable);
+    return bound == null
+        ? new Operand.Variable(slot(variable))
+        : query.shared.computeIfAbsent(bound, this::ownParameter);
   }
 
   /** A variable, or the one parameter that stands for every use of a constant. */

@@ -5,6 +5,7 @@ import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
 import dev.hindsight.rdf.Nodes;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,10 @@ final class Paths {
   }
 
   private Operand predicate(Node node) {
+    Term bound = names.bindings().termOfShape(node);
+    if (bound != null) {
+      return new Operand.Constant(bound);
+    }
     return node.isVariable() ? names.operand(node) : new Operand.Constant(Nodes.term(node));
   }
 

@@ -89,7 +89,7 @@ final class Patterns {
           new Algebra.Graph(names.operand(graph.getGraphNameNode()), translate(graph.getElement()));
       case ElementData data -> values(data.getVars(), data.getRows());
       case ElementSubQuery subquery -> {
-        List<Var> projected = Modifiers.projected(subquery.getQuery());
+        List<Var> projected = names.bindings().free(Modifiers.projected(subquery.getQuery()));
         // What lies inside is the endpoint's business, and may use its own aggregates.
         yield names.isRemote()
             ? new Algebra.Project(join(List.of()), names.slots(projected))
@@ -119,19 +119,35 @@ final class Patterns {
   private Algebra unfiltered(ElementGroup group) {
     List<Algebra> joined = new ArrayList<>();
     Expressions binds = new Expressions(names);
+    List<Element> before = new ArrayList<>();
     for (Element element : group.getElements()) {
       switch (element) {
         case ElementFilter _ -> {}
         case ElementOptional optional ->
             wrap(joined, left -> optional(left, optional.getOptionalElement()));
         case ElementMinus minus ->
-            wrap(joined, left -> new Algebra.Minus(left, translate(minus.getMinusElement())));
+            wrap(joined, left -> minus(left, before, minus.getMinusElement()));
         case ElementBind bind ->
             wrap(joined, left -> binds.extend(left, bind.getVar(), bind.getExpr()));
         default -> joined.add(translate(element));
       }
+      before.add(element);
     }
     return join(joined);
+  }
+
+  /**
+   * MINUS removes nothing unless its sides share a variable, so one stands in for the bound ones.
+   */
+  private Algebra minus(Algebra left, List<Element> before, Element element) {
+    Algebra right = translate(element);
+    if (!names.bindings().areShared(before, element)) {
+      return new Algebra.Minus(left, right);
+    }
+    int shared = names.freshSlot();
+    Operand same = new Operand.Constant(Term.TRUE);
+    return new Algebra.Minus(
+        new Algebra.Extend(left, shared, same), new Algebra.Extend(right, shared, same));
   }
 
   private static void wrap(List<Algebra> joined, UnaryOperator<Algebra> operator) {
@@ -151,11 +167,17 @@ final class Patterns {
     return new Algebra.LeftJoin(left, filters.prepare(seeded(input, conditions)), conditions);
   }
 
+  Algebra values(List<Var> variables, List<Binding> rows) {
+    return names
+        .bindings()
+        .agreeing(variables, names, own -> new Patterns(own).table(variables, rows));
+  }
+
   /**
    * A long block is padded to a power of two with copies of its last row. A hidden column numbers
    * the rows, and a filter drops those past the real count, which is a parameter.
    */
-  Algebra values(List<Var> variables, List<Binding> rows) {
+  private Algebra table(List<Var> variables, List<Binding> rows) {
     boolean padded = rows.size() > MAX_EXACT_ROWS;
     List<Integer> slots = new ArrayList<>(names.slots(variables));
     if (new HashSet<>(slots).size() < slots.size()) {
@@ -224,14 +246,14 @@ final class Patterns {
 
   private Algebra service(ElementService service) {
     Map<String, Integer> variables = new TreeMap<>();
-    for (Var variable : inScope(service.getElement())) {
+    for (Var variable : names.bindings().free(inScope(service.getElement()))) {
       variables.put(variable.getVarName(), names.slot(variable));
     }
-    Names own = Names.remote();
+    Names own = Names.remote().binding(names.bindings());
     boolean joinable = isJoinable(new Patterns(own).translate(service.getElement()));
     return new Algebra.Service(
         names.operand(service.getServiceNode()),
-        ((WrittenService) service).query(),
+        ((WrittenService) service).query(names.bindings()),
         variables,
         service.getSilent(),
         joinable ? List.of() : names.slots(own.named()));

@@ -27,6 +27,7 @@ public final class Queries {
   private static final long STACK_BYTES_PER_SEPARATOR = 256;
 
   private static final StencilCache STENCILS = new StencilCache();
+  private static final BoundStencils BOUND = new BoundStencils();
 
   private Queries() {}
 
@@ -42,6 +43,11 @@ public final class Queries {
     String baseIri = base == null ? DEFAULT_BASE : base;
     ParsedQuery recurring = STENCILS.parse(query, baseIri);
     return recurring != null ? recurring : parseInFull(query, baseIri);
+  }
+
+  /** The same with a request's bindings. One that cannot take effect is a {@code BAD_REQUEST}. */
+  public static ParsedQuery parse(QueryText query) {
+    return query.bindings().isEmpty() ? parse(query.text(), query.base()) : BOUND.parse(query);
   }
 
   /** The SELECT of the named variables, in that order, from an update's WHERE clause. */
@@ -65,8 +71,8 @@ public final class Queries {
   }
 
   /** From what plans call the query's variables and constants, ?v0 and $1, to its own words. */
-  public static Map<String, String> namesIn(String text) {
-    Translation translation = translate(withoutByteOrderMark(text), DEFAULT_BASE);
+  public static Map<String, String> namesIn(QueryText query) {
+    Translation translation = translate(query.text(), query.base(), new Bindings(query.bindings()));
     Map<String, String> names = new TreeMap<>();
     translation.slotNames().forEach((slot, name) -> names.put("?v" + slot, "?" + name));
     Term[] parameters = translation.query().parameters();
@@ -109,6 +115,13 @@ public final class Queries {
 
   static Translation translate(String text, String base) {
     return withinStack(() -> Translator.translate(JenaParser.parse(text, base)));
+  }
+
+  static Translation translate(String text, String base, Bindings bindings) {
+    return withinStack(
+        () ->
+            Translator.translate(
+                JenaParser.parse(withoutByteOrderMark(text), base), new Names().binding(bindings)));
   }
 
   /** Jena recurses on a long chain such as {@code 1+1+...}, which no count of brackets reveals. */

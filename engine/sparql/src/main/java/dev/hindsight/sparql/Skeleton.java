@@ -67,16 +67,22 @@ record Skeleton(String text, Lexer lexer, String outline, List<Hole> holes) {
    * @param typed whether to stand for a quoted literal that has other spellings, such as a date
    */
   Term marker(int index, boolean typed) {
-    long number = NONCE * 2 * MAX_HOLES + index;
+    long number = markerNumber(index);
     return switch (holes.get(index).token) {
       case IRI -> Term.iri("http://hindsight.invalid/" + number);
-      case LITERAL ->
-          typed
-              ? Term.typed(Long.toString(number), "urn:hindsight:marker")
-              : Term.string(Long.toString(number));
+      case LITERAL -> literalMarker(index, typed);
       case NUMBER -> Term.integer(number);
       default -> Term.integer(-number);
     };
+  }
+
+  static Term literalMarker(int index, boolean typed) {
+    String text = Long.toString(markerNumber(index));
+    return typed ? Term.typed(text, "urn:hindsight:marker") : Term.string(text);
+  }
+
+  private static long markerNumber(int index) {
+    return NONCE * 2 * MAX_HOLES + index;
   }
 
   /** The text with the given token in each hole. */

@@ -38,8 +38,7 @@ final class StencilCache {
 
   private record Variant(String outline, String fixed) {}
 
-  private static <K, V> Cache<K, V> cache(
-      com.github.benmanes.caffeine.cache.Weigher<K, V> weigher) {
+  static <K, V> Cache<K, V> cache(com.github.benmanes.caffeine.cache.Weigher<K, V> weigher) {
     // Upkeep runs on the caller, so that no other thread is woken.
     return Caffeine.newBuilder()
         .executor(Runnable::run)

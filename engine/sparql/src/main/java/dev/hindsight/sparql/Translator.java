@@ -55,6 +55,7 @@ final class Translator {
       outputs.addAll(Modifiers.projected(query));
     }
     Algebra root = Modifiers.translate(query, outputs, names);
+    names.bindings().requireAllUsed();
     Canonical canonical = Canonical.of(root, names.slots(outputs), names.parameters());
     List<Node> described = Objects.requireNonNullElse(query.getResultURIs(), List.of());
     ParsedQuery parsed =

@@ -5,12 +5,21 @@ import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constan
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.IRI;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.LANGTAG;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.LBRACE;
+import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.MINUS_P;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.NIL;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.RBRACE;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.URI;
+import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.VAR1;
+import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.VAR2;
 
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
+import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.lang.sparql_11.javacc.Token;
 import org.apache.jena.sparql.syntax.ElementService;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +32,13 @@ final class WrittenService extends ElementService {
   /** The token SERVICE, which the whole body follows, and how many came before it. */
   record Keyword(Token token, int number) {}
 
-  private final String query;
+  /** A variable's token in the body. */
+  private record Mention(Var variable, int start, int end) {}
+
+  private final String prologue;
+  private final String body;
+  private final List<Mention> mentions = new ArrayList<>();
+  private boolean subtracts;
 
   /**
    * Writes the query.
@@ -50,6 +65,11 @@ final class WrittenService extends ElementService {
       needsBase |= token.kind == IRI || token.kind == URI;
       Term constant = constants.apply(token);
       text.append(joined || token.kind == DATATYPE || token.kind == LANGTAG ? "" : " ");
+      subtracts |= token.kind == MINUS_P;
+      if (token.kind == VAR1 || token.kind == VAR2) {
+        Var variable = Var.alloc(token.image.substring(1));
+        mentions.add(new Mention(variable, text.length(), text.length() + token.image.length()));
+      }
       text.append(
           switch (token.kind) {
             case NIL -> "()";
@@ -57,11 +77,45 @@ final class WrittenService extends ElementService {
             default -> constant == null ? token.image : constant;
           });
     } while (depth > 0);
-    query = "#%06d\n".formatted(keyword.number) + (needsBase ? "BASE <" + base + "> " : "") + text;
+    prologue = "#%06d\n".formatted(keyword.number) + (needsBase ? "BASE <" + base + "> " : "");
+    body = text.toString();
+  }
+
+  int length() {
+    return prologue.length() + body.length();
   }
 
   /** Its first line is a comment by which queries sort as they were written. */
-  String query() {
+  String query(Bindings bindings) {
+    StringBuilder text = new StringBuilder(prologue);
+    int copied = 0;
+    boolean keepsMeaning = !subtracts;
+    for (Mention mention : mentions) {
+      Term term = bindings.termOfShape(mention.variable);
+      if (term != null) {
+        ParseMeter.current().accept(term.bytes().length);
+        text.append(body, copied, mention.start).append(term);
+        copied = mention.end;
+        keepsMeaning &= term.kind() != TermKind.BLANK;
+      }
+    }
+    String query = text.append(body, copied, body.length()).toString();
+    if (copied > 0 && !(keepsMeaning && isValid(query))) {
+      throw Bindings.refusal(
+          "inside a SERVICE, a variable can be bound only where a constant could be written, not beside a MINUS, and not to a blank node");
+    }
     return query;
+  }
+
+  private static boolean isValid(String query) {
+    try {
+      JenaParser.parse(query, Queries.DEFAULT_BASE);
+      return true;
+    } catch (HindsightException failure) {
+      if (failure.code() != ErrorCode.QUERY_SYNTAX) {
+        throw failure;
+      }
+      return false;
+    }
   }
 }

@@ -19,6 +19,7 @@ import dev.hindsight.gateway.admission.WriteGate;
 import dev.hindsight.gateway.audit.AuditLog;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.LastingReads;
+import dev.hindsight.gateway.call.PastCatalogs;
 import dev.hindsight.gateway.call.RunningCalls;
 import dev.hindsight.gateway.call.ServedCounts;
 import dev.hindsight.gateway.call.SnapshotKeeper;
@@ -145,9 +146,12 @@ public final class Gateway implements AutoCloseable {
             policies,
             requireNonNull(settings.auditFile().getParent()));
     AccessNews news = new AccessNews(network, ledger, callers::heard, workers);
+    PastCatalogs past = new PastCatalogs();
+    ledger.listen(past);
     Backend backend =
         new Backend(
             ledger,
+            past,
             results,
             copies,
             served,

@@ -50,6 +50,9 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
 
   private static final int MAX_DEPENDENCE_BYTES = 4 << 20;
 
+  /** Later writes do not matter to a version at which an entry is known to be the answer. */
+  private static final long[] NO_REGIONS = {};
+
   /** Why a query had to run. */
   private enum Miss {
     /** It has not been seen lately. */
@@ -247,7 +250,8 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     if (entry != null
         && entry.dependence.holdsAcross(entry.summary, query.catalog().summary())
         && entry.firstVersion <= version
-        && clock.untouchedSince(entry.regions, entry.version)) {
+        && clock.untouchedSince(
+            version <= entry.version ? NO_REGIONS : entry.regions, entry.version)) {
       entry.version = Math.max(entry.version, version);
       hits.increment();
       if (!entry.used) {

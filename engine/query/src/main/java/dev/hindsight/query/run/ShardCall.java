@@ -309,8 +309,8 @@ final class ShardCall {
     }
     run.query().deadline().check();
     disturbed();
-    // A copy that is only busy says more of the store than one that is down.
-    if (!isBusy()) {
+    // A copy that is only busy, or lacks the version, says more of the store than one that is down.
+    if (!isBusy() && (!lacksVersion() || failure.code() == ErrorCode.OVERLOADED)) {
       lastFailure = failure;
     }
     gettingReady |= failure.code() == ErrorCode.NOT_READY;
@@ -334,6 +334,10 @@ final class ShardCall {
     return lastFailure != null && lastFailure.code() == ErrorCode.OVERLOADED;
   }
 
+  private boolean lacksVersion() {
+    return lastFailure != null && lastFailure.code() == ErrorCode.VERSION_GONE;
+  }
+
   private void failOver(long now) {
     if (askAnother(now)) {
       return;
@@ -346,7 +350,7 @@ final class ShardCall {
       passes++;
       lastFailure = null;
     } else if ((passes++ >= PASSES && !gettingReady) || isOverdue(now)) {
-      throw unreachable(failure.getMessage());
+      throw lacksVersion() && chosen < 0 ? failure : unreachable(failure.getMessage());
     }
     tried = 0;
     gettingReady = false;

@@ -21,6 +21,7 @@ import java.util.function.ToDoubleFunction;
  */
 public record Backend(
     LedgerClient ledger,
+    PastCatalogs past,
     QueryRunner runner,
     ServingCopy copy,
     ServedCounts served,

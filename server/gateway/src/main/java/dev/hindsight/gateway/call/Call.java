@@ -57,6 +57,7 @@ public final class Call implements AutoCloseable {
   private final Caller caller;
   private final Object client;
   private @Nullable Catalog catalog;
+  private ReadScope scope = ReadScope.WHOLE;
   private @Nullable Deadline deadline;
   private final long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
   private final LanePosition position;
@@ -110,6 +111,25 @@ public final class Call implements AutoCloseable {
   /** This call's snapshot, taken when first asked for. */
   public Catalog catalog() {
     return catalog != null ? catalog : renewCatalog();
+  }
+
+  /** Narrows what its queries read. */
+  public void readWithin(ReadScope asked) {
+    scope = asked;
+  }
+
+  public ReadScope scope() {
+    return scope;
+  }
+
+  /** The catalog of the version that its queries read. Rights come from its own snapshot. */
+  public Catalog readCatalog() {
+    return backend.past().at(scope.version(), catalog());
+  }
+
+  /** The mask of the stores that its queries read. */
+  public long readStores() {
+    return scope.stores(rights(), catalog().layout());
   }
 
   public Catalog renewCatalog() {
@@ -311,13 +331,15 @@ public final class Call implements AutoCloseable {
   /** The query as this caller may run it, on this call's snapshot. */
   public Query query(ParsedQuery parsed, Dataset dataset, @Nullable Transaction transaction) {
     name(parsed);
-    queried = catalog();
+    long stores = readStores();
+    Catalog read = readCatalog();
+    queried = read;
     return new Query(
         parsed.shape(),
         parsed.parameters(),
         dataset,
-        catalog(),
-        rights().read(),
+        read,
+        stores,
         deadline(),
         parameters().chooses("planner", "learned", "baseline"),
         !parameters().chooses("cache", "on", "off") && transaction == null,

@@ -4,19 +4,24 @@ import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
+import dev.hindsight.sparql.QueryText;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A query on its way to a holder. A message is its kind, the query's id, and then this.
  *
- * @param stores the mask of those that the caller may read
+ * @param version as a {@code ReadScope} has it
+ * @param stores the mask of those that it reads
  * @param stamp the {@link RightsStamp} of the catalog that said so
  * @param client tells callers apart, for fair turns
  */
 record Forward(
-    String text,
+    QueryText text,
     Dataset dataset,
+    long version,
     long stores,
     byte[] stamp,
     int client,
@@ -46,21 +51,37 @@ record Forward(
     OUTDATED,
     REFUSED,
     TOO_LONG,
+    /**
+     * Its copy lacks the earlier version that is asked for, which says nothing of other queries.
+     */
+    TOO_OLD,
     /** Never sent: the holder was silent, or replied with an error. */
     FAILED
   }
 
   Encoder encode(Encoder out) {
-    out.string(text);
+    out.string(text.text()).string(text.base());
+    out.list(
+        text.bindings().entrySet(), (_, each) -> out.string(each.getKey()).term(each.getValue()));
     encode(out, dataset.defaultGraphs());
     encode(out, dataset.namedGraphs());
-    return out.signed(stores).bytes(stamp).signed(client).bool(baseline).bool(cache);
+    return out.signed(version)
+        .signed(stores)
+        .bytes(stamp)
+        .signed(client)
+        .bool(baseline)
+        .bool(cache);
   }
 
   static Forward decode(Decoder in) {
     return new Forward(
-        in.string(),
+        new QueryText(
+            in.string(),
+            in.string(),
+            in.list(_ -> Map.entry(in.string(), in.term())).stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))),
         new Dataset(graphs(in), graphs(in)),
+        in.signed(),
         in.signed(),
         in.bytes(),
         (int) in.signed(),

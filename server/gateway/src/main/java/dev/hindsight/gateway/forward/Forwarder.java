@@ -21,6 +21,7 @@ import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.Served;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.sparql.QueryText;
 import dev.hindsight.wire.NettyNetwork;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
@@ -121,20 +122,20 @@ public final class Forwarder {
   }
 
   /** A holder's rows, or null if this gateway should run the query. */
-  public @Nullable Reply run(Call call, String text, ParsedQuery parsed, Dataset dataset) {
+  public @Nullable Reply run(Call call, QueryText text, ParsedQuery parsed, Dataset dataset) {
     return forward(Forward.Kind.RUN, call, text, parsed, dataset);
   }
 
   /** The explanation of the holder that would run the query, or null if this gateway would. */
   public @Nullable Reply explain(
-      Call call, String text, ParsedQuery parsed, Dataset dataset, boolean analyze) {
+      Call call, QueryText text, ParsedQuery parsed, Dataset dataset, boolean analyze) {
     return forward(
         analyze ? Forward.Kind.ANALYZE : Forward.Kind.EXPLAIN, call, text, parsed, dataset);
   }
 
   /** The last known catalog is good enough to choose where a query runs. */
   private @Nullable Reply forward(
-      Forward.Kind kind, Call call, String text, ParsedQuery parsed, Dataset dataset) {
+      Forward.Kind kind, Call call, QueryText text, ParsedQuery parsed, Dataset dataset) {
     Catalog known = backend.ledger().latest();
     if (known == null
         || !membership.wantsCopies()
@@ -160,12 +161,12 @@ public final class Forwarder {
   private final class Asked {
     private final Forward.Kind kind;
     private final Call call;
-    private final String text;
+    private final QueryText text;
     private final ParsedQuery parsed;
     private final Dataset dataset;
     private boolean renewed;
 
-    Asked(Forward.Kind kind, Call call, String text, ParsedQuery parsed, Dataset dataset) {
+    Asked(Forward.Kind kind, Call call, QueryText text, ParsedQuery parsed, Dataset dataset) {
       this.kind = kind;
       this.call = call;
       this.text = text;
@@ -176,7 +177,9 @@ public final class Forwarder {
     @Nullable Reply on(Catalog known, Coverage own) {
       long stores;
       try {
-        stores = backend.callers().rights(call.caller(), () -> known).read();
+        stores =
+            call.scope()
+                .stores(backend.callers().rights(call.caller(), () -> known), known.layout());
       } catch (HindsightException _) {
         return null; // The query's own snapshot decides whether it is refused.
       }
@@ -197,6 +200,7 @@ public final class Forwarder {
           new Forward(
               text,
               dataset,
+              call.scope().version(),
               stores,
               stamp.of(known),
               call.client().hashCode(),
@@ -229,7 +233,7 @@ public final class Forwarder {
           case ANSWERED -> {
             return new Reply(seat.holder.name, requireNonNull(in).number(), in);
           }
-          case TOO_LONG -> {
+          case TOO_LONG, TOO_OLD -> {
             return null;
           }
           case OUTDATED -> {

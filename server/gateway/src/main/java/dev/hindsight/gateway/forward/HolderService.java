@@ -14,6 +14,7 @@ import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Lane;
 import dev.hindsight.gateway.admission.ShapeCosts;
 import dev.hindsight.gateway.call.Backend;
+import dev.hindsight.gateway.call.ReadScope;
 import dev.hindsight.gateway.forward.Forward.Outcome;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.learning.Learner;
@@ -98,6 +99,7 @@ public final class HolderService implements Network.Handler {
     private ShapeCosts.@Nullable Meter meter;
     private boolean finished;
     private boolean refused;
+    private boolean outdated;
 
     Run(Forward.Kind kind, Deadline deadline, long ageNanos, Forward forward) {
       arrivalNanos = System.nanoTime() - ageNanos;
@@ -109,7 +111,7 @@ public final class HolderService implements Network.Handler {
     byte[] answer() {
       enter(Admission.Kind.FORWARDED);
       Fiber.queueUp();
-      ParsedQuery parsed = Queries.parse(forward.text(), null);
+      ParsedQuery parsed = Queries.parse(forward.text());
       Query query = query(parsed);
       Outcome miss = miss(query);
       if (miss == null && kind != Forward.Kind.EXPLAIN) {
@@ -152,12 +154,12 @@ public final class HolderService implements Network.Handler {
     /** On a snapshot begun after the query arrived here, and so after it arrived anywhere. */
     private Query query(ParsedQuery parsed) {
       Catalog catalog = Fiber.await(backend.ledger().snapshot());
-
+      outdated = !Arrays.equals(stamp.of(catalog), forward.stamp());
       return new Query(
           parsed.shape(),
           parsed.parameters(),
           forward.dataset(),
-          catalog,
+          backend.past().at(forward.version(), catalog),
           forward.stores(),
           deadline,
           forward.baseline(),
@@ -211,13 +213,14 @@ public final class HolderService implements Network.Handler {
 
     private @Nullable Outcome miss(Query query) {
       Catalog catalog = query.catalog();
-      if (!Arrays.equals(stamp.of(catalog), forward.stamp())) {
+      if (outdated) {
         return Outcome.OUTDATED;
       }
       Coverage own = backend.copy().at(catalog).coverage();
-      return demands.of(query.shape(), query.stores(), catalog).isCoveredBy(own)
-          ? null
-          : Outcome.UNCOVERED;
+      if (demands.of(query.shape(), query.stores(), catalog).isCoveredBy(own)) {
+        return null;
+      }
+      return forward.version() == ReadScope.NEWEST ? Outcome.UNCOVERED : Outcome.TOO_OLD;
     }
 
     void leave() {

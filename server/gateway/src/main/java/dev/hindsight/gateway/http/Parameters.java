@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,6 +122,14 @@ public final class Parameters {
       }
     }
     return values;
+  }
+
+  /** Passes each name with its value, in order. */
+  public void forEach(BiConsumer<String, String> action) {
+    for (int at = 0; at < namesAndValues.size(); at += 2) {
+      action.accept(namesAndValues.get(at), namesAndValues.get(at + 1));
+      Fiber.breathe();
+    }
   }
 
   /** Refuses any parameter but these. */

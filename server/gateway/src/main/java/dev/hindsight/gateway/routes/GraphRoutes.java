@@ -10,10 +10,10 @@ import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
-import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
+import dev.hindsight.gateway.call.ReadScope;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Parameters;
 import dev.hindsight.gateway.results.Answer;
@@ -121,23 +121,6 @@ final class GraphRoutes {
     exchange.response().json(200, Map.of("version", version));
   }
 
-  /** The mask of all stores, or of the one that {@code only-store} names. */
-  private static long exported(Call call) {
-    String name = call.parameters().one("only-store");
-    if (name == null) {
-      return Query.ALL_STORES;
-    }
-    Store store = call.catalog().layout().store(name);
-    call.rights()
-        .require(
-            store == null ? call.rights().read() == Rights.ALL : call.rights().canRead(store.id()),
-            "read store " + name);
-    if (store == null) {
-      throw new HindsightException(ErrorCode.UNKNOWN_STORE, "there is no store " + name);
-    }
-    return store.mask();
-  }
-
   /**
    * Whether a request to {@code /sparql} is of this protocol, from a client that knows one address.
    */
@@ -209,22 +192,28 @@ final class GraphRoutes {
 
   /** A store's own graph always exists, and any other while it holds a triple. */
   private static boolean exists(Call call, Term graph) {
-    int home = call.catalog().home(graph);
+    int home = call.readCatalog().home(graph);
     return home >= 0
-        && call.rights().canRead(home)
+        && (call.readStores() >>> home & 1) != 0
         && (graph.equals(call.catalog().layout().store(home).graph())
             || new Lookups(call, null).hasTriples(graph));
   }
 
   private static void requireExisting(Call call, Term graph) {
     // A store that was waived, or awaits its repair, may hold a graph that seems to have no home.
-    boolean homeless = call.catalog().home(graph) < 0;
+    boolean homeless = call.readCatalog().home(graph) < 0;
     if (!(homeless ? new Lookups(call, null).hasTriples(graph) : exists(call, graph))) {
       throw new HindsightException(ErrorCode.NOT_FOUND, "there is no graph " + graph);
     }
   }
 
   private void read(Call call) {
+    Parameters given = call.parameters();
+    ReadKind.GRAPH.check(given);
+    // With no other name for a graph, a store's name is that of its own.
+    boolean named = given.one("graph") != null || isDirect(call.exchange());
+    String only = given.one("only-store");
+    call.readWithin(ReadScope.of(given, only == null && named ? given.one("store") : only));
     call.enter(Admission.Kind.LIGHT, description(call), UploadedFiles.USUAL_TIMEOUT_MILLIS);
     call.carryThrough(() -> answer(call)).finish();
   }
@@ -235,9 +224,8 @@ final class GraphRoutes {
     boolean runs = exchange.method().equals("GET");
     ParsedQuery all = graph == null ? Lookups.allQuads() : Lookups.allTriples();
     Dataset dataset = graph == null ? Dataset.EVERYTHING : Lookups.only(graph);
-    long stores = graph == null ? exported(call) : Query.ALL_STORES;
-    Query admitted = runs ? call.admit(all, dataset).within(stores) : null;
-    exchange.response().header(Call.VERSION, call.catalog().version());
+    Query query = runs ? call.admit(all, dataset) : call.query(all, dataset, null);
+    exchange.response().header(Call.VERSION, query.catalog().version());
     if (graph != null) {
       requireExisting(call, graph);
     }
@@ -245,8 +233,8 @@ final class GraphRoutes {
         graph == null
             ? new QuadAnswer(exchange)
             : new GraphAnswer(exchange, Format.chosenBy(exchange, true), GraphAnswer.AS_SELECTED);
-    if (admitted != null) {
-      call.backend().runner().run(admitted, answer);
+    if (runs) {
+      call.backend().runner().run(query, answer);
     }
     return answer;
   }

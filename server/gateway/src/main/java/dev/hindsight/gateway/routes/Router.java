@@ -129,6 +129,9 @@ public final class Router implements Consumer<Exchange> {
     if (route.administers(call.exchange())) {
       WriteKind.administering(route, call.exchange()).check(call.exchange());
     }
+    if (route == Route.STORES || route == Route.PREDICATES) {
+      ReadKind.LISTING.check(call.parameters());
+    }
     if (route.usesHomes()) {
       strays.await(call.exchange(), () -> call.rights().read() == Rights.ALL);
     }

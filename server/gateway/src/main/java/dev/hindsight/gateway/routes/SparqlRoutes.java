@@ -3,12 +3,16 @@ package dev.hindsight.gateway.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.algebra.Dataset;
+import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.call.ReadScope;
 import dev.hindsight.gateway.forward.Forwarder;
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.http.Parameters;
 import dev.hindsight.gateway.results.Answer;
 import dev.hindsight.gateway.results.Format;
 import dev.hindsight.gateway.results.GraphAnswer;
@@ -16,10 +20,13 @@ import dev.hindsight.gateway.results.SolutionAnswer;
 import dev.hindsight.gateway.write.Updates;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.query.Query;
+import dev.hindsight.rdf.TermRules;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
+import dev.hindsight.sparql.QueryText;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -65,6 +72,10 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
       }
     }
     byte[] body = exchange.bytes();
+    if (!posted && body.length > 0) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, "the body of a GET is not read; use POST");
+    }
     if (type.equals(Exchange.FORM)) {
       if (Arrays.mismatch(body, QUERY_FIELD) == QUERY_FIELD.length) {
         call.screen(Admission.Kind.LIGHT);
@@ -74,7 +85,7 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
     String query = text(exchange, "query", type.equals(QUERY_TYPE) ? body : null);
     String update = text(exchange, "update", type.equals(UPDATE_TYPE) ? body : null);
     if (query != null && update == null && route != Route.UPDATE) {
-      query(call, query, route == Route.EXPLAIN);
+      query(call, asked(call, query), route == Route.EXPLAIN);
     } else if (update != null && query == null && route != Route.EXPLAIN) {
       update(call, update);
     } else if (query == null && update == null && route == Route.SPARQL && !posted) {
@@ -111,9 +122,33 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
     exchange.response().json(200, answer);
   }
 
-  private void query(Call call, String text, boolean explaining) {
+  /** Heeds or refuses each parameter that bears on a query's answer. */
+  private static QueryText asked(Call call, String text) {
+    Parameters given = call.parameters();
+    ReadKind.QUERY.check(given);
+    call.readWithin(ReadScope.of(given, given.one("store")));
+    Map<String, Term> bindings = new HashMap<>();
+    given.forEach(
+        (name, value) -> {
+          if (name.startsWith("$")) {
+            Term term = TermRules.term(name, value);
+            if (!term.equals(bindings.computeIfAbsent(name.substring(1), _ -> term))) {
+              throw new HindsightException(
+                  ErrorCode.BAD_REQUEST, "'%.100s' is given more than once".formatted(name));
+            }
+            SizeLimit.VARIABLES.check(bindings.size());
+          }
+        });
+    String base = given.one(given.one("base") == null ? "baseURI" : "base");
+    return new QueryText(
+        text,
+        base == null || base.isEmpty() ? Queries.DEFAULT_BASE : TermRules.iri(base).text(),
+        bindings);
+  }
+
+  private void query(Call call, QueryText text, boolean explaining) {
     Exchange exchange = call.exchange();
-    call.enter(Admission.Kind.LIGHT, text, Call.USUAL_TIMEOUT_MILLIS);
+    call.enter(Admission.Kind.LIGHT, text.text(), Call.USUAL_TIMEOUT_MILLIS);
     if (explaining) {
       exchange.response().json(200, call.carryThrough(() -> explain(call, text)));
       return;
@@ -127,8 +162,8 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
     }
   }
 
-  private static ParsedQuery parse(Call call, String text) {
-    return call.parse(text, () -> Queries.parse(text, null));
+  private static ParsedQuery parse(Call call, QueryText text) {
+    return call.parse(text.text(), () -> Queries.parse(text));
   }
 
   private static Dataset datasetOf(Call call, ParsedQuery parsed) {
@@ -137,7 +172,7 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
   }
 
   /** A forwarded query's plan is its holder's. */
-  private Map<String, Object> explain(Call call, String text) {
+  private Map<String, Object> explain(Call call, QueryText text) {
     ParsedQuery parsed = parse(call, text);
     Dataset dataset = datasetOf(call, parsed);
     boolean runs = call.parameters().flag("analyze");
@@ -152,26 +187,22 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
         forwarded == null
             ? Explanations.of(call, learner, parsed, query, runs)
             : forwarded.explanation();
-    report.put("names", call.parse(text, () -> Queries.namesIn(text)));
+    report.put("names", call.parse(text.text(), () -> Queries.namesIn(text)));
     report.put("served", copies.explain(query, forwarded == null ? null : forwarded.holder()));
     return report;
-  }
-
-  private static void label(Call call) {
-    label(call, call.catalog().version());
   }
 
   private static void label(Call call, long version) {
     call.exchange().response().header(Call.VERSION, version).header(SHAPE, call.shape());
   }
 
-  private Answer answer(Call call, String text) {
+  private Answer answer(Call call, QueryText text) {
     ParsedQuery parsed = parse(call, text);
     Dataset dataset = datasetOf(call, parsed);
     Exchange exchange = call.exchange();
     if (parsed.form() == ParsedQuery.Form.DESCRIBE) {
       Query query = call.admit(parsed, dataset);
-      label(call);
+      label(call, query.catalog().version());
       return Descriptions.answer(call, parsed, query);
     }
     boolean graph = parsed.form() == ParsedQuery.Form.CONSTRUCT;
@@ -189,7 +220,7 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
       forwarded.passRows(answer, exchange.memory());
     } else {
       Query query = call.admit(parsed, dataset);
-      label(call);
+      label(call, query.catalog().version());
       call.backend().runner().run(query, answer);
     }
     return answer;

@@ -6,8 +6,9 @@ import dev.hindsight.gateway.http.Exchange;
 import java.util.List;
 
 /**
- * The requests that change something, and the parameters of each. A query may ignore what it does
- * not know. A write that did would do something other than what its sender meant.
+ * The requests that change something, and the parameters of each. A read may ignore what it does
+ * not know: see {@link ReadKind}. A write that did would do something other than what its sender
+ * meant.
  */
 enum WriteKind {
   UPDATE(

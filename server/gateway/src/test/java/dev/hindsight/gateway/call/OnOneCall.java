@@ -67,6 +67,7 @@ abstract class OnOneCall {
     backend =
         new Backend(
             ledger,
+            new PastCatalogs(),
             runner,
             ServingCopy.NONE,
             new ServedCounts(),

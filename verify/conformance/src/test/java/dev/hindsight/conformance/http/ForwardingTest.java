@@ -167,6 +167,23 @@ class ForwardingTest {
   }
 
   @Test
+  void aForwardedQueryKeepsItsBindingsAndItsVersion() {
+    Client client = gateways.get(sender);
+    String version =
+        client.update("INSERT DATA { <urn:brief> <urn:p0> 1 }").ok().header("Hindsight-Version");
+    client.update("DELETE DATA { <urn:brief> <urn:p0> 1 }").ok();
+    String query = values(0).replace("<urn:s7>", "?s");
+    String bound = "&format=csv&$s=" + Client.encode("<urn:brief>");
+    Client.Reply then = forwarded(client, query, bound + "&version=" + version);
+    assertEquals(List.of("o", "1"), then.body().lines().toList());
+    assertEquals(version, then.header("Hindsight-Version"));
+    assertEquals(List.of("o"), forwarded(client, query, bound).body().lines().toList());
+    assertEquals(
+        List.of("o"),
+        forwarded(client, query, bound + "&store=b&version=" + version).body().lines().toList());
+  }
+
+  @Test
   void aForwardedQuerySeesEveryAcknowledgedWrite() {
     for (int at = 0; at < 20; at++) {
       long version =

@@ -1,0 +1,112 @@
+package dev.hindsight.sparql;
+
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.syntax.Element;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The terms that take the place of variables in one translation. Mostly a term becomes a parameter,
+ * as if it had been written there. This has the rules for the places where none could be written.
+ */
+final class Bindings {
+  private final Map<String, Term> terms;
+  private final Set<String> used = new HashSet<>();
+  private boolean inShape;
+
+  Bindings(Map<String, Term> terms) {
+    this.terms = terms;
+  }
+
+  /** Null unless it is a bound variable. */
+  @Nullable Term term(Node node) {
+    Term term = node.isVariable() ? terms.get(node.getName()) : null;
+    if (term != null) {
+      used.add(node.getName());
+    }
+    return term;
+  }
+
+  boolean has(Node node) {
+    return term(node) != null;
+  }
+
+  /** The same for a place whose term is part of the shape, and no parameter. */
+  @Nullable Term termOfShape(Node node) {
+    inShape |= has(node);
+    return term(node);
+  }
+
+  /** Whether other terms would give another shape. */
+  boolean areInShape() {
+    return inShape;
+  }
+
+  List<Var> free(List<Var> variables) {
+    return variables.stream().filter(variable -> !has(variable)).toList();
+  }
+
+  /** A misspelt name would otherwise leave its variable free, and answer for all its values. */
+  void requireAllUsed() {
+    for (String name : terms.keySet()) {
+      if (!used.contains(name)) {
+        throw refusal("the query has no variable ?%.100s to bind".formatted(name));
+      }
+    }
+  }
+
+  void requireFree(Var assigned) {
+    if (has(assigned)) {
+      throw refusal("the query assigns " + assigned + " with AS, so it cannot be bound");
+    }
+  }
+
+  static HindsightException refusal(String problem) {
+    return new HindsightException(ErrorCode.BAD_REQUEST, problem);
+  }
+
+  /** Gives a pattern's solutions the bound ones of some variables, to select or to group by. */
+  Algebra shown(Algebra pattern, Collection<Var> variables, Names names) {
+    Algebra result = pattern;
+    for (Var variable : variables.stream().filter(this::has).distinct().toList()) {
+      result = new Algebra.Extend(result, names.slot(variable), names.variable(variable));
+    }
+    return result;
+  }
+
+  /** Keeps the rows of a VALUES that agree. The bound columns get slots of their own. */
+  Algebra agreeing(List<Var> columns, Names names, Function<Names, Algebra> table) {
+    Names own = names.inner(free(columns));
+    Algebra rows = table.apply(own);
+    List<Expression> tests = new ArrayList<>();
+    for (Var column : columns.stream().filter(this::has).toList()) {
+      Operand term = names.variable(column);
+      Expression cell =
+          new Expression.Call("coalesce", List.of(new Operand.Variable(own.slot(column)), term));
+      tests.add(new Expression.Call("sameterm", List.of(cell, term)));
+    }
+    return tests.isEmpty() ? rows : new Algebra.Filter(rows, tests);
+  }
+
+  /** Whether a bound variable is in scope both in a pattern and in one of those before it. */
+  boolean areShared(List<Element> before, Element pattern) {
+    return !terms.isEmpty()
+        && before.stream()
+            .flatMap(each -> Patterns.inScope(each).stream())
+            .filter(this::has)
+            .anyMatch(Patterns.inScope(pattern)::contains);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.hindsight.gateway.call;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.CommitListener;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a catalog with which to read an earlier version. For any thread.
+ *
+ * <p>A later catalog will do, since its summary only widens and its graphs keep their homes. So a
+ * gateway need not have heard of the version. The exceptions are a split and the emptying of a
+ * store, and only the catalog from just before each of those is kept.
+ */
+public final class PastCatalogs implements CommitListener {
+  /** Longer than replicas keep a version that nobody reads. */
+  private static final Executor EXPIRY =
+      CompletableFuture.delayedExecutor(2, TimeUnit.MINUTES, Runnable::run);
+
+  /** A ledger that may have lost a part of its history skips many more versions than this. */
+  private static final long MOST_VERSIONS_BACK = 100_000_000;
+
+  private final NavigableMap<Long, Catalog> kept = new ConcurrentSkipListMap<>();
+  private volatile @Nullable Catalog heard;
+
+  @Override
+  public void changed(Change change, Catalog after) {
+    jumped(after);
+  }
+
+  @Override
+  public void jumped(Catalog to) {
+    Catalog before = heard;
+    heard = to;
+    if (before != null
+        && (to.layout().shards().size() != before.layout().shards().size()
+            || (to.settings() != before.settings() && to.wasEmptiedAfter(before.version())))) {
+      kept.put(before.version(), before);
+      EXPIRY.execute(() -> kept.remove(before.version(), before));
+    }
+  }
+
+  /** Replicas say whether they still have the version. Its settings are not to decide rights. */
+  public Catalog at(long version, Catalog now) {
+    if (version == ReadScope.NEWEST || version == now.version()) {
+      return now;
+    }
+    if (version > now.version()) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          "there is no version %d; the newest is %d".formatted(version, now.version()));
+    }
+    if (now.version() - version > MOST_VERSIONS_BACK
+        || now.layout().shards().stream()
+            .anyMatch(shard -> shard.isDropped() && now.lastCommit(shard.id()) > version)) {
+      throw gone(version);
+    }
+    return Stream.concat(Stream.of(now), kept.subMap(version, now.version()).values().stream())
+        .filter(later -> describes(later, version))
+        .findFirst()
+        .orElseThrow(() -> gone(version))
+        .skippedTo(version, Map.of());
+  }
+
+  private static boolean describes(Catalog later, long version) {
+    return !later.wasEmptiedAfter(version)
+        && later.layout().shards().stream().allMatch(shard -> shard.bornVersion() <= version);
+  }
+
+  private static HindsightException gone(long version) {
+    return new HindsightException(ErrorCode.VERSION_GONE, "version " + version + " is gone");
+  }
+}

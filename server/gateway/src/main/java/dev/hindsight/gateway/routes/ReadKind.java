@@ -1,0 +1,79 @@
+package dev.hindsight.gateway.routes;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.http.Parameters;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/**
+ * The requests that read data, and the parameters by which each asks for another answer. Clients
+ * add others out of habit, which are ignored, unless they are known to ask for another answer too.
+ */
+enum ReadKind {
+  QUERY("query default-graph-uri named-graph-uri store version base baseURI $NAME"),
+  GRAPH("graph default store only-store version"),
+  LISTING("");
+
+  /** Stands for every binding. */
+  private static final String BINDING = "$NAME";
+
+  /** Those of other requests, and of RDF4J, Stardog, Virtuoso, Blazegraph and MarkLogic. */
+  private static final Set<String> SELECTING =
+      words(
+          "query defaultgraphuri namedgraphuri defaultgraph namedgraph usinggraphuri"
+              + " usingnamedgraphuri graph graphs graphuri context default store stores onlystore"
+              + " collection version revision commit asof timestamp txid bindings subj pred obj"
+              + " subject predicate object");
+
+  /** These ask for nothing when they are off. */
+  private static final Set<String> MODIFYING = words("limit offset maxrows pagelength distinct");
+
+  /** RDF4J's {@code infer} is none: it asks only for what a store has inferred, if anything. */
+  private static final Set<String> INFERRING =
+      words("reasoning inference entailment ruleset schema");
+
+  private static final Set<String> OFF = Set.of("", "0", "false", "off", "no", "none");
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+  private final List<String> heeded;
+
+  ReadKind(String heeded) {
+    this.heeded = List.of(heeded.split(" "));
+  }
+
+  private static Set<String> words(String text) {
+    return Set.of(text.split(" "));
+  }
+
+  /** Refuses a parameter that asks for an answer which this read would not give. */
+  void check(Parameters parameters) {
+    parameters.forEach(
+        (name, value) -> {
+          if (!heeded.contains(name.startsWith("$") ? BINDING : name)) {
+            refuseIfItMatters(name, value);
+          }
+        });
+  }
+
+  private void refuseIfItMatters(String name, String value) {
+    String word = name.toLowerCase(Locale.ROOT).replace("-", "").replace("_", "").replace("[]", "");
+    boolean on = !OFF.contains(value.toLowerCase(Locale.ROOT));
+    if (on && INFERRING.contains(word)) {
+      throw new HindsightException(
+          ErrorCode.UNSUPPORTED,
+          "'%.100s' asks for inference, and there is none; use a path, such as a/rdfs:subClassOf*"
+              .formatted(name));
+    }
+    if (name.startsWith("$")
+        || name.startsWith("?")
+        || (on && MODIFYING.contains(word))
+        || (SELECTING.contains(word) && (!value.isEmpty() || word.equals("default")))) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          "this request would not heed the parameter '%.100s'%s"
+              .formatted(name, this == LISTING ? "" : "; it takes " + String.join(", ", heeded)));
+    }
+  }
+}
