@@ -1,25 +1,23 @@
 package dev.hindsight.conformance;
 
-import dev.hindsight.core.Folders;
-import org.junit.jupiter.api.Test;
-
-import static dev.hindsight.conformance.Shell.succeeds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Opens the folders of clusters that each release left when it was killed or stopped under 24 writers. Never
- * rewrite one. Its {@code writes.txt} has each write's number, and its version or, if it got no
- * answer, a dash.
+ * Opens the folders of clusters that each release left when it was killed or stopped under 24
+ * writers. Never rewrite one. Its {@code writes.txt} has each write's number, and its version or,
+ * if it got no answer, a dash.
  */
 @Timeout(180)
 class KilledClustersTest {
@@ -34,7 +32,16 @@ class KilledClustersTest {
 
   /** Three members and three replicas, with tokens and a named graph from before the writers. */
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0-killed", "0.1.0-stopped", "0.2.0-killed", "0.2.0-stopped", "format-5-killed", "0.3.0-killed", "0.3.0-stopped"})
+  @ValueSource(
+      strings = {
+        "0.1.0-killed",
+        "0.1.0-stopped",
+        "0.2.0-killed",
+        "0.2.0-stopped",
+        "format-5-killed",
+        "0.3.0-killed",
+        "0.3.0-stopped"
+      })
   void membersWhoseLogsDifferKeepEveryWriteTokenAndHome(String sample) throws IOException {
     try (TestCluster cluster = reopen(sample)) {
       assertWhole(cluster);
@@ -42,8 +49,8 @@ class KilledClustersTest {
       String tokens = gateway.send("GET", "/tokens", new byte[0]).succeeded().text();
       assertTrue(tokens.contains("\"kept\"") && !tokens.contains("\"revoked\""), tokens);
       gateway.update("INSERT DATA { GRAPH <urn:homed> { <urn:x> <urn:new> 2 } }", "").succeeded();
- String predicates = gateway.send("GET", "/predicates", new byte[0]).succeeded().text();
- assertTrue(predicates.indexOf("urn:new") > predicates.indexOf("\"b\""), predicates);
+      String predicates = gateway.send("GET", "/predicates", new byte[0]).succeeded().text();
+      assertTrue(predicates.indexOf("urn:new") > predicates.indexOf("\"b\""), predicates);
     }
   }
 
@@ -62,24 +69,24 @@ class KilledClustersTest {
   }
 
   private static void assertWhole(TestCluster cluster) throws IOException {
-      Endpoint gateway = new Endpoint(cluster.gateway());
-      List<String[]> writes =
-          Files.readAllLines(cluster.local().folder().resolve("writes.txt")).stream()
-              .map(line -> line.split(" ", 2))
-              .toList();
-      List<String> found = subjects(gateway, "a");
-      assertEquals(found, subjects(gateway, "b"));
+    Endpoint gateway = new Endpoint(cluster.gateway());
+    List<String[]> writes =
+        Files.readAllLines(cluster.local().folder().resolve("writes.txt")).stream()
+            .map(line -> line.split(" ", 2))
+            .toList();
+    List<String> found = subjects(gateway, "a");
+    assertEquals(found, subjects(gateway, "b"));
 
-      for (String[] write : writes) {
-        String version = repeat(gateway, write[0]);
-        if (!write[1].equals("-")) {
-          assertTrue(found.contains("urn:w:" + write[0]), write[0]);
-          assertEquals(write[1], version);
-        }
+    for (String[] write : writes) {
+      String version = repeat(gateway, write[0]);
+      if (!write[1].equals("-")) {
+        assertTrue(found.contains("urn:w:" + write[0]), write[0]);
+        assertEquals(write[1], version);
       }
-      List<String> all = writes.stream().map(write -> "urn:w:" + write[0]).sorted().toList();
-      assertEquals(all, subjects(gateway, "a"));
-      assertEquals(all, subjects(gateway, "b"));
+    }
+    List<String> all = writes.stream().map(write -> "urn:w:" + write[0]).sorted().toList();
+    assertEquals(all, subjects(gateway, "a"));
+    assertEquals(all, subjects(gateway, "b"));
   }
 
   /** A write that applied twice has two blank nodes, and so two rows. */

@@ -34,11 +34,13 @@ class ReleasedClusterTest {
       gateway = new Endpoint(cluster.gateway());
       Set<String> quads = new TreeSet<>(round("one", 8));
       quads.addAll(round("two", 7));
-// It was killed at version 25. The gateway takes one more for each token's salt.
-while (Long.parseLong(gateway.query("ASK {}", "", "text/csv").succeeded().header("Hindsight-Version")) < 27) {
-Thread.sleep(10);
-}
-assertHolds(quads, 27);
+      // It was killed at version 25. The gateway takes one more for each token's salt.
+      while (Long.parseLong(
+              gateway.query("ASK {}", "", "text/csv").succeeded().header("Hindsight-Version"))
+          < 27) {
+        Thread.sleep(10);
+      }
+      assertHolds(quads, 27);
 
       assertEquals("2", repeat("one"));
       assertEquals("15", repeat("two"));

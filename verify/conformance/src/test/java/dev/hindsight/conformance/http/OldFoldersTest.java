@@ -1,12 +1,11 @@
 package dev.hindsight.conformance.http;
 
-import dev.hindsight.core.Folders;
-import dev.hindsight.ledger.client.LedgerAdmin;
-
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.conformance.TestFolders;
+import dev.hindsight.core.Folders;
+import dev.hindsight.ledger.client.LedgerAdmin;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
