@@ -116,7 +116,11 @@ final class Branch implements KeptLog.Observer {
         .toList();
   }
 
-  boolean hasImage(List<byte[]> image) {
+  long lastCommit(int shard) {
+return log.state().commits(shard, Long.MAX_VALUE).lastCommit();
+}
+
+boolean hasImage(List<byte[]> image) {
     return Arrays.deepEquals(log.image().toArray(), image.toArray());
   }
 

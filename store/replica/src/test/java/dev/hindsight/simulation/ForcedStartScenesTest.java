@@ -223,7 +223,41 @@ class ForcedStartScenesTest extends Scene {
   }
 
   @Test
-  void aStagedBatchIsKeptWhileAStoreIsOutOfService() {
+void soIsOneWhoseFormerKeeperWentOnKeepingForAnother() {
+begin("a b a");
+amend(new LayoutChange.AddFollower(0, "p"));
+write("B");
+starve("b");
+amend(new LayoutChange.AddVoter(0, "p"), new LayoutChange.DropNode(0, "a"));
+simulator.run(1_000);
+write("A");
+kill("ap");
+loseLedger();
+waive("AC");
+start("a");
+
+assertFenced("A");
+assertTrue(cluster.node("a").notes().isFenced("A"));
+}
+
+@Test
+void aForcedStartThatOnlyOneMemberTookDoesNotUndoWhatTheOthersDidSince() {
+begin("a b");
+kill("b");
+simulator.lose = message -> message.body() == LedgerRequest.FOUND && !isTo("1", message);
+assertContains("most ledger members", force("B", ""));
+kill("1");
+start("b");
+simulator.mendNetwork();
+cluster.operator.override();
+assertServes();
+write("AB");
+start("123");
+
+assertWaitsFor("an operator");
+}
+
+@Test void aStagedBatchIsKeptWhileAStoreIsOutOfService() {
     begin("a b");
     leaveBehind(() -> attempt(STAGING, "AB"));
     write("B");

@@ -65,7 +65,12 @@ public final class MemoryDisk extends FileSystemProvider {
     return copy;
   }
 
-  void step() throws IOException {
+  /** Changes a byte in some of its files. */
+public void damage(RandomGenerator random) {
+names.values().stream().filter(_ -> random.nextInt(3) == 0).forEach(file -> file.damage(random));
+}
+
+void step() throws IOException {
     if (stepsToFailure-- <= 0 && failures-- > 0) {
       onFailure.run();
       throw new DiskFailure();

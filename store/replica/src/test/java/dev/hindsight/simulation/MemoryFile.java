@@ -37,7 +37,11 @@ final class MemoryFile {
     return copy;
   }
 
-  FileChannel open(MemoryDisk disk) {
+  void damage(RandomGenerator random) {
+if (bytes.length > 0) { bytes[random.nextInt(bytes.length)]++; }
+}
+
+FileChannel open(MemoryDisk disk) {
     return new Channel(disk);
   }
 

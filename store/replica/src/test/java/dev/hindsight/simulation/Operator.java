@@ -1,5 +1,8 @@
 package dev.hindsight.simulation;
 
+import java.util.function.Predicate;
+import dev.hindsight.catalog.Shard;
+
 import static dev.hindsight.simulation.SimulatedCluster.OPERATOR;
 
 import dev.hindsight.catalog.Catalog;
@@ -88,7 +91,10 @@ final class Operator {
             });
   }
 
-  long anyHistory() {
+  /** With an intact ledger, only the one that has run is worth having. */
+long anyHistory() {
+if (cluster.costs.isLedgerIntact()) { return chronicle.newest().outline().ancestry().name(); }
+
     return simulator.pick(
         chronicle.branches.values().stream()
             .map(branch -> branch.outline().ancestry().name())
@@ -131,7 +137,17 @@ final class Operator {
                     : CompletableFuture.completedFuture(outcome instanceof Outcome.Committed));
   }
 
-  List<Store> fenced() {
+  /** As the command does, it waits for the store's keepers, and discards only what the store can do without. */
+void salvageIfSafe(Store store, boolean discard) {
+Branch branch = chronicle.newest();
+Catalog catalog = branch.catalog();
+Predicate<Shard> canGoOn = shard -> shard.voters().stream().allMatch(voter -> cluster.node(voter).canRewind(shard.id(), branch.lastCommit(shard.id()), catalog));
+if (chronicle.keeperSets.get(store.name()).stream().flatMap(List::stream).map(cluster::node).allMatch(node -> node.host().isUp() && node.notes().ancestry().name() == catalog.history().name())) {
+salvage(store, !discard || !catalog.layout().shardsOf(store.id()).stream().allMatch(canGoOn));
+}
+}
+
+List<Store> fenced() {
     Outages outages = chronicle.newest().catalog().outages();
     return Store.idsIn(outages.fenced() & ~outages.waived())
         .mapToObj(cluster.layout()::store)
@@ -161,13 +177,12 @@ final class Operator {
   }
 
   private void help() {
-    if (cluster.costs.mayLeaveWritesBehind()
-        && cluster.statuses().stream()
-            .allMatch(status -> status.state().contains("an operator") || status.awaitsStores())) {
-      chronicle.count("choice of a history");
-      cluster.await(insist(Set.of(), List.of(), anyHistory(), 8));
-    }
-    if (cluster.costs.mayHaveForked()) {
+boolean lost = !cluster.costs.isLedgerIntact();
+if (cluster.statuses().stream().allMatch(status -> status.state().contains("an operator") || (lost && status.awaitsStores()))) {
+chronicle.count("choice of a history");
+cluster.await(insist(Set.of(), List.of(), anyHistory(), 8));
+}
+if (cluster.costs.mayHaveForked()) {
       // A gateway refuses a history that has not skipped past all that it has seen.
       SimulatedCluster.GATEWAYS.forEach(cluster::start);
     }

@@ -32,7 +32,7 @@ final class Storm {
           "abc d e",
           "a b",
           "a b c",
-          "a b c d",
+          "a b c d", "a b a",
           "a a,d b c c",
           "abc,d e");
 
@@ -56,15 +56,14 @@ final class Storm {
     losses = new DiskLosses(cluster);
     changes = new LayoutChanges(cluster, losses);
     faults.addAll(List.of(this::crash, this::crashStores, this::calm));
-    perhaps(this::restart, this::cutPower, this::pause, this::failDisk);
+    perhaps(this::restart, this::cutPower, this::pause, this::failDisk, this::ambush);
     perhaps(this::partition, this::cutOffLeader, this::loseOneKind, this::disturbNetwork);
     perhaps(losses::loseNode, losses::loseMembers);
     perhaps(losses::loseLedger, this::crashStores, this::turnTheTables);
     perhaps(changes::any, changes::any, changes::any);
     perhaps(
         this::waive,
-        this::forceAtRandom,
-        this::salvage,
+        this::forceAtRandom, this::salvage, this::interruptAForcedStart,
         () -> {
           turnTheTables();
           waive();
@@ -171,7 +170,33 @@ final class Storm {
     cluster.host(noted("crash", simulator.pick(cluster.machines()))).kill();
   }
 
-  private void restart() {
+  /** One end of a message of some later step dies as that is sent. */
+private void ambush() {
+LedgerRequest kind = simulator.pick(List.of(LedgerRequest.FOUND, LedgerRequest.READ_LOG, LedgerRequest.SURVEY, LedgerRequest.RAFT_VOTE));
+AtomicInteger left = new AtomicInteger(random.nextInt(kind == LedgerRequest.SURVEY ? 50 : 6));
+boolean sender = !oneIn(3);
+simulator.lose = message -> {
+if (message.body() == kind && left.getAndDecrement() == 0) {
+Simulator.Host victim = simulator.host(noted("ambush at " + kind, sender ? message.from() : message.to()));
+victim.execute(victim::kill);
+}
+return false;
+};
+}
+
+private void interruptAForcedStart() {
+crashStores();
+List<String> founders = noted("only these may found", someOf(cluster.members));
+simulator.lose = message -> message.body() == LedgerRequest.FOUND && !founders.contains(message.to());
+waive();
+simulator.mendNetwork();
+cluster.machines().forEach(cluster::revive);
+cluster.host(noted("crash", founders.getFirst())).kill();
+cluster.operator.override();
+simulator.run(random.nextInt(8_000));
+}
+
+private void restart() {
     cluster.start(noted("restart", simulator.pick(cluster.machines())));
   }
 
@@ -217,10 +242,9 @@ final class Storm {
                 .toList());
     losses.backUp();
     simulator.lose = message -> message.body() == LedgerRequest.KEEP && message.touches(behind);
-    for (int left = random.nextInt(12); left > 0; left--) {
-      if (oneIn(6)) {
-        changes.any();
-      }
+    boolean changing = oneIn(3);
+for (int left = random.nextInt(12); left > 0; left--) {
+      if (oneIn(changing ? 2 : 12)) { changes.any(); }
       request();
       simulator.run(random.nextInt(100));
     }
@@ -366,6 +390,6 @@ final class Storm {
 
   private void salvage() {
     cluster.revive(OPERATOR);
-    cluster.operator.fenced().forEach(store -> cluster.operator.salvage(store, !oneIn(3)));
+    cluster.operator.fenced().forEach(store -> cluster.operator.salvageIfSafe(store, oneIn(2)));
   }
 }

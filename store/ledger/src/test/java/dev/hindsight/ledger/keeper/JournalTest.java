@@ -1,0 +1,136 @@
+package dev.hindsight.ledger.keeper;
+
+import dev.hindsight.catalog.Ancestry;
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.hindsight.ledger.log.Entry;
+import dev.hindsight.core.Folders;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import dev.hindsight.ledger.log.Position;
+import java.util.Random;
+import dev.hindsight.catalog.Store;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import static dev.hindsight.ledger.keeper.SampleLogs.entries;
+
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+
+/** Its log names the first store through entry 10, and the second through 12. It marks entry 11. */
+class JournalTest {
+  private static final List<Store> STORES = List.of(new Store(0, "first"), new Store(1, "second"));
+  private static final Ancestry FORCED = new Ancestry(9, 1_000, List.of(0L));
+
+  @TempDir Path folder;
+  private Journal journal;
+
+  @BeforeEach
+  void fill() throws IOException {
+    journal = new Journal(folder);
+    install(Ancestry.FIRST, List.of(entries(1, 1, 10, 1)));
+    journal.append(entries(1, 11, 12, 2));
+    journal.note(journal.notes().promising(1).keeping(STORES).with(Standing.CURRENT));
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    journal.close();
+  }
+
+  private void install(Ancestry ancestry, List<List<Entry>> eras) throws IOException {
+    LogFolder incoming = journal.receive();
+    incoming.append(SampleLogs.image(ancestry, eras));
+    journal.install(incoming, List.of());
+    restart();
+  }
+
+  private void restart() throws IOException {
+    journal.close();
+    journal = new Journal(folder);
+  }
+
+  private List<Position> endsOfLogsSetAside() throws IOException {
+    List<Position> ends = new ArrayList<>();
+    for (Path path : Folders.list(folder.resolve("aside"))) {
+      try (LogFolder log = new LogFolder(path)) {
+        ends.add(log.outline().last());
+      }
+    }
+    return ends;
+  }
+
+  @Test
+  void aRestartKeepsTheLogAndThePromiseButNotTheStanding() throws IOException {
+    restart();
+
+    assertEquals(new Notes(1, Standing.RESTARTED, Ancestry.FIRST, STORES, List.of()), journal.notes());
+    assertEquals(new Position(1, 12, 1), journal.last());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"notes, EMPTY, 12, 12", "log/1/0, EMPTY, 0, 0", "log/1/11, RESTARTED, 10, 11"})
+  void damageIsTakenForAWipeOrAnOlderDisk(String file, Standing standing, long least, long most) throws IOException {
+    Random random = new Random(Long.getLong("seed", 0));
+    for (int round = 0; round < 8; round++) {
+      SampleLogs.damage(folder.resolve(file), random);
+      restart();
+
+      assertEquals(standing, journal.notes().standing());
+      assertTrue(journal.last().index() >= least && journal.last().index() <= most);
+      journal.close();
+      Folders.delete(folder);
+      fill();
+    }
+  }
+
+  @Test
+  void aCopyThatWasNotInstalledChangesNothing() throws IOException {
+    try (LogFolder incoming = journal.receive()) {
+      incoming.append(SampleLogs.image(FORCED, List.of(entries(9, 1, 20, 0))));
+    }
+    restart();
+
+    assertEquals(Ancestry.FIRST, journal.notes().ancestry());
+    assertEquals(new Position(1, 12, 1), journal.last());
+  }
+
+  @Test
+  void aNewImageThatIsShorterLosesNoEntry() throws IOException {
+    install(Ancestry.FIRST, List.of(entries(1, 1, 10, 1), entries(1, 11, 11, 2)));
+
+    assertEquals(new Position(1, 12, 1), journal.last());
+    assertEquals(List.of(), endsOfLogsSetAside());
+  }
+
+  @Test
+  void withinAHistoryAnUnsettledTailIsCut() throws IOException {
+    install(Ancestry.FIRST, List.of(entries(1, 1, 10, 1), entries(1, 11, 11, 2), entries(2, 12, 13, 0)));
+
+    assertEquals(new Position(2, 13, 1), journal.last());
+    assertEquals(List.of(), journal.notes().fences());
+    assertEquals(List.of(), endsOfLogsSetAside());
+  }
+
+  @Test
+  void theLossOfASettledEntryFencesEveryStore() throws IOException {
+    install(Ancestry.FIRST, List.of(entries(1, 1, 10, 1), entries(2, 11, 13, 0)));
+
+    assertEquals(List.of("first", "second"), journal.notes().fences().stream().map(Fence::store).toList());
+    assertEquals(List.of(new Position(1, 12, 1)), endsOfLogsSetAside());
+  }
+
+  @Test
+  void anotherHistoryFencesJustTheStoresThatAnyLostEntryNames() throws IOException {
+    install(FORCED, List.of(entries(1, 1, 10, 1), entries(1, 11, 11, 2), entries(9, 12, 13, 0)));
+
+    assertEquals(FORCED, journal.notes().ancestry());
+    assertEquals(List.of(new Fence("second", new Position(1, 12, 1), 1)), journal.notes().fences());
+    assertEquals(List.of(new Position(1, 12, 1)), endsOfLogsSetAside());
+  }
+}
