@@ -107,11 +107,12 @@ final class ShardReplay {
               ShardChange.decode(new Decoder(batch.change()))
                   .withSegments(pathsOf(batch.subtracted()), pathsOf(batch.added())));
         }
-        if (data.appliedVersion() != branch.lastCommit(shard.id()) && copies.stream().allMatch(copy -> copy.lastCommit() == 0)) {
-  // Its first few writes, which a young log still has, are no part of what it held last.
-  return new Result(0, Optional.empty());
-}
-try (ShardView view = data.view(data.appliedVersion())) {
+        if (data.appliedVersion() != branch.lastCommit(shard.id())
+            && copies.stream().allMatch(copy -> copy.lastCommit() == 0)) {
+          // Its first few writes, which a young log still has, are no part of what it held last.
+          return new Result(0, Optional.empty());
+        }
+        try (ShardView view = data.view(data.appliedVersion())) {
           return new Result(
               data.appliedVersion(),
               view.extract(new Extract(_ -> true, shard::owns, () -> {}), folder));

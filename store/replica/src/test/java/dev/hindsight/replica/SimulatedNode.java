@@ -80,8 +80,9 @@ public final class SimulatedNode implements Replicas {
     }
 
     /** Spoils some of the keeper's files, and the shards' data or parts of their logs. */
-public Disk damaged(RandomGenerator random) { Disk copy = afterPowerCut(random);
-copy.files.damage(random);
+    public Disk damaged(RandomGenerator random) {
+      Disk copy = afterPowerCut(random);
+      copy.files.damage(random);
       for (Platter platter : copy.platters.values()) {
         if (random.nextBoolean()) {
           platter.flushed.clear();
@@ -292,13 +293,17 @@ copy.files.damage(random);
   }
 
   /** Whether it could give up what a history lacks, and would then have a shard as of a commit. */
-public boolean canRewind(int shard, long commit, Catalog catalog) {
-Platter platter = platters().getOrDefault(shard, new Platter());
-long flushed = SimulatedDisk.versionOf(platter.flushed);
-return !Provenance.isOfAnotherShard(platter.provenance, shard, platter.lastCommit(), catalog.layout(), catalog.history()) && (flushed == commit || (flushed < commit && platter.links().stream().anyMatch(link -> link.version() == commit)));
-}
+  public boolean canRewind(int shard, long commit, Catalog catalog) {
+    Platter platter = platters().getOrDefault(shard, new Platter());
+    long flushed = SimulatedDisk.versionOf(platter.flushed);
+    return !Provenance.isOfAnotherShard(
+            platter.provenance, shard, platter.lastCommit(), catalog.layout(), catalog.history())
+        && (flushed == commit
+            || (flushed < commit
+                && platter.links().stream().anyMatch(link -> link.version() == commit)));
+  }
 
-private void stop(int shard) {
+  private void stop(int shard) {
     Optional.ofNullable(shards.remove(shard)).ifPresent(SimulatedShard::stop);
   }
 

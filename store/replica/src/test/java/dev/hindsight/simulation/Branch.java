@@ -117,10 +117,10 @@ final class Branch implements KeptLog.Observer {
   }
 
   long lastCommit(int shard) {
-return log.state().commits(shard, Long.MAX_VALUE).lastCommit();
-}
+    return log.state().commits(shard, Long.MAX_VALUE).lastCommit();
+  }
 
-boolean hasImage(List<byte[]> image) {
+  boolean hasImage(List<byte[]> image) {
     return Arrays.deepEquals(log.image().toArray(), image.toArray());
   }
 

@@ -11,6 +11,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.ledger.keeper.Report;
 import dev.hindsight.ledger.keeper.Standing;
 import dev.hindsight.ledger.keeper.Survey;
+import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.start.ColdStart;
 import dev.hindsight.replica.SimulatedNode;
@@ -223,41 +224,42 @@ class ForcedStartScenesTest extends Scene {
   }
 
   @Test
-void soIsOneWhoseFormerKeeperWentOnKeepingForAnother() {
-begin("a b a");
-amend(new LayoutChange.AddFollower(0, "p"));
-write("B");
-starve("b");
-amend(new LayoutChange.AddVoter(0, "p"), new LayoutChange.DropNode(0, "a"));
-simulator.run(1_000);
-write("A");
-kill("ap");
-loseLedger();
-waive("AC");
-start("a");
+  void soIsOneWhoseFormerKeeperWentOnKeepingForAnother() {
+    begin("a b a");
+    amend(new LayoutChange.AddFollower(0, "p"));
+    write("B");
+    starve("b");
+    amend(new LayoutChange.AddVoter(0, "p"), new LayoutChange.DropNode(0, "a"));
+    simulator.run(1_000);
+    write("A");
+    kill("ap");
+    loseLedger();
+    waive("AC");
+    start("a");
 
-assertFenced("A");
-assertTrue(cluster.node("a").notes().isFenced("A"));
-}
+    assertFenced("A");
+    assertTrue(cluster.node("a").notes().isFenced("A"));
+  }
 
-@Test
-void aForcedStartThatOnlyOneMemberTookDoesNotUndoWhatTheOthersDidSince() {
-begin("a b");
-kill("b");
-simulator.lose = message -> message.body() == LedgerRequest.FOUND && !isTo("1", message);
-assertContains("most ledger members", force("B", ""));
-kill("1");
-start("b");
-simulator.mendNetwork();
-cluster.operator.override();
-assertServes();
-write("AB");
-start("123");
+  @Test
+  void aForcedStartThatOnlyOneMemberTookDoesNotUndoWhatTheOthersDidSince() {
+    begin("a b");
+    kill("b");
+    simulator.lose = message -> message.body() == LedgerRequest.FOUND && !isTo("1", message);
+    assertContains("most ledger members", force("B", ""));
+    kill("1");
+    start("b");
+    simulator.mendNetwork();
+    cluster.operator.override();
+    assertServes();
+    write("AB");
+    start("123");
 
-assertWaitsFor("an operator");
-}
+    assertWaitsFor("an operator");
+  }
 
-@Test void aStagedBatchIsKeptWhileAStoreIsOutOfService() {
+  @Test
+  void aStagedBatchIsKeptWhileAStoreIsOutOfService() {
     begin("a b");
     leaveBehind(() -> attempt(STAGING, "AB"));
     write("B");

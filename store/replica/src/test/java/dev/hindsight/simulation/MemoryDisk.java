@@ -66,11 +66,13 @@ public final class MemoryDisk extends FileSystemProvider {
   }
 
   /** Changes a byte in some of its files. */
-public void damage(RandomGenerator random) {
-names.values().stream().filter(_ -> random.nextInt(3) == 0).forEach(file -> file.damage(random));
-}
+  public void damage(RandomGenerator random) {
+    names.values().stream()
+        .filter(_ -> random.nextInt(3) == 0)
+        .forEach(file -> file.damage(random));
+  }
 
-void step() throws IOException {
+  void step() throws IOException {
     if (stepsToFailure-- <= 0 && failures-- > 0) {
       onFailure.run();
       throw new DiskFailure();

@@ -38,10 +38,12 @@ final class MemoryFile {
   }
 
   void damage(RandomGenerator random) {
-if (bytes.length > 0) { bytes[random.nextInt(bytes.length)]++; }
-}
+    if (bytes.length > 0) {
+      bytes[random.nextInt(bytes.length)]++;
+    }
+  }
 
-FileChannel open(MemoryDisk disk) {
+  FileChannel open(MemoryDisk disk) {
     return new Channel(disk);
   }
 

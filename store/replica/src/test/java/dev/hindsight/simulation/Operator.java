@@ -1,12 +1,10 @@
 package dev.hindsight.simulation;
 
-import java.util.function.Predicate;
-import dev.hindsight.catalog.Shard;
-
 import static dev.hindsight.simulation.SimulatedCluster.OPERATOR;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Outages;
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.HindsightException;
@@ -28,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Gives the commands that an operator has, and follows what their refusals say. */
@@ -92,8 +91,10 @@ final class Operator {
   }
 
   /** With an intact ledger, only the one that has run is worth having. */
-long anyHistory() {
-if (cluster.costs.isLedgerIntact()) { return chronicle.newest().outline().ancestry().name(); }
+  long anyHistory() {
+    if (cluster.costs.isLedgerIntact()) {
+      return chronicle.newest().outline().ancestry().name();
+    }
 
     return simulator.pick(
         chronicle.branches.values().stream()
@@ -137,17 +138,32 @@ if (cluster.costs.isLedgerIntact()) { return chronicle.newest().outline().ancest
                     : CompletableFuture.completedFuture(outcome instanceof Outcome.Committed));
   }
 
-  /** As the command does, it waits for the store's keepers, and discards only what the store can do without. */
-void salvageIfSafe(Store store, boolean discard) {
-Branch branch = chronicle.newest();
-Catalog catalog = branch.catalog();
-Predicate<Shard> canGoOn = shard -> shard.voters().stream().allMatch(voter -> cluster.node(voter).canRewind(shard.id(), branch.lastCommit(shard.id()), catalog));
-if (chronicle.keeperSets.get(store.name()).stream().flatMap(List::stream).map(cluster::node).allMatch(node -> node.host().isUp() && node.notes().ancestry().name() == catalog.history().name())) {
-salvage(store, !discard || !catalog.layout().shardsOf(store.id()).stream().allMatch(canGoOn));
-}
-}
+  /**
+   * As the command does, it waits for the store's keepers, and discards only what the store can do
+   * without.
+   */
+  void salvageIfSafe(Store store, boolean discard) {
+    Branch branch = chronicle.newest();
+    Catalog catalog = branch.catalog();
+    Predicate<Shard> canGoOn =
+        shard ->
+            shard.voters().stream()
+                .allMatch(
+                    voter ->
+                        cluster
+                            .node(voter)
+                            .canRewind(shard.id(), branch.lastCommit(shard.id()), catalog));
+    if (chronicle.keeperSets.get(store.name()).stream()
+        .flatMap(List::stream)
+        .map(cluster::node)
+        .allMatch(
+            node ->
+                node.host().isUp() && node.notes().ancestry().name() == catalog.history().name())) {
+      salvage(store, !discard || !catalog.layout().shardsOf(store.id()).stream().allMatch(canGoOn));
+    }
+  }
 
-List<Store> fenced() {
+  List<Store> fenced() {
     Outages outages = chronicle.newest().catalog().outages();
     return Store.idsIn(outages.fenced() & ~outages.waived())
         .mapToObj(cluster.layout()::store)
@@ -177,12 +193,14 @@ List<Store> fenced() {
   }
 
   private void help() {
-boolean lost = !cluster.costs.isLedgerIntact();
-if (cluster.statuses().stream().allMatch(status -> status.state().contains("an operator") || (lost && status.awaitsStores()))) {
-chronicle.count("choice of a history");
-cluster.await(insist(Set.of(), List.of(), anyHistory(), 8));
-}
-if (cluster.costs.mayHaveForked()) {
+    boolean lost = !cluster.costs.isLedgerIntact();
+    if (cluster.statuses().stream()
+        .allMatch(
+            status -> status.state().contains("an operator") || (lost && status.awaitsStores()))) {
+      chronicle.count("choice of a history");
+      cluster.await(insist(Set.of(), List.of(), anyHistory(), 8));
+    }
+    if (cluster.costs.mayHaveForked()) {
       // A gateway refuses a history that has not skipped past all that it has seen.
       SimulatedCluster.GATEWAYS.forEach(cluster::start);
     }

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -32,7 +33,8 @@ final class Storm {
           "abc d e",
           "a b",
           "a b c",
-          "a b c d", "a b a",
+          "a b c d",
+          "a b a",
           "a a,d b c c",
           "abc,d e");
 
@@ -63,7 +65,9 @@ final class Storm {
     perhaps(changes::any, changes::any, changes::any);
     perhaps(
         this::waive,
-        this::forceAtRandom, this::salvage, this::interruptAForcedStart,
+        this::forceAtRandom,
+        this::salvage,
+        this::interruptAForcedStart,
         () -> {
           turnTheTables();
           waive();
@@ -171,32 +175,41 @@ final class Storm {
   }
 
   /** One end of a message of some later step dies as that is sent. */
-private void ambush() {
-LedgerRequest kind = simulator.pick(List.of(LedgerRequest.FOUND, LedgerRequest.READ_LOG, LedgerRequest.SURVEY, LedgerRequest.RAFT_VOTE));
-AtomicInteger left = new AtomicInteger(random.nextInt(kind == LedgerRequest.SURVEY ? 50 : 6));
-boolean sender = !oneIn(3);
-simulator.lose = message -> {
-if (message.body() == kind && left.getAndDecrement() == 0) {
-Simulator.Host victim = simulator.host(noted("ambush at " + kind, sender ? message.from() : message.to()));
-victim.execute(victim::kill);
-}
-return false;
-};
-}
+  private void ambush() {
+    LedgerRequest kind =
+        simulator.pick(
+            List.of(
+                LedgerRequest.FOUND,
+                LedgerRequest.READ_LOG,
+                LedgerRequest.SURVEY,
+                LedgerRequest.RAFT_VOTE));
+    AtomicInteger left = new AtomicInteger(random.nextInt(kind == LedgerRequest.SURVEY ? 50 : 6));
+    boolean sender = !oneIn(3);
+    simulator.lose =
+        message -> {
+          if (message.body() == kind && left.getAndDecrement() == 0) {
+            Simulator.Host victim =
+                simulator.host(noted("ambush at " + kind, sender ? message.from() : message.to()));
+            victim.execute(victim::kill);
+          }
+          return false;
+        };
+  }
 
-private void interruptAForcedStart() {
-crashStores();
-List<String> founders = noted("only these may found", someOf(cluster.members));
-simulator.lose = message -> message.body() == LedgerRequest.FOUND && !founders.contains(message.to());
-waive();
-simulator.mendNetwork();
-cluster.machines().forEach(cluster::revive);
-cluster.host(noted("crash", founders.getFirst())).kill();
-cluster.operator.override();
-simulator.run(random.nextInt(8_000));
-}
+  private void interruptAForcedStart() {
+    crashStores();
+    List<String> founders = noted("only these may found", someOf(cluster.members));
+    simulator.lose =
+        message -> message.body() == LedgerRequest.FOUND && !founders.contains(message.to());
+    waive();
+    simulator.mendNetwork();
+    cluster.machines().forEach(cluster::revive);
+    cluster.host(noted("crash", founders.getFirst())).kill();
+    cluster.operator.override();
+    simulator.run(random.nextInt(8_000));
+  }
 
-private void restart() {
+  private void restart() {
     cluster.start(noted("restart", simulator.pick(cluster.machines())));
   }
 
@@ -243,8 +256,10 @@ private void restart() {
     losses.backUp();
     simulator.lose = message -> message.body() == LedgerRequest.KEEP && message.touches(behind);
     boolean changing = oneIn(3);
-for (int left = random.nextInt(12); left > 0; left--) {
-      if (oneIn(changing ? 2 : 12)) { changes.any(); }
+    for (int left = random.nextInt(12); left > 0; left--) {
+      if (oneIn(changing ? 2 : 12)) {
+        changes.any();
+      }
       request();
       simulator.run(random.nextInt(100));
     }

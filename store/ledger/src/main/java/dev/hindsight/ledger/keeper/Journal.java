@@ -3,6 +3,7 @@ package dev.hindsight.ledger.keeper;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.SealedFile;
 import dev.hindsight.ledger.log.Entry;
@@ -137,8 +138,12 @@ final class Journal implements AutoCloseable {
     return new LogFolder(folder.resolve("incoming"));
   }
 
-  /** Takes another log in the place of its own, in one step, and fences what that leaves behind. */
-  void install(LogFolder incoming) throws IOException {
+  /**
+   * Takes another log in the place of its own, in one step, and fences what that leaves behind.
+   *
+   * @param keeps the stores that it keeps in that log
+   */
+  void install(LogFolder incoming, List<Store> keeps) throws IOException {
     LogFolder old = log;
     Outline own = outline();
     if (old != null
@@ -151,7 +156,7 @@ final class Journal implements AutoCloseable {
     List<Fence> fences =
         own == null
             ? List.of()
-            : notes.keeps().stream()
+            : notes.alsoKeeping(keeps).keeps().stream()
                 .flatMap(
                     store ->
                         own

@@ -1,6 +1,7 @@
 package dev.hindsight.ledger.keeper;
 
 import dev.hindsight.catalog.Ancestry;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -277,7 +278,7 @@ public final class Keeper implements Network.Handler {
                                 && next != null
                                 && next.last().era() == keep.era()
                                 && obeys(journal, keep)) {
-                              install(journal, incoming);
+                              install(journal, incoming, keep.keeps());
                             } else {
                               incoming.close();
                             }
@@ -288,10 +289,10 @@ public final class Keeper implements Network.Handler {
   }
 
   /** After a failure it is not known which of the two logs counts, so the disk is read again. */
-  private void install(Journal journal, LogFolder incoming) throws IOException {
+  private void install(Journal journal, LogFolder incoming, List<Store> keeps) throws IOException {
     try {
       newestWord = journal.last().era() == journal.notes().promise() ? newestWord : 0;
-      journal.install(incoming);
+      journal.install(incoming, keeps);
     } catch (IOException | RuntimeException failure) {
       incoming.close();
       forget();

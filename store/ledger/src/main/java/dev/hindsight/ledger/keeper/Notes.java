@@ -39,6 +39,18 @@ public record Notes(
     return new Notes(promise, standing, ancestry, stores, fences);
   }
 
+  /** With the stores that it keeps in another log too. It may have handed them over in its own. */
+  Notes alsoKeeping(List<Store> stores) {
+    return keeping(
+        Stream.concat(
+                keeps.stream(),
+                stores.stream()
+                    .filter(
+                        store ->
+                            keeps.stream().noneMatch(kept -> kept.name().equals(store.name()))))
+            .toList());
+  }
+
   Notes fencing(Stream<Fence> others) {
     return new Notes(promise, standing, ancestry, keeps, others.distinct().toList());
   }

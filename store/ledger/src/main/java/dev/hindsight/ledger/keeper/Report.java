@@ -1,10 +1,12 @@
 package dev.hindsight.ledger.keeper;
 
+import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.ById;
 import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.log.Position;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,11 @@ public record Report(Notes notes, @Nullable Outline log, Map<Integer, Long> appl
             notes.keeps().stream()
                 .filter(kept -> kept.name().equals(store))
                 .flatMap(kept -> own.lostIn(other, kept.id()).stream()));
+  }
+
+  /** As that of a store's keeper, whatever its own log has made of that. */
+  public Report asKeeperOf(Store store) {
+    return new Report(notes.alsoKeeping(List.of(store)), log, applied);
   }
 
   public byte[] toBytes() {

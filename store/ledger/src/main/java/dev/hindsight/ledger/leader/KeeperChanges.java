@@ -171,6 +171,7 @@ final class KeeperChanges {
     reports.forEach(
         (node, report) ->
             report
+                .asKeeperOf(store)
                 .lostIn(view.outline(), store.name())
                 .filter(entry -> !view.keeping().isSalvaged(store.id(), entry))
                 .forEach(entry -> lost.put(node, entry)));

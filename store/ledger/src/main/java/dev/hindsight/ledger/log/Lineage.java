@@ -43,7 +43,8 @@ public record Lineage(List<Position> earlier, Position last) {
             .orElse(0);
   }
 
-  private Stream<Position> ends() {
+  /** The last position of each term. */
+  public Stream<Position> ends() {
     return Stream.concat(earlier.stream(), Stream.of(last));
   }
 

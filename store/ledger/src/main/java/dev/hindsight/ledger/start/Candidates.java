@@ -92,17 +92,27 @@ record Candidates(Map<String, Report> members, Map<String, Report> nodes) {
         > members.size() / 2;
   }
 
-  /** A member that missed a forced start does not speak for the ledger. */
+  /**
+   * A member that missed a forced start does not speak for the ledger. But a forced start that has
+   * had no leader may never have reached most members.
+   */
   private boolean hasAllExecuted(Log candidate) {
     return logs(members, LogOwner::member)
         .map(Log::outline)
         .max(
-            Comparator.<Outline, Boolean>comparing(log -> !isReplaced(log.ancestry()))
-                .thenComparingLong(log -> log.last().era())
+            Comparator.<Outline, Boolean>comparing(
+                    log -> !isReplaced(log.ancestry()) && hasHadALeader(log))
+                .thenComparingLong(log -> log.lineage().at(log.settled()).era())
                 .thenComparingLong(Outline::settled))
         .map(log -> log.lineage().at(log.settled()))
         .filter(executed -> executed.era() != 0 && !candidate.outline.lineage().contains(executed))
         .isEmpty();
+  }
+
+  private static boolean hasHadALeader(Outline log) {
+    return log.lineage()
+        .ends()
+        .anyMatch(end -> end.era() >= log.ancestry().name() && end.term() != 0);
   }
 
   private static Stream<Log> logs(Map<String, Report> reports, Function<String, LogOwner> owner) {

@@ -275,7 +275,12 @@ record Hearing(
     Keeping keeping = stages.getLast().keeping;
     Outline next = best.renamed(new Ancestry(Long.MAX_VALUE, 0, List.of()));
     return !keeping.fenced().containsKey(store.id())
-        && heard.nodes().values().stream()
+        && heard.nodes().entrySet().stream()
+            .map(
+                node ->
+                    keeperSets(store).stream().anyMatch(keepers -> keepers.contains(node.getKey()))
+                        ? node.getValue().asKeeperOf(store)
+                        : node.getValue())
             .flatMap(report -> report.lostIn(next, store.name()))
             .anyMatch(lost -> !keeping.isSalvaged(store.id(), lost));
   }

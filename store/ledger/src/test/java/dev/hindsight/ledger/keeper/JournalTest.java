@@ -1,26 +1,25 @@
 package dev.hindsight.ledger.keeper;
 
-import dev.hindsight.catalog.Ancestry;
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.hindsight.ledger.log.Entry;
-import dev.hindsight.core.Folders;
-import java.io.IOException;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import dev.hindsight.ledger.log.Position;
-import java.util.Random;
-import dev.hindsight.catalog.Store;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import static dev.hindsight.ledger.keeper.SampleLogs.entries;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import static dev.hindsight.ledger.keeper.SampleLogs.entries;
-
+import dev.hindsight.catalog.Ancestry;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.Folders;
+import dev.hindsight.ledger.log.Entry;
+import dev.hindsight.ledger.log.Position;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Its log names the first store through entry 10, and the second through 12. It marks entry 11. */
 class JournalTest {
@@ -69,13 +68,15 @@ class JournalTest {
   void aRestartKeepsTheLogAndThePromiseButNotTheStanding() throws IOException {
     restart();
 
-    assertEquals(new Notes(1, Standing.RESTARTED, Ancestry.FIRST, STORES, List.of()), journal.notes());
+    assertEquals(
+        new Notes(1, Standing.RESTARTED, Ancestry.FIRST, STORES, List.of()), journal.notes());
     assertEquals(new Position(1, 12, 1), journal.last());
   }
 
   @ParameterizedTest
   @CsvSource({"notes, EMPTY, 12, 12", "log/1/0, EMPTY, 0, 0", "log/1/11, RESTARTED, 10, 11"})
-  void damageIsTakenForAWipeOrAnOlderDisk(String file, Standing standing, long least, long most) throws IOException {
+  void damageIsTakenForAWipeOrAnOlderDisk(String file, Standing standing, long least, long most)
+      throws IOException {
     Random random = new Random(Long.getLong("seed", 0));
     for (int round = 0; round < 8; round++) {
       SampleLogs.damage(folder.resolve(file), random);
@@ -110,7 +111,9 @@ class JournalTest {
 
   @Test
   void withinAHistoryAnUnsettledTailIsCut() throws IOException {
-    install(Ancestry.FIRST, List.of(entries(1, 1, 10, 1), entries(1, 11, 11, 2), entries(2, 12, 13, 0)));
+    install(
+        Ancestry.FIRST,
+        List.of(entries(1, 1, 10, 1), entries(1, 11, 11, 2), entries(2, 12, 13, 0)));
 
     assertEquals(new Position(2, 13, 1), journal.last());
     assertEquals(List.of(), journal.notes().fences());
@@ -121,7 +124,8 @@ class JournalTest {
   void theLossOfASettledEntryFencesEveryStore() throws IOException {
     install(Ancestry.FIRST, List.of(entries(1, 1, 10, 1), entries(2, 11, 13, 0)));
 
-    assertEquals(List.of("first", "second"), journal.notes().fences().stream().map(Fence::store).toList());
+    assertEquals(
+        List.of("first", "second"), journal.notes().fences().stream().map(Fence::store).toList());
     assertEquals(List.of(new Position(1, 12, 1)), endsOfLogsSetAside());
   }
 

@@ -1,28 +1,29 @@
 package dev.hindsight.ledger.keeper;
 
-import dev.hindsight.catalog.Ancestry;
-import java.util.ArrayList;
-import dev.hindsight.ledger.log.Entry;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import dev.hindsight.ledger.protocol.LogPage;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Random;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
+import static dev.hindsight.ledger.keeper.SampleLogs.entries;
+import static dev.hindsight.ledger.keeper.SampleLogs.records;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import static dev.hindsight.ledger.keeper.SampleLogs.entries;
-import static dev.hindsight.ledger.keeper.SampleLogs.records;
+import dev.hindsight.catalog.Ancestry;
+import dev.hindsight.ledger.log.Entry;
+import dev.hindsight.ledger.protocol.LogPage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogFolderTest {
-  private static final List<byte[]> IMAGE = SampleLogs.image(Ancestry.FIRST, List.of(entries(1, 1, 10, 1)));
+  private static final List<byte[]> IMAGE =
+      SampleLogs.image(Ancestry.FIRST, List.of(entries(1, 1, 10, 1)));
 
   @TempDir Path folder;
 
@@ -43,7 +44,8 @@ class LogFolderTest {
       } while (cursor != 0);
       assertEquals(afterImage.getLast().position(), log.outline().last());
     }
-    assertArrayEquals(Stream.concat(IMAGE.stream(), records(afterImage).stream()).toArray(), found.toArray());
+    assertArrayEquals(
+        Stream.concat(IMAGE.stream(), records(afterImage).stream()).toArray(), found.toArray());
   }
 
   @ParameterizedTest
@@ -82,7 +84,9 @@ class LogFolderTest {
     append(retried, records(entries(2, 16, 17, 1)));
     Files.copy(retried.resolve("16"), failed.resolve("16"));
 
-    assertHolds(Stream.concat(entries(1, 11, 15, 1).stream(), entries(2, 16, 17, 1).stream()).toList(), failed);
+    assertHolds(
+        Stream.concat(entries(1, 11, 15, 1).stream(), entries(2, 16, 17, 1).stream()).toList(),
+        failed);
   }
 
   @Test

@@ -1,19 +1,19 @@
 package dev.hindsight.ledger.keeper;
 
 import dev.hindsight.catalog.Ancestry;
-import java.util.Arrays;
 import dev.hindsight.ledger.log.Entry;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
 import dev.hindsight.ledger.log.LogRecord;
-import java.util.stream.LongStream;
 import dev.hindsight.ledger.log.Outline;
-import java.nio.file.Path;
 import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.log.Proposal;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Logs whose state is filler, since a keeper never executes one. */
 final class SampleLogs {
@@ -21,7 +21,13 @@ final class SampleLogs {
 
   /** Each names the stores of a mask, and marks the one before it. */
   static List<Entry> entries(long era, long from, long through, long stores) {
-    return LongStream.rangeClosed(from, through).mapToObj(index -> new Entry(new Position(era, index, 1), new Proposal(index, index - 1, 0, stores, false, new byte[200]))).toList();
+    return LongStream.rangeClosed(from, through)
+        .mapToObj(
+            index ->
+                new Entry(
+                    new Position(era, index, 1),
+                    new Proposal(index, index - 1, 0, stores, false, new byte[200])))
+        .toList();
   }
 
   static List<byte[]> records(List<Entry> entries) {
@@ -33,13 +39,16 @@ final class SampleLogs {
     for (Entry entry : eras.stream().flatMap(List::stream).toList()) {
       outline = outline.then(entry);
     }
-    return List.of(new LogRecord.State(new byte[1_000]).toBytes(), new LogRecord.Seam(outline).toBytes());
+    return List.of(
+        new LogRecord.State(new byte[1_000]).toBytes(), new LogRecord.Seam(outline).toBytes());
   }
 
   /** Deletes a file, cuts it short, or changes one of its bytes before the zeros at its end. */
   static void damage(Path file, Random random) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
-    int at = random.nextInt(IntStream.range(0, bytes.length).filter(i -> bytes[i] != 0).max().orElseThrow());
+    int at =
+        random.nextInt(
+            IntStream.range(0, bytes.length).filter(i -> bytes[i] != 0).max().orElseThrow());
     bytes[at]++;
     switch (random.nextInt(5)) {
       case 0 -> Files.delete(file);

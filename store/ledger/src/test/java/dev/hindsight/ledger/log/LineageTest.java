@@ -1,14 +1,15 @@
 package dev.hindsight.ledger.log;
 
-import java.util.ArrayList;
-import dev.hindsight.core.Decoder;
-import dev.hindsight.core.Encoder;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 class LineageTest {
   private final Random random = new Random(Long.getLong("seed", 0));
@@ -20,7 +21,10 @@ class LineageTest {
       Position last = log.getLast();
       long step = 1L + random.nextInt(1 << 30);
       boolean turns = added == 0 || last.term() == 0 || random.nextInt(4) == 0;
-      log.add(last.era() == 0 || (turns && random.nextBoolean()) ? new Position(last.era() + step, last.index() + 1, 0) : new Position(last.era(), last.index() + 1, last.term() + (turns ? step : 0)));
+      log.add(
+          last.era() == 0 || (turns && random.nextBoolean())
+              ? new Position(last.era() + step, last.index() + 1, 0)
+              : new Position(last.era(), last.index() + 1, last.term() + (turns ? step : 0)));
     }
     return log;
   }
@@ -43,7 +47,8 @@ class LineageTest {
       assertEquals(own, LongStream.range(0, own.size()).mapToObj(lineage::at).toList());
       assertEquals(own, grow(own, 5).stream().filter(lineage::contains).toList());
       assertEquals(trunk, grow(trunk, 30).stream().filter(lineage::contains).toList());
-      assertEquals(new Position(own.getLast().era(), lineage.eraStart(), 0), lineage.at(lineage.eraStart()));
+      assertEquals(
+          new Position(own.getLast().era(), lineage.eraStart(), 0), lineage.at(lineage.eraStart()));
     }
   }
 
