@@ -116,6 +116,10 @@ final class Branch implements KeptLog.Observer {
         .toList();
   }
 
+  long lastCommit(int shard) {
+    return log.state().commits(shard, Long.MAX_VALUE).lastCommit();
+  }
+
   boolean hasImage(List<byte[]> image) {
     return Arrays.deepEquals(log.image().toArray(), image.toArray());
   }

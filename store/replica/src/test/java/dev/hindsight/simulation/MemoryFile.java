@@ -37,6 +37,12 @@ final class MemoryFile {
     return copy;
   }
 
+  void damage(RandomGenerator random) {
+    if (bytes.length > 0) {
+      bytes[random.nextInt(bytes.length)]++;
+    }
+  }
+
   FileChannel open(MemoryDisk disk) {
     return new Channel(disk);
   }

@@ -4,6 +4,7 @@ import static dev.hindsight.simulation.SimulatedCluster.OPERATOR;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Outages;
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.HindsightException;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Gives the commands that an operator has, and follows what their refusals say. */
@@ -88,7 +90,12 @@ final class Operator {
             });
   }
 
+  /** With an intact ledger, only the one that has run is worth having. */
   long anyHistory() {
+    if (cluster.costs.isLedgerIntact()) {
+      return chronicle.newest().outline().ancestry().name();
+    }
+
     return simulator.pick(
         chronicle.branches.values().stream()
             .map(branch -> branch.outline().ancestry().name())
@@ -131,6 +138,31 @@ final class Operator {
                     : CompletableFuture.completedFuture(outcome instanceof Outcome.Committed));
   }
 
+  /**
+   * As the command does, it waits for the store's keepers, and discards only what the store can do
+   * without.
+   */
+  void salvageIfSafe(Store store, boolean discard) {
+    Branch branch = chronicle.newest();
+    Catalog catalog = branch.catalog();
+    Predicate<Shard> canGoOn =
+        shard ->
+            shard.voters().stream()
+                .allMatch(
+                    voter ->
+                        cluster
+                            .node(voter)
+                            .canRewind(shard.id(), branch.lastCommit(shard.id()), catalog));
+    if (chronicle.keeperSets.get(store.name()).stream()
+        .flatMap(List::stream)
+        .map(cluster::node)
+        .allMatch(
+            node ->
+                node.host().isUp() && node.notes().ancestry().name() == catalog.history().name())) {
+      salvage(store, !discard || !catalog.layout().shardsOf(store.id()).stream().allMatch(canGoOn));
+    }
+  }
+
   List<Store> fenced() {
     Outages outages = chronicle.newest().catalog().outages();
     return Store.idsIn(outages.fenced() & ~outages.waived())
@@ -161,9 +193,10 @@ final class Operator {
   }
 
   private void help() {
-    if (cluster.costs.mayLeaveWritesBehind()
-        && cluster.statuses().stream()
-            .allMatch(status -> status.state().contains("an operator") || status.awaitsStores())) {
+    boolean lost = !cluster.costs.isLedgerIntact();
+    if (cluster.statuses().stream()
+        .allMatch(
+            status -> status.state().contains("an operator") || (lost && status.awaitsStores()))) {
       chronicle.count("choice of a history");
       cluster.await(insist(Set.of(), List.of(), anyHistory(), 8));
     }

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -33,6 +34,7 @@ final class Storm {
           "a b",
           "a b c",
           "a b c d",
+          "a b a",
           "a a,d b c c",
           "abc,d e");
 
@@ -56,7 +58,7 @@ final class Storm {
     losses = new DiskLosses(cluster);
     changes = new LayoutChanges(cluster, losses);
     faults.addAll(List.of(this::crash, this::crashStores, this::calm));
-    perhaps(this::restart, this::cutPower, this::pause, this::failDisk);
+    perhaps(this::restart, this::cutPower, this::pause, this::failDisk, this::ambush);
     perhaps(this::partition, this::cutOffLeader, this::loseOneKind, this::disturbNetwork);
     perhaps(losses::loseNode, losses::loseMembers);
     perhaps(losses::loseLedger, this::crashStores, this::turnTheTables);
@@ -65,6 +67,7 @@ final class Storm {
         this::waive,
         this::forceAtRandom,
         this::salvage,
+        this::interruptAForcedStart,
         () -> {
           turnTheTables();
           waive();
@@ -171,6 +174,41 @@ final class Storm {
     cluster.host(noted("crash", simulator.pick(cluster.machines()))).kill();
   }
 
+  /** One end of a message of some later step dies as that is sent. */
+  private void ambush() {
+    LedgerRequest kind =
+        simulator.pick(
+            List.of(
+                LedgerRequest.FOUND,
+                LedgerRequest.READ_LOG,
+                LedgerRequest.SURVEY,
+                LedgerRequest.RAFT_VOTE));
+    AtomicInteger left = new AtomicInteger(random.nextInt(kind == LedgerRequest.SURVEY ? 50 : 6));
+    boolean sender = !oneIn(3);
+    simulator.lose =
+        message -> {
+          if (message.body() == kind && left.getAndDecrement() == 0) {
+            Simulator.Host victim =
+                simulator.host(noted("ambush at " + kind, sender ? message.from() : message.to()));
+            victim.execute(victim::kill);
+          }
+          return false;
+        };
+  }
+
+  private void interruptAForcedStart() {
+    crashStores();
+    List<String> founders = noted("only these may found", someOf(cluster.members));
+    simulator.lose =
+        message -> message.body() == LedgerRequest.FOUND && !founders.contains(message.to());
+    waive();
+    simulator.mendNetwork();
+    cluster.machines().forEach(cluster::revive);
+    cluster.host(noted("crash", founders.getFirst())).kill();
+    cluster.operator.override();
+    simulator.run(random.nextInt(8_000));
+  }
+
   private void restart() {
     cluster.start(noted("restart", simulator.pick(cluster.machines())));
   }
@@ -217,8 +255,9 @@ final class Storm {
                 .toList());
     losses.backUp();
     simulator.lose = message -> message.body() == LedgerRequest.KEEP && message.touches(behind);
+    boolean changing = oneIn(3);
     for (int left = random.nextInt(12); left > 0; left--) {
-      if (oneIn(6)) {
+      if (oneIn(changing ? 2 : 12)) {
         changes.any();
       }
       request();
@@ -366,6 +405,6 @@ final class Storm {
 
   private void salvage() {
     cluster.revive(OPERATOR);
-    cluster.operator.fenced().forEach(store -> cluster.operator.salvage(store, !oneIn(3)));
+    cluster.operator.fenced().forEach(store -> cluster.operator.salvageIfSafe(store, oneIn(2)));
   }
 }
