@@ -26,9 +26,6 @@ public final class PastCatalogs implements CommitListener {
   private static final Executor EXPIRY =
       CompletableFuture.delayedExecutor(2, TimeUnit.MINUTES, Runnable::run);
 
-  /** A ledger that may have lost a part of its history skips many more versions than this. */
-  private static final long MOST_VERSIONS_BACK = 100_000_000;
-
   private final NavigableMap<Long, Catalog> kept = new ConcurrentSkipListMap<>();
   private volatile @Nullable Catalog heard;
 
@@ -59,7 +56,7 @@ public final class PastCatalogs implements CommitListener {
           ErrorCode.BAD_REQUEST,
           "there is no version %d; the newest is %d".formatted(version, now.version()));
     }
-    if (now.version() - version > MOST_VERSIONS_BACK
+    if (version < now.history().ancestry().firstVersion()
         || now.layout().shards().stream()
             .anyMatch(shard -> shard.isDropped() && now.lastCommit(shard.id()) > version)) {
       throw gone(version);
