@@ -185,12 +185,10 @@
           <workingDirectory>${project.basedir}/../conformance</workingDirectory>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
         </configuration>
+        <!-- ./check names these. -->
         <executions>
           <execution>
             <id>side-by-side</id>
-            <goals>
-              <goal>test</goal>
-            </goals>
             <configuration>
               <excludedGroups>real-time</excludedGroups>
               <forkCount>${forks}</forkCount>
@@ -199,16 +197,11 @@
               <runOrderStatisticsFileChecksum>order</runOrderStatisticsFileChecksum>
             </configuration>
           </execution>
-          <!-- These hold a cluster to the manual's seconds, so the others must not take its cores. -->
           <execution>
             <id>real-time</id>
-            <goals>
-              <goal>test</goal>
-            </goals>
             <configuration>
               <groups>real-time</groups>
-              <forkCount>0.125C</forkCount>
-              <skip>${quickTier}</skip>
+              <forkCount>0.25C</forkCount>
             </configuration>
           </execution>
         </executions>
