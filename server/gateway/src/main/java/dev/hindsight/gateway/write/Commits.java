@@ -235,24 +235,19 @@ public final class Commits {
 
   private boolean hadOtherTarget(String target) {
     String intent = TokenSecrets.hash(Command.Commit.formsOf(request).getFirst()) + " " + target;
-    Catalog catalog = call.catalog();
-    WriteId id = new WriteId(catalog.version(), ThreadLocalRandom.current().nextLong(), 0);
-    Command noting =
-        target.isEmpty()
-            ? new Command.Recall(intent)
-            : new Command.Commit(
-                CommitRecord.builder().build(id),
-                catalog.layout().epoch(),
-                List.of(),
-                null,
-                intent);
-    if (!(Fiber.await(call.backend().ledger().submit(noting)) instanceof Outcome.Refused refused)) {
+    Writer writer = call.backend().writer();
+    try {
+      Fiber.await(
+          target.isEmpty()
+              ? writer.recall(intent)
+              : writer.write(Write.EMPTY.withIdempotencyKey(intent)));
       return false;
+    } catch (HindsightException refusal) {
+      if (refusal.code() != ErrorCode.BAD_REQUEST) {
+        throw refusal;
+      }
+      return true;
     }
-    if (refused.reason() != Outcome.Reason.INVALID) {
-      throw new HindsightException(ErrorCode.WRITE_NOT_APPLIED, refused.message());
-    }
-    return true;
   }
 
   RightOfWay rightOfWay() {
