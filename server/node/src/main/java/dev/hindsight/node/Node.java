@@ -72,6 +72,8 @@ public final class Node {
   private static final String STAGE_FOLDER = "rehearsal";
 
   static final String LEDGER_WAIT = "ledger: ";
+  static final String REPLICA_WAIT = "replica: ";
+  static final String GATEWAY_WAIT = "gateway: ";
 
   /** Where a node runs. */
   enum Venue {
@@ -240,7 +242,7 @@ public final class Node {
     KeyFilterService.start(network, replica);
     keep(ExtractService.start(network, replica, folder.resolve("extracts")));
     shards = replica::status;
-    waits.add(() -> replica.ready() ? Stream.empty() : Stream.of("replica: " + replica.awaited()));
+    waits.add(() -> Stream.of(replica.awaited()).filter(what -> !what.isEmpty()).map(what -> REPLICA_WAIT + "waiting for " + what));
   }
 
   private Gateway startGateway(
@@ -275,7 +277,7 @@ public final class Node {
         () ->
             ledger.latest() != null
                 ? Stream.empty()
-                : Stream.of("gateway: waiting for the ledger"));
+                : Stream.of(GATEWAY_WAIT + "waiting for the ledger"));
     fetchFirstCatalog(network, ledger);
     return gateway;
   }

@@ -33,6 +33,11 @@ public record NodeReport(
   public static final NodeReport UNREACHABLE =
       new NodeReport(NodeState.UNREACHABLE, "", 0, List.of(), 0, Map.of(), 0, 0, 0, 0);
 
+  /** Whether all its other roles are ready. Only a gateway's wait is listed after a replica's. */
+  public boolean awaitsOnlyShards() {
+    return waitingFor.startsWith(Node.REPLICA_WAIT) && !waitingFor.contains(Node.GATEWAY_WAIT);
+  }
+
   byte[] encode() {
     return new Encoder()
         .string(state.name())

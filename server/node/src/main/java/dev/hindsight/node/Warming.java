@@ -86,8 +86,8 @@ final class Warming implements AutoCloseable {
   /** What keeps it from that. */
   Stream<String> waits() {
     return gateway.isRepairing()
-        ? Stream.of("gateway: searching stores for graphs after an upgrade; its log says more")
-        : isCold() ? Stream.of("gateway: warming up") : Stream.empty();
+        ? Stream.of(Node.GATEWAY_WAIT + "searching stores for graphs after an upgrade; its log says more")
+        : isCold() ? Stream.of(Node.GATEWAY_WAIT + "warming up") : Stream.empty();
   }
 
   private boolean isCold() {

@@ -72,7 +72,9 @@ class LostLedgerTest {
       failsWith(
           "store a to be heard", "cluster", "ledger-rebuild", "--wait=5s", "--dir", local.folder());
       cluster.command("ledger-rebuild", "--waive=a");
-      cluster.command("salvage", "a");
+      assertTrue(succeeds("cluster", "up", "--dir", local.folder()).contains("cluster salvage a"));
+      cluster.command("restart", "a-s0-r1");
+      cluster.command("salvage", "a", "--accept-loss");
 
       cluster.command("up");
       succeeds("update", url, "INSERT DATA { <urn:s> <urn:p> 'new' . <urn:t> <urn:p> 'new' }");

@@ -289,7 +289,7 @@ final class Changer implements AutoCloseable {
         CATCH_UP_LIMIT,
         () -> {
           NodeReport report = operator.report(node);
-          return report.state().isReady() && report.life() != formerLife;
+          return operator.isReady(node, report, Outages::stores) && report.life() != formerLife;
         });
   }
 

@@ -204,9 +204,7 @@ final class LedgerStart {
     } else {
       System.out.println("The ledger serves. Nothing was forced, so its writes and tokens stand.");
     }
-    Store.idsIn(catalog.outages().stores())
-        .mapToObj(catalog.layout()::store)
-        .forEach(store -> System.out.println("For now " + catalog.outages().explain(store) + "."));
+    changer.operator().printOutages();
     if (token.isPresent()) {
       System.out.println("Every token has ended, the root token too. This one has admin on '*':");
       System.out.println(token.get());

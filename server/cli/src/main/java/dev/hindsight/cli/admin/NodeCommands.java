@@ -199,8 +199,8 @@ final class NodeCommands {
           Polling.await(
               Changer.SPARE_LIMIT,
               () ->
-                  changer.operator().reports(others).values().stream()
-                          .filter(report -> report.state().isReady())
+                  changer.operator().reports(others).entrySet().stream()
+                          .filter(each -> changer.operator().isReady(each.getKey(), each.getValue(), Outages::stores))
                           .count()
                       > group.size() / 2),
           "without %s, too few of %s are ready".formatted(node.name(), String.join(", ", group)));

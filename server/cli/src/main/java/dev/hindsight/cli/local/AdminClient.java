@@ -40,6 +40,7 @@ public final class AdminClient implements AutoCloseable {
   private final Path layoutFile;
   private final NettyNetwork network;
   private final LedgerClient ledger;
+  private CompletableFuture<?> looking = CompletableFuture.completedFuture(null);
 
   AdminClient(ClusterConfig config, Path folder) {
     this.config = config;
@@ -71,6 +72,40 @@ public final class AdminClient implements AutoCloseable {
     Map<String, NodeReport> reports = new LinkedHashMap<>();
     asked.forEach((node, report) -> reports.put(node, report.join()));
     return reports;
+  }
+
+  /**
+   * Whether a node is ready, or lacks only shards that no wait would bring.
+   *
+   * @param hopeless picks the mask of such stores
+   */
+  public boolean isReady(String node, NodeReport report, ToLongFunction<Outages> hopeless) {
+    if (!report.awaitsOnlyShards()) {
+      return report.state().isReady();
+    }
+    // It is asked again and again, also while the ledger is down.
+    looking = looking.isDone() ? ledger.snapshot() : looking;
+    Catalog catalog = ledger.latest();
+    if (catalog == null) {
+      return false;
+    }
+    long lacking =
+        Store.maskOf(
+            catalog.layout().shardsOn(node).stream()
+                .filter(shard -> !shard.retired() && !report.readyShards().contains(shard.id()))
+                .map(Shard::store)
+                .collect(Collectors.toSet()));
+    return lacking != 0 && (lacking & ~hopeless.applyAsLong(catalog.outages())) == 0;
+  }
+
+  /** Tells the operator of each store that was waived or fenced when the ledger was last asked. */
+  public void printOutages() {
+    Catalog catalog = ledger.latest();
+    if (catalog != null) {
+      Store.idsIn(catalog.outages().stores())
+          .mapToObj(catalog.layout()::store)
+          .forEach(store -> System.out.println("For now " + catalog.outages().explain(store) + "."));
+    }
   }
 
   /** Has the gateways that answer note a command in their audit logs. */

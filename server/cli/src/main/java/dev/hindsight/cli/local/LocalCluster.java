@@ -1,4 +1,6 @@
 package dev.hindsight.cli.local;
+import java.util.function.BiPredicate;
+import dev.hindsight.node.NodeReport;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -195,7 +197,7 @@ public final class LocalCluster {
   }
 
   /**
-   * Starts every stopped node, and returns once all are ready. If one cannot start, those that this
+   * Starts every stopped node, and returns once all are ready, but for fenced stores. If one cannot start, those that this
    * call started are stopped again.
    *
    * @param progress hears the number of nodes that are ready
@@ -208,7 +210,9 @@ public final class LocalCluster {
           started.add(launch(name));
         }
       }
-      await(operator, names(), started, NodeState::isReady, progress);
+      // A waived store rejoins once all its nodes run.
+await(operator, names(), started, (node, report) -> operator.isReady(node, report, Outages::fenced), progress);
+operator.printOutages();
     } catch (IOException | RuntimeException failure) {
       started.forEach(NodeProcess::kill);
       throw failure;
@@ -222,7 +226,7 @@ public final class LocalCluster {
     Usage.require(process(name).find().isEmpty(), name + " is already running");
     List<NodeProcess> started = List.of(launch(name));
     try (AdminClient operator = connect()) {
-      await(operator, List.of(name), started, NodeState::answers, _ -> {});
+      await(operator, List.of(name), started, (_, report) -> report.state().answers(), _ -> {});
     }
   }
 
@@ -237,7 +241,7 @@ public final class LocalCluster {
       AdminClient operator,
       List<String> nodes,
       List<NodeProcess> started,
-      Predicate<NodeState> goal,
+      BiPredicate<String, NodeReport> goal,
       IntConsumer progress)
       throws IOException {
     List<String> waiting = new ArrayList<>(nodes);
@@ -248,7 +252,7 @@ public final class LocalCluster {
               .reports(waiting)
               .forEach(
                   (name, report) -> {
-                    if (goal.test(report.state())) {
+                    if (goal.test(name, report)) {
                       waiting.remove(name);
                     }
                   });
