@@ -5,14 +5,20 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.node.config.NodeConfig;
+import dev.hindsight.node.config.Role;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.NettyNetwork;
+import dev.hindsight.wire.Service;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the ledger for the addresses of nodes that were added or moved after this one's start.
+ * While the ledger is down, a replica node gives the members its own, since they may have lost that
+ * with their log.
  */
 final class AddressWatch implements AutoCloseable {
   private static final long WAIT_MILLIS = 30_000;
@@ -21,17 +27,21 @@ final class AddressWatch implements AutoCloseable {
   private final NodeConfig self;
   private final NettyNetwork network;
   private final LedgerClient ledger;
+  private final List<String> members;
   private final CompletableFuture<@Nullable Void> displaced = new CompletableFuture<>();
   private volatile boolean closed;
 
-  private AddressWatch(NodeConfig self, NettyNetwork network, LedgerClient ledger) {
+  private AddressWatch(
+      NodeConfig self, NettyNetwork network, LedgerClient ledger, List<String> members) {
     this.self = self;
     this.network = network;
     this.ledger = ledger;
+    this.members = members;
   }
 
-  static AddressWatch start(NodeConfig self, NettyNetwork network, LedgerClient ledger) {
-    AddressWatch watch = new AddressWatch(self, network, ledger);
+  static AddressWatch start(
+      NodeConfig self, NettyNetwork network, LedgerClient ledger, List<String> members) {
+    AddressWatch watch = new AddressWatch(self, network, ledger, members);
     network.loops().execute(() -> watch.ask(-1));
     return watch;
   }
@@ -50,6 +60,7 @@ final class AddressWatch implements AutoCloseable {
                 return;
               }
               if (failure != null) {
+                introduce();
                 network
                     .loops()
                     .schedule(() -> ask(knownEpoch), RETRY_MILLIS, TimeUnit.MILLISECONDS);
@@ -62,25 +73,31 @@ final class AddressWatch implements AutoCloseable {
             });
   }
 
+  private void introduce() {
+    if (self.has(Role.REPLICA)) {
+      members.forEach(
+          member ->
+              network.call(member, Service.NODE, NodeControl.introducing(self), RETRY_MILLIS));
+    }
+  }
+
   private void learn(Layout layout) {
     String own = layout.addresses().getOrDefault(self.name(), self.address());
     if (!own.equals(self.address())) {
       displaced.completeExceptionally(
           new HindsightException(ErrorCode.CONFLICT, self.name() + " has been replaced by " + own));
     }
-    locate(layout, self, network);
+    locate(layout.addresses(), self, network);
   }
 
-  /** Gives the network a layout's addresses, but for those that the node has of its own. */
-  static void locate(Layout layout, NodeConfig self, NettyNetwork network) {
-    layout
-        .addresses()
-        .forEach(
-            (node, address) -> {
-              if (!node.equals(self.name()) && !self.peers().containsKey(node)) {
-                network.locate(node, Address.parse(address));
-              }
-            });
+  /** Gives the network nodes' addresses, but for those that the node has of its own. */
+  static void locate(Map<String, String> addresses, NodeConfig self, NettyNetwork network) {
+    addresses.forEach(
+        (node, address) -> {
+          if (!node.equals(self.name()) && !self.peers().containsKey(node)) {
+            network.locate(node, Address.parse(address));
+          }
+        });
   }
 
   @Override

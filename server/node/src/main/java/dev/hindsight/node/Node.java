@@ -43,8 +43,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -97,6 +99,7 @@ public final class Node {
 
   private Supplier<List<ShardStatus>> shards = List::of;
   private Supplier<Map<Integer, Long>> reads = Map::of;
+  private BiConsumer<String, String> meet = (_, _) -> {};
   private @Nullable Gateway gateway;
   private volatile @Nullable String rootHash;
 
@@ -180,9 +183,11 @@ public final class Node {
         new NodeControl(
             () -> report(data.toFile(), certificatesEnd),
             () -> Objects.toString(rootHash, ""),
-            event -> Optional.ofNullable(gateway).ifPresent(here -> here.audit().add(event))));
+            event -> Optional.ofNullable(gateway).ifPresent(here -> here.audit().add(event)),
+            meet));
     LOG.info("{} runs as {} on {}", self.name(), self.roles(), self.address());
-    return keep(AddressWatch.start(self, network, ledger)).displaced();
+    return keep(AddressWatch.start(self, network, ledger, config.namesWith(Role.LEDGER)))
+        .displaced();
   }
 
   private int defaultLoops() {
@@ -203,6 +208,8 @@ public final class Node {
   }
 
   private void startLedger(Path folder, NettyNetwork network) {
+    CopyOnWriteArrayList<String> replicaNodes =
+        new CopyOnWriteArrayList<>(config.namesWith(Role.REPLICA));
     LedgerServer member =
         keep(
             LedgerServer.start(
@@ -210,9 +217,15 @@ public final class Node {
                 network,
                 Objects.requireNonNullElseGet(network.sideLoop(), network.loops()::next),
                 config.namesWith(Role.LEDGER),
-                config.namesWith(Role.REPLICA),
+                replicaNodes,
                 config.firstLayout(),
-                layout -> AddressWatch.locate(layout, self, network)));
+                layout -> AddressWatch.locate(layout.addresses(), self, network)));
+    meet =
+        (node, address) -> {
+          if (!member.isServing() && replicaNodes.addIfAbsent(node)) {
+            AddressWatch.locate(Map.of(node, address), self, network);
+          }
+        };
     waits.add(() -> member.isServing() ? Stream.empty() : Stream.of(LEDGER_WAIT + member.state()));
   }
 
@@ -242,7 +255,11 @@ public final class Node {
     KeyFilterService.start(network, replica);
     keep(ExtractService.start(network, replica, folder.resolve("extracts")));
     shards = replica::status;
-    waits.add(() -> Stream.of(replica.awaited()).filter(what -> !what.isEmpty()).map(what -> REPLICA_WAIT + "waiting for " + what));
+    waits.add(
+        () ->
+            Stream.of(replica.awaited())
+                .filter(what -> !what.isEmpty())
+                .map(what -> REPLICA_WAIT + "waiting for " + what));
   }
 
   private Gateway startGateway(

@@ -3,13 +3,15 @@ package dev.hindsight.node;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.gateway.http.Json;
+import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.wire.Network;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Serves {@link Service#NODE}: what operators' commands ask of a node. */
+/** Serves {@link Service#NODE}: what operators' commands and other nodes ask of a node. */
 public final class NodeControl implements Network.Handler {
   /** Ordinals are sent: only append. */
   public enum Request {
@@ -20,7 +22,9 @@ public final class NodeControl implements Network.Handler {
     /** Adds a line to a gateway's audit log. */
     AUDIT,
     /** Gives the hash of the root token that a gateway takes, or the empty string. */
-    ROOT_HASH;
+    ROOT_HASH,
+    /** Tells a ledger member of a replica node, which its configuration may be too old to list. */
+    INTRODUCE;
 
     public byte[] encode() {
       return new Encoder().number(ordinal()).toBytes();
@@ -31,9 +35,14 @@ public final class NodeControl implements Network.Handler {
   private final Consumer<Map<String, Object>> audit;
 
   private final Supplier<String> rootHash;
+  private final BiConsumer<String, String> meet;
 
   NodeControl(
-      Supplier<NodeReport> report, Supplier<String> rootHash, Consumer<Map<String, Object>> audit) {
+      Supplier<NodeReport> report,
+      Supplier<String> rootHash,
+      Consumer<Map<String, Object>> audit,
+      BiConsumer<String, String> meet) {
+    this.meet = meet;
     this.report = report;
     this.rootHash = rootHash;
     this.audit = audit;
@@ -48,6 +57,14 @@ public final class NodeControl implements Network.Handler {
         .toBytes();
   }
 
+  static byte[] introducing(NodeConfig node) {
+    return new Encoder()
+        .number(Request.INTRODUCE.ordinal())
+        .string(node.name())
+        .string(node.address())
+        .toBytes();
+  }
+
   @Override
   public CompletableFuture<byte[]> handle(byte[] request) {
     Decoder in = new Decoder(request);
@@ -56,6 +73,7 @@ public final class NodeControl implements Network.Handler {
       case ROOT_HASH -> {
         return CompletableFuture.completedFuture(new Encoder().string(rootHash.get()).toBytes());
       }
+      case INTRODUCE -> meet.accept(in.string(), in.string());
       case EXIT -> Thread.ofPlatform().start(() -> System.exit(0));
       case AUDIT ->
           audit.accept(

@@ -86,7 +86,8 @@ final class Warming implements AutoCloseable {
   /** What keeps it from that. */
   Stream<String> waits() {
     return gateway.isRepairing()
-        ? Stream.of(Node.GATEWAY_WAIT + "searching stores for graphs after an upgrade; its log says more")
+        ? Stream.of(
+            Node.GATEWAY_WAIT + "searching stores for graphs after an upgrade; its log says more")
         : isCold() ? Stream.of(Node.GATEWAY_WAIT + "warming up") : Stream.empty();
   }
 

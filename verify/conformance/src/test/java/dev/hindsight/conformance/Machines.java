@@ -102,12 +102,13 @@ final class Machines implements AutoCloseable {
 
   void await(Predicate<NodeReport> wanted) throws IOException {
     LocalCluster cluster = LocalCluster.open(out);
+    List<String> started = cluster.names().stream().filter(nodes::containsKey).toList();
     try (AdminClient operator = cluster.connect()) {
       assertTrue(
           Polling.await(
               Duration.ofMinutes(3),
-              () -> operator.reports(cluster.names()).values().stream().allMatch(wanted)),
-          () -> operator.reports(cluster.names()) + "\n" + logs());
+              () -> operator.reports(started).values().stream().allMatch(wanted)),
+          () -> operator.reports(started) + "\n" + logs());
     }
   }
 

@@ -33,7 +33,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** After a forced start one token works, and the operator has it. */
 @Timeout(500)
 class RebuildTokensTest {
-  private static final String FORCED = "--history=0";
+  /** That node never runs. */
+  private static final String FORCED = "--without=node-2";
+
   private static final String NODE = "node-1";
 
   @TempDir Path folder;
@@ -54,6 +56,7 @@ class RebuildTokensTest {
         "--port=" + port,
         "--node-port=" + (port + 4));
     machines = Machines.running(folder, out);
+    succeeds("cluster", "add-node", "--dir", out, "--host=127.0.0.1:" + (port + 8));
     Shell write =
         call(new Secrets(out).rootToken(), NODE, "update", "INSERT DATA { [] <urn:p> 1 }");
     assertEquals(0, write.status(), write.error());

@@ -2,6 +2,7 @@ package dev.hindsight.cli.admin;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Outages;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.cli.client.Progress;

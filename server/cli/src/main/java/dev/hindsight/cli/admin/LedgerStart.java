@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
-import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.GatewaySettings;

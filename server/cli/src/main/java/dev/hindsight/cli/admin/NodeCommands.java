@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Outages;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.node.Polling;
@@ -200,7 +201,11 @@ final class NodeCommands {
               Changer.SPARE_LIMIT,
               () ->
                   changer.operator().reports(others).entrySet().stream()
-                          .filter(each -> changer.operator().isReady(each.getKey(), each.getValue(), Outages::stores))
+                          .filter(
+                              each ->
+                                  changer
+                                      .operator()
+                                      .isReady(each.getKey(), each.getValue(), Outages::stores))
                           .count()
                       > group.size() / 2),
           "without %s, too few of %s are ready".formatted(node.name(), String.join(", ", group)));

@@ -2,7 +2,11 @@ package dev.hindsight.cli.local;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Outages;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.HindsightException;
@@ -26,6 +30,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /** A command's seat on the nodes' network, from which it asks nodes and the ledger. */
 public final class AdminClient implements AutoCloseable {
@@ -104,7 +110,8 @@ public final class AdminClient implements AutoCloseable {
     if (catalog != null) {
       Store.idsIn(catalog.outages().stores())
           .mapToObj(catalog.layout()::store)
-          .forEach(store -> System.out.println("For now " + catalog.outages().explain(store) + "."));
+          .forEach(
+              store -> System.out.println("For now " + catalog.outages().explain(store) + "."));
     }
   }
 

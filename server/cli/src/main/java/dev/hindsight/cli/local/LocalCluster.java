@@ -1,14 +1,13 @@
 package dev.hindsight.cli.local;
-import java.util.function.BiPredicate;
-import dev.hindsight.node.NodeReport;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.hindsight.catalog.Outages;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.node.NodeState;
+import dev.hindsight.node.NodeReport;
 import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.NodeConfig;
@@ -29,8 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -197,8 +196,8 @@ public final class LocalCluster {
   }
 
   /**
-   * Starts every stopped node, and returns once all are ready, but for fenced stores. If one cannot start, those that this
-   * call started are stopped again.
+   * Starts every stopped node, and returns once all are ready, but for fenced stores. If one cannot
+   * start, those that this call started are stopped again.
    *
    * @param progress hears the number of nodes that are ready
    */
@@ -211,8 +210,13 @@ public final class LocalCluster {
         }
       }
       // A waived store rejoins once all its nodes run.
-await(operator, names(), started, (node, report) -> operator.isReady(node, report, Outages::fenced), progress);
-operator.printOutages();
+      await(
+          operator,
+          names(),
+          started,
+          (node, report) -> operator.isReady(node, report, Outages::fenced),
+          progress);
+      operator.printOutages();
     } catch (IOException | RuntimeException failure) {
       started.forEach(NodeProcess::kill);
       throw failure;

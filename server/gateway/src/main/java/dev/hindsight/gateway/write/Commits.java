@@ -4,13 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Outages;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
@@ -24,7 +22,6 @@ import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.call.OutageGate;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.Outcome;
 import dev.hindsight.rdf.TermRules;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
@@ -41,7 +38,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -237,10 +233,11 @@ public final class Commits {
     String intent = TokenSecrets.hash(Command.Commit.formsOf(request).getFirst()) + " " + target;
     Writer writer = call.backend().writer();
     try {
-      Fiber.await(
-          target.isEmpty()
-              ? writer.recall(intent)
-              : writer.write(Write.EMPTY.withIdempotencyKey(intent)));
+      if (target.isEmpty()) {
+        Fiber.await(writer.recall(intent));
+      } else {
+        Fiber.await(writer.write(Write.EMPTY.withIdempotencyKey(intent)));
+      }
       return false;
     } catch (HindsightException refusal) {
       if (refusal.code() != ErrorCode.BAD_REQUEST) {

@@ -15,7 +15,8 @@ import java.util.random.RandomGenerator;
  * A member's surroundings.
  *
  * @param members the names of all, this node among them; the same list on each
- * @param replicaNodes those of the configuration. A layout that has been lost may have used any
+ * @param replicaNodes those of the configuration, and any that the node adds to the list as it
+ *     meets them. A layout that has been lost may have used any
  * @param firstLayout used only by a cluster that has never run
  * @param locator hears of layouts at a cold start, so that the network can reach their nodes
  * @param home the member's thread, which never blocks

@@ -18,6 +18,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.RootHashes;
+import dev.hindsight.replica.Salvage;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,7 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What one store alone has kept, when the ledger is lost and that store is waived. It comes back
- * whole, or it is fenced with its files. It is never served without a write.
+ * whole, or it is fenced until its salvage. It is never served without a write.
  */
 @Timeout(240)
 class LoneWitnessTest {
@@ -90,6 +91,19 @@ class LoneWitnessTest {
         .toList();
   }
 
+  private void salvage(SmallCluster cluster, String store) throws IOException {
+    Salvage salvage =
+        new Salvage(
+            cluster.networks.start("salvor"),
+            cluster.ledger(),
+            List.of("hub"),
+            SmallCluster.NODES,
+            store,
+            folder.resolve("export"));
+    assertEquals(List.of(), salvage.export().losses());
+    salvage.load();
+  }
+
   private static void assertRefused(String cause, Client.Reply reply) {
     assertEquals(503, reply.status(), reply::body);
     assertTrue(reply.body().contains(cause), reply::body);
@@ -128,6 +142,11 @@ class LoneWitnessTest {
       client.update(insert.formatted("urn:public:9")).ok();
       assertRefused("cluster salvage b", client.update(insert.formatted("urn:patient:9")));
       assertRefused("cluster salvage b", client.get("/data?graph=urn:created"));
+
+      salvage(cluster, "b");
+      assertEquals(
+          List.of(0, 1, 1),
+          homes(catalog(cluster), "urn:public:9", "urn:patient:9", "urn:created"));
     }
   }
 
@@ -172,8 +191,14 @@ class LoneWitnessTest {
       Client client = cluster.partlyReadyGateway();
       assertRefused("cluster salvage b", client.query(ALL));
       assertEquals(List.of("1"), client.rows("SELECT ?o FROM <urn:store:a> { ?s <urn:p> ?o }"));
+
+      salvage(cluster, "b");
+      assertEquals(
+          IntStream.concat(IntStream.of(1), IntStream.range(10, 30))
+              .mapToObj(Integer::toString)
+              .toList(),
+          client.rows(ALL));
     }
-    IntStream.range(10, 30).forEach(number -> assertOnDisk("b", number));
   }
 
   /** Both branches have a store c. Neither's writes go until an operator has chosen. */
@@ -190,8 +215,9 @@ class LoneWitnessTest {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       SmallCluster.await(() -> endWaiver(cluster).equals(List.of("c")));
       assertRefused("cluster salvage c", cluster.partlyReadyGateway().query(ALL));
+      salvage(cluster, "c");
+      assertEquals(List.of("1"), cluster.gateway().rows(ALL));
     }
-    assertOnDisk("b", 1);
     assertOnDisk("a", writesInWaiver ? 2 : 0);
   }
 
