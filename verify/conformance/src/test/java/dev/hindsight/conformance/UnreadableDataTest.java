@@ -29,6 +29,12 @@ class UnreadableDataTest {
 
       cluster.command("start", node);
 
+      // The ledger's log went with the data, so the store is heard only on the operator's word.
+      Path dir = cluster.local().folder();
+      Shell.failsWith("store a to be heard", "cluster", "ledger-rebuild", "--wait=2s", "--dir", dir);
+      assertEquals(503, gateway.send("GET", "/ready", new byte[0]).status());
+      cluster.command("ledger-rebuild", "--without", node);
+
       assertTrue(
           Polling.await(
               Duration.ofSeconds(60), () -> metrics(gateway).contains("hindsight_ledger_up 1")));

@@ -267,8 +267,8 @@ class LoneWitnessTest {
   }
 
   /** Finds the subject that {@link #insertInto} wrote in one of a node's files. */
-  private void assertOnDisk(String node, int number) {
-    try (Stream<Path> files = assertDoesNotThrow(() -> Files.walk(folder.resolve(node)))) {
+  private void assertOnDisk(String node, int number) throws IOException {
+    try (Stream<Path> files = Files.walk(folder.resolve(node))) {
       assertTrue(
           files
               .filter(Files::isRegularFile)
