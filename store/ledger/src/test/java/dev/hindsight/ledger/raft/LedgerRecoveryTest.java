@@ -71,6 +71,16 @@ final class LedgerRecoveryTest {
 
       assertEquals(5, ledger.written());
       assertTrue(ledger.admin.statuses().stream().allMatch(status -> status.era() > era));
+
+      // Within an era, the terms go on.
+      String follower = ledger.followers().getFirst();
+      long term = ledger.server(follower).status().term();
+      ledger.stop(follower);
+      Files.write(ledger.files(follower, "raft-meta").getFirst(), new byte[0]);
+      ledger.start(follower);
+      ledger.awaitReady();
+      assertTrue(ledger.server(follower).status().term() > term);
+      assertEquals(5, ledger.written());
     }
   }
 
