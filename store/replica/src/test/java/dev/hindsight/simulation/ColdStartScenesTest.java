@@ -8,7 +8,9 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.ledger.keeper.Report;
+import dev.hindsight.ledger.keeper.Standing;
 import dev.hindsight.ledger.keeper.Survey;
+import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.start.ColdStart;
@@ -113,6 +115,19 @@ class ColdStartScenesTest extends Scene {
   }
 
   @Test
+  void andTheEntriesThatWereOnTheirWayAtTheSeal() {
+    begin("a");
+    simulator.holdMillis = message -> shipsTo("a", message) ? 3_000 : 0;
+    attempt(GATEWAY, "A");
+    List<Outline> reported = cluster.chronicle.inspect("a");
+    starve("a");
+    loseLedger();
+    simulator.run(5_000);
+
+    assertEquals(reported, cluster.chronicle.inspect("a"));
+  }
+
+  @Test
   void aKeeperThatHasLostItsPromiseRefusesThatLedgerToo() {
     begin("abc");
     SimulatedNode.Disk unsealed = cluster.copyOf("b");
@@ -137,9 +152,10 @@ class ColdStartScenesTest extends Scene {
   /** Gives the disks of a ledger whose last entries no keeper has. */
   private Map<String, SimulatedRaft.Disk> commitALongTail() {
     starve("abc");
-    for (int left = 100; left > 0; left--) {
+    for (int left = 40; left > 0; left--) {
+      start(GATEWAY);
       send(GATEWAY, "A");
-      simulator.run(8);
+      simulator.run(20);
     }
     return cluster.copyOfLedger();
   }
@@ -212,6 +228,19 @@ class ColdStartScenesTest extends Scene {
     starve("");
 
     assertWaitsFor("start b");
+  }
+
+  @Test
+  void aWipedKeeperCountsAsEmptyUntilItHoldsAnEntryFromAfterItsStart() {
+    begin("abc");
+    wipe("a");
+    simulator.holdMillis = message -> message.body() == LedgerRequest.RAFT_APPEND ? 150 : 0;
+    await(() -> !cluster.node("a").notes().keeps().isEmpty());
+    starve("a");
+    start("a");
+    await(() -> !cluster.node("a").notes().keeps().isEmpty());
+
+    assertEquals(Standing.EMPTY, cluster.node("a").notes().standing());
   }
 
   @Test

@@ -4,10 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.keeper.Keep;
+import dev.hindsight.ledger.keeper.Kept;
 import dev.hindsight.ledger.keeper.Report;
 import dev.hindsight.ledger.keeper.Standing;
 import dev.hindsight.ledger.keeper.Survey;
@@ -241,19 +244,33 @@ class ForcedStartScenesTest extends Scene {
     assertTrue(cluster.node("a").notes().isFenced("A"));
   }
 
-  @Test
-  void aForcedStartThatOnlyOneMemberTookDoesNotUndoWhatTheOthersDidSince() {
-    begin("a b");
-    kill("b");
+  /** Only member 1 takes a forced start on store A. The others go on without it. */
+  private void interruptAForcedStart(String sealedAndDead) {
+    begin("a b c");
+    kill("bc");
     simulator.lose = message -> message.body() == LedgerRequest.FOUND && !isTo("1", message);
-    assertContains("most ledger members", force("B", ""));
-    kill("1");
-    start("b");
+    assertContains("most ledger members", force("BC", ""));
+    kill("1" + sealedAndDead);
+    wipe("pqr");
+    start("23bc");
     simulator.mendNetwork();
     cluster.operator.override();
     assertServes();
-    write("AB");
-    start("123");
+    write("B");
+    start("123a");
+  }
+
+  @Test
+  void aForcedStartThatOnlyOneMemberTookIsForgottenOnceALaterEraHasPassedIt() {
+    interruptAForcedStart("");
+
+    assertServes();
+    assertEquals(0, catalog().history().name());
+  }
+
+  @Test
+  void otherwiseItDoesNotUndoWhatTheOtherMembersHaveExecutedSince() {
+    interruptAForcedStart("a");
 
     assertWaitsFor("an operator");
   }
@@ -282,8 +299,30 @@ class ForcedStartScenesTest extends Scene {
     simulator.run(10_000);
 
     assertTrue(catalog().outages().covers(0));
+    assertEquals(Ancestry.FIRST, cluster.node("d").notes().ancestry(), "it is sent nothing");
     start("c");
     assertFenced("A");
+  }
+
+  @Test
+  void keepersThatCameOverForAnotherStoreDoNotVouchAfterTheNextForcedStartEither() {
+    begin("acd b cde");
+    starve("bd");
+    write("A");
+    kill("acde");
+    loseLedger();
+    waive("AC");
+    wipe("c");
+    start("de");
+    simulator.run(5_000);
+    write("C");
+    cutOff("cde");
+    assertEquals("", force("C", ""));
+    assertServes();
+    starve("cde");
+    simulator.run(10_000);
+
+    assertEquals(store("A").mask(), catalog().outages().stores());
   }
 
   @Test
@@ -352,7 +391,24 @@ class ForcedStartScenesTest extends Scene {
             Report::decode);
     await(() -> catalog().history().era() > forced);
     assertServes();
+    simulator.lose = message -> shipsTo("a", message) && message.touches(cluster.members);
     start("a");
+    Keep refill =
+        new Keep(
+            "1",
+            catalog().history().era(),
+            Ancestry.FIRST,
+            0,
+            List.of(),
+            List.of(),
+            0,
+            0,
+            new Keep.Refill());
+    cluster
+        .await(
+            LogOwner.keeper("a").call(cluster.host(OPERATOR), refill.encode(), 1_000, Kept::decode))
+        .orElseThrow();
+    starve("");
     await(() -> !serves());
 
     assertEquals(forced, cluster.node("a").notes().ancestry().name());
@@ -498,7 +554,7 @@ class ForcedStartScenesTest extends Scene {
   }
 
   /** The old log's tail takes the very versions that a later era gave to other writes. */
-  private void giveVersionsTwice(String store) {
+  private Request giveVersionsTwice(String store) {
     starve("abc");
     attempt(GATEWAY, store);
     attempt(GATEWAY, store);
@@ -506,12 +562,20 @@ class ForcedStartScenesTest extends Scene {
     loseLedger();
     starve("b");
     assertServes();
-    assertTrue(isExecuted(answered(send(GATEWAY, store))));
-    simulator.run(3_000);
+    Request later = attempt(GATEWAY, store);
+    assertTrue(isExecuted(later));
     kill("ac");
-    putBack(withTail);
+    cluster.putBack(withTail);
     waive("AC");
     start("ac");
+    return answered(later);
+  }
+
+  @Test
+  void aWriteIsNotConfirmedByAnotherThatAForcedStartGaveItsVersion() {
+    begin("a b c");
+
+    assertFalse(giveVersionsTwice("B").isAcknowledged());
   }
 
   @Test

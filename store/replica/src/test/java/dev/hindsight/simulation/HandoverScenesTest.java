@@ -11,6 +11,8 @@ import dev.hindsight.catalog.LayoutChange.AddStore;
 import dev.hindsight.catalog.LayoutChange.AddVoter;
 import dev.hindsight.catalog.LayoutChange.DropNode;
 import dev.hindsight.catalog.LayoutChange.DropStore;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.keeper.Standing;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.state.Keeping;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -140,6 +143,23 @@ class HandoverScenesTest extends Scene {
   }
 
   @Test
+  void aLateWordToGiveUpKeepingIsIgnoredByANodeThatKeepsAgain() {
+    begin("a b");
+    follow(0, "p");
+    amend(new AddVoter(0, "p"), new DropNode(0, "a"));
+    AtomicInteger words = new AtomicInteger();
+    simulator.holdMillis =
+        message ->
+            shipsTo("a", message) && !isProposed() && words.getAndIncrement() == 0 ? 25_000 : 0;
+    awaitStanding("a", Standing.RETIRED);
+    follow(0, "a");
+    amend(new AddVoter(0, "a"));
+
+    assertFalse(
+        simulator.runUntil(() -> cluster.node("a").notes().standing() != Standing.CURRENT, 30_000));
+  }
+
+  @Test
   void aChangeSettlesByTheLayoutBeforeIt() {
     begin("a b c");
     starve("ac");
@@ -153,16 +173,19 @@ class HandoverScenesTest extends Scene {
   @Test
   void whatFollowsItSettlesByTheLayoutAfterIt() {
     begin("a b");
-    simulator.lose = message -> shipsTo("abp", message) && isProposed();
-    ask(ADD_STORE);
-    simulator.run(400);
-    Request request = attempt(GATEWAY, "A");
+    cluster.clients.amend(OPERATOR, ADD_STORE);
+    await(this::isProposed);
+    write("A");
     starve("bp");
+    cluster
+        .gateway(GATEWAY)
+        .ledger()
+        .submit(new Command.Amend(new WriteId(catalog().version(), 1, 1), ADD_STORE));
+    Request request = send(GATEWAY, "A");
     await(() -> store("X") != null);
     simulator.run(1_000);
 
     assertFalse(isExecuted(request));
-    start(OPERATOR);
   }
 
   @Test

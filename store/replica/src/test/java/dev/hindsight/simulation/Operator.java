@@ -195,7 +195,7 @@ final class Operator {
   private void help() {
     boolean lost = !cluster.costs.isLedgerIntact();
     if (cluster.statuses().stream()
-        .allMatch(
+        .anyMatch(
             status -> status.state().contains("an operator") || (lost && status.awaitsStores()))) {
       chronicle.count("choice of a history");
       cluster.await(insist(Set.of(), List.of(), anyHistory(), 8));

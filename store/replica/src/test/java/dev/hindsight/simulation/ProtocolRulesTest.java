@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Orders of events around one write, each of which breaks a promise without some rule. */
 class ProtocolRulesTest extends Scene {
   ProtocolRulesTest() {
-    begin("abc xyz");
+    begin(new Plan(Plan.of("abc xyz").layout(), 3, true, true));
   }
 
   private long votersWithOnDisk(String voters, int shard) {
@@ -186,6 +186,22 @@ class ProtocolRulesTest extends Scene {
 
     simulator.lose = answer;
     assertEquals(ErrorCode.WRITE_OUTCOME_UNKNOWN, answered(send(GATEWAY, "A")).failure().code());
+  }
+
+  @Test
+  void aRefusalOfItsSecondCopySaysNothingOfAWrite() {
+    simulator.lose =
+        message ->
+            message.isReply() && isTo(GATEWAY, message) && message.body() == LedgerRequest.SUBMIT;
+    Request request =
+        cluster.clients.write(
+            GATEWAY, cluster.layout().shardsOf(1), write -> write.withIdempotencyKey(""));
+    await(() -> isExecuted(request));
+    simulator.run(100);
+    kill("xyz");
+    simulator.mendNetwork();
+
+    assertFalse(answered(request).isRefused());
   }
 
   @Test

@@ -1,6 +1,9 @@
 package dev.hindsight.writer;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -32,6 +35,7 @@ final class Confirmation {
   private final int[] shards;
   private final Majorities.Limits limits;
   private final CompletableFuture<Long> result = new CompletableFuture<>();
+  private @Nullable History history;
 
   Confirmation(
       Network network,
@@ -71,8 +75,10 @@ final class Confirmation {
   }
 
   private void ask(Catalog catalog) {
-    if (catalog.history().skipped(version)) {
-      giveUp("a forced start has left it behind");
+    // Another history may have given the same version to another write.
+    history = requireNonNullElse(history, catalog.history());
+    if (history.name() != catalog.history().name() || history.skipped(version)) {
+      giveUp("a forced start may have left it behind");
       return;
     }
     Layout layout = catalog.layout();

@@ -1,5 +1,7 @@
 package dev.hindsight.ledger.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.ledger.Command;
@@ -151,10 +153,9 @@ final class KeeperChanges {
 
   private void hear(Store store, List<List<String>> sets, Map<String, Report> reports, View view) {
     // One that has come over for another store's sake may have been refilled on the way.
+    long waivedIn = requireNonNull(view.keeping().waivedIn().get(store.id()));
     Predicate<Notes> unbroken =
-        notes ->
-            notes.standing() == Standing.CURRENT
-                && notes.ancestry().name() != view.outline().ancestry().name();
+        notes -> notes.standing() == Standing.CURRENT && notes.ancestry().name() < waivedIn;
     Witnesses witnesses = new Witnesses(reports, unbroken, List.of());
     if (!sets.equals(view.keeping().waived().get(store.id()))
         || !sets.stream()

@@ -43,12 +43,33 @@ record Candidates(Map<String, Report> members, Map<String, Report> nodes) {
   }
 
   private boolean isReplaced(Ancestry history) {
-    return histories().stream().anyMatch(other -> other.replaced().contains(history.name()));
+    return histories().stream()
+        .anyMatch(other -> other.replaced().contains(history.name()) && !isAborted(other));
+  }
+
+  /**
+   * Whether only members know of a forced start, it has had no leader, and a later era has passed
+   * it by. Had they been silent, the cold start would have done the same.
+   */
+  private boolean isAborted(Ancestry history) {
+    return nodes.values().stream().noneMatch(report -> report.notes().ancestry().equals(history))
+        && logs(members, LogOwner::member)
+            .map(Log::outline)
+            .noneMatch(log -> log.ancestry().equals(history) && hasHadALeader(log))
+        && reports()
+            .flatMap(report -> Stream.ofNullable(report.log()))
+            .anyMatch(
+                log ->
+                    log.lineage().at(log.settled()).era() > history.name()
+                        && !log.ancestry().covers(history));
   }
 
   /** The log to go on from, or none for a new cluster. It throws if only an operator can choose. */
   Optional<Log> best(StartOrder order) {
-    List<Ancestry> left = histories().stream().filter(history -> !isReplaced(history)).toList();
+    List<Ancestry> left =
+        histories().stream()
+            .filter(history -> !isReplaced(history) && !isAborted(history))
+            .toList();
     boolean named = order.history() != StartOrder.ANY_HISTORY;
     if (!named && left.size() > 1) {
       throw choice("forced starts have left several histories");

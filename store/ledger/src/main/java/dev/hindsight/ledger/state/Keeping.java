@@ -27,6 +27,7 @@ import java.util.stream.Stream;
  * @param candidates nodes that are sent the log so that they can be made keepers
  * @param handovers by store, the change of its keepers that is not complete
  * @param waived by store, each set of keepers that must be heard before it rejoins
+ * @param waivedIn by store, the name of the history in which its last waiver began
  * @param salvaged by store, the logs of other branches that an operator has dealt with
  */
 public record Keeping(
@@ -35,10 +36,11 @@ public record Keeping(
     Map<String, Candidate> candidates,
     Map<Integer, Handover> handovers,
     Map<Integer, List<List<String>>> waived,
+    Map<Integer, Long> waivedIn,
     Map<Integer, Fencing> fenced,
     Map<Integer, List<Lineage>> salvaged) {
   public static final Keeping NONE =
-      new Keeping(true, Set.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+      new Keeping(true, Set.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
 
   /** It is forgotten after some ticks, since its operator may have given up. */
   public record Candidate(boolean caughtUp, int ticksLeft) {}
@@ -66,6 +68,7 @@ public record Keeping(
     final Map<String, Candidate> candidates;
     final Map<Integer, Handover> handovers;
     final Map<Integer, List<List<String>>> waived;
+    final Map<Integer, Long> waivedIn;
     final Map<Integer, Fencing> fenced;
     final Map<Integer, List<Lineage>> salvaged;
     boolean young;
@@ -76,6 +79,7 @@ public record Keeping(
       candidates = new TreeMap<>(of.candidates);
       handovers = new TreeMap<>(of.handovers);
       waived = new TreeMap<>(of.waived);
+      waivedIn = new TreeMap<>(of.waivedIn);
       fenced = new TreeMap<>(of.fenced);
       salvaged = new TreeMap<>(of.salvaged);
     }
@@ -90,6 +94,7 @@ public record Keeping(
         next.candidates,
         next.handovers,
         next.waived,
+        next.waivedIn,
         next.fenced,
         next.salvaged);
   }
@@ -150,7 +155,7 @@ public record Keeping(
                     .number(each.getValue().ticksLeft));
     ById.encode(
         out, handovers, (_, open) -> out.list(open.former, Encoder::string).number(open.index));
-    Codec.waived(out, waived);
+    ById.encode(Codec.waived(out, waived), waivedIn, Encoder::number);
     ById.encode(out, fenced, (_, fencing) -> out.number(fencing.ordinal()));
     ById.encode(out, salvaged, (_, logs) -> out.list(logs, (_, log) -> log.encode(out)));
   }
@@ -166,6 +171,7 @@ public record Keeping(
           read.handovers.putAll(
               ById.decode(in, _ -> new Handover(in.list(Decoder::string), in.number())));
           read.waived.putAll(Codec.waived(in));
+          read.waivedIn.putAll(ById.decode(in, Decoder::number));
           read.fenced.putAll(ById.decode(in, _ -> in.oneOf(Fencing.values())));
           read.salvaged.putAll(ById.decode(in, _ -> in.list(Lineage::decode)));
         });

@@ -59,7 +59,13 @@ final class Recovery {
     books.keep(
         draft -> {
           draft.young = false;
-          fork.waived().forEach(draft.waived::putIfAbsent);
+          fork.waived()
+              .forEach(
+                  (store, keepers) -> {
+                    if (draft.waived.putIfAbsent(store, keepers) == null) {
+                      draft.waivedIn.put(store, fork.ancestry().name());
+                    }
+                  });
         });
   }
 
