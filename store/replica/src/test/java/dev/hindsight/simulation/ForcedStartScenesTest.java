@@ -404,10 +404,12 @@ class ForcedStartScenesTest extends Scene {
             0,
             0,
             new Keep.Refill());
-    cluster
-        .await(
-            LogOwner.keeper("a").call(cluster.host(OPERATOR), refill.encode(), 1_000, Kept::decode))
-        .orElseThrow();
+    assertTrue(
+        cluster
+            .await(
+                LogOwner.keeper("a")
+                    .call(cluster.host(OPERATOR), refill.encode(), 1_000, Kept::decode))
+            .isPresent());
     starve("");
     await(() -> !serves());
 

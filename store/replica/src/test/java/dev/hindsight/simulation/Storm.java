@@ -254,7 +254,9 @@ final class Storm {
                 .flatMap(store -> keepersOf(store).stream())
                 .toList());
     losses.backUp();
+    Map<String, SimulatedRaft.Disk> withTail = oneIn(3) ? loseATail() : Map.of();
     simulator.lose = message -> message.body() == LedgerRequest.KEEP && message.touches(behind);
+    simulator.run(withTail.isEmpty() ? 0 : 500);
     boolean changing = oneIn(3);
     for (int left = random.nextInt(12); left > 0; left--) {
       if (oneIn(changing ? 2 : 12)) {
@@ -267,7 +269,24 @@ final class Storm {
         .forEach(node -> cluster.host(node).kill());
     simulator.mendNetwork();
     losses.loseLedger();
+    cluster.putBack(withTail);
     waive();
+  }
+
+  /** Gives the disks of a ledger whose last entries the next era goes on without. */
+  private Map<String, SimulatedRaft.Disk> loseATail() {
+    simulator.note("lose a tail");
+    simulator.lose = message -> message.body() == LedgerRequest.KEEP;
+    for (int left = 10; left > 0; left--) {
+      request();
+      simulator.run(random.nextInt(20));
+    }
+    if (oneIn(3)) {
+      changes.any();
+    }
+    Map<String, SimulatedRaft.Disk> disks = cluster.copyOfLedger();
+    losses.loseLedger();
+    return disks;
   }
 
   private void pause() {

@@ -62,8 +62,12 @@ final class Intake {
     Layout layout = view.layout();
     Finding finding = new Finding();
     if (one.command instanceof Command.Commit || one.command instanceof Command.Barrier) {
-      // A store that is down may be given a graph's name, as the restore of another must do. That is in force, and not acknowledged until the store holds it.
-      long needed = one.command instanceof Command.Commit commit ? layout.storesOf(commit.record().shards()) : one.command.stores(layout);
+      // A store that is down may be given a graph's name, as the restore of another must do. That
+      // is in force, and not acknowledged until the store holds it.
+      long needed =
+          one.command instanceof Command.Commit commit
+              ? layout.storesOf(commit.record().shards())
+              : one.command.stores(layout);
       // The ledger's own refusal says more of a store that is out of service.
       long stores = needed & ~view.catalog().outages().stores();
       Store.idsIn(stores)
