@@ -97,6 +97,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | Entry | Decided |
 |---|---|
 | [Workloads](workloads.md) | The generator computes every answer from its own model, at any size. |
+| [Quick tests](quick-tests.md) | All modules' tests run from one queue, and one list gives them their tiers. |
 | [Fault checker](fault-checker.md) | It replays what clients saw, from copies and from the stores, with all rights and with some. |
 | [The manual against the brief](manual-against-brief.md) | Which exceptions went with their bugs, and why the others stay. |
 | [The reference point](first-complete.md) | Later versions are measured against the tag `first-complete`. |

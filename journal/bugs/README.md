@@ -23,7 +23,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 ## Not reproduced
 
 - [A gateway was killed for memory in its first build of a copy (J3)](first-build-kills-gateway.md)
-- [A small gateway once died amid four loads of long literals](gateway-died-amid-loads-of-long-literals.md)
 - [Queries timed out, and were not refused, when relays or commits fell behind (J4)](slow-ledger-gives-timeouts.md)
 
 ## Fixed
@@ -121,6 +120,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A nearly full disk ends the states kept for a rollback](full-disk-ends-kept-states.md)
 - [After a full disk, the next audit event was glued to a cut line](full-disk-glues-audit-lines.md)
 - [Seventeen function values differed from XPath's](function-values.md)
+- [Loads of long literals killed a gateway with many cores](gateway-died-amid-loads-of-long-literals.md)
 - [A gateway does not note the revocation of a token that was just made](gateway-misses-a-quick-revocation.md)
 - [A ledger lost just after an emptying could leave one graph name in two stores](graph-in-two-stores-after-emptying.md)
 - [An update that read graphs' names missed one made meanwhile](graph-names-phantom.md)
