@@ -65,6 +65,7 @@ public final class PastCatalogs implements CommitListener {
         .filter(later -> describes(later, version))
         .findFirst()
         .orElseThrow(() -> gone(version))
+        .with(now.outages())
         .skippedTo(version, Map.of());
   }
 

@@ -1,0 +1,23 @@
+package dev.hindsight.gateway.call;
+
+import java.util.Map;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import java.util.List;
+import dev.hindsight.catalog.Outages;
+import org.junit.jupiter.api.Test;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+class PastCatalogsTest {
+  @Test
+  void aStoreThatIsFencedNowIsSoAtEarlierVersions() {
+    Catalog before = Catalog.of(Layout.EMPTY.with(new LayoutChange.AddStore("a", List.of(List.of("node"))))).skippedTo(2, Map.of(0, 2L));
+    Catalog now = before.apply(new LayoutChange.SplitShard(0)).with(new Outages(0, 1));
+    PastCatalogs past = new PastCatalogs();
+    past.jumped(before);
+    past.jumped(now);
+    assertEquals(now.outages(), past.at(1, now).outages());
+  }
+}
