@@ -55,7 +55,8 @@ public final class Keeper implements Network.Handler {
   private long life;
   private long restsUntilIndex;
   private long newestWord;
-  private boolean closed;
+
+  private volatile boolean closed;
 
   /** Whether a majority of members have named an era since the journal was opened. */
   private volatile boolean unmuted;
@@ -301,6 +302,9 @@ public final class Keeper implements Network.Handler {
   }
 
   private <T> CompletableFuture<T> onDisk(Work<T> work) {
+    if (closed) {
+      return CompletableFuture.failedFuture(notReady("is stopping"));
+    }
     return CompletableFuture.supplyAsync(
         () -> {
           try {
