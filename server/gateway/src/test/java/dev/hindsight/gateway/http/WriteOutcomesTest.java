@@ -56,7 +56,7 @@ class WriteOutcomesTest {
     "POST /keys HTTP/1.1, application/octet-stream, 400",
     "POST /?query=x HTTP/1.1, application/x-www-form-urlencoded, 200",
     "GET /?query=x HTTP/1.1, application/sparql-query, 200",
-    "DELETE / HTTP/1.1, text/turtle, 200"
+    "DELETE / HTTP/1.1, text/turtle, 400"
   })
   void aPostedTextWithNoLengthIsNotReadAsEmpty(String line, String type, int status)
       throws IOException {
