@@ -18,8 +18,10 @@ import dev.hindsight.ledger.state.LedgerState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,6 +46,9 @@ final class Branch implements KeptLog.Observer {
 
   /** By the name of the write. */
   final Map<String, Written> writes = new HashMap<>();
+
+  /** The ids whose commit it has refused or aborted. */
+  final Set<WriteId> refused = new HashSet<>();
 
   /** By live store, the entry that added it. */
   final Map<String, Position> births = new HashMap<>();
@@ -77,6 +82,9 @@ final class Branch implements KeptLog.Observer {
           births.put(added.name(), entry.position());
       case Command.Amend(_, LayoutChange.DropStore dropped) when changed ->
           births.remove(dropped.name());
+      case Command.Commit commit when outcome instanceof Outcome.Refused ->
+          refused.add(commit.record().id());
+      case Command.Abort(WriteId id) when outcome instanceof Outcome.Refused -> refused.add(id);
       default -> {}
     }
     chronicle.executed(this, entry, command, before, after);

@@ -256,11 +256,28 @@ final class Clients {
     for (Request request : requests) {
       if (request.isRefused()
           && chronicle.branches.values().stream()
-              .anyMatch(branch -> branch.writes.containsKey(request.name()))) {
+              .anyMatch(
+                  branch ->
+                      branch.writes.containsKey(request.name())
+                          && !isRefusalLeftBehind(branch.writes.get(request.name())))) {
         chronicle.failed(
             request.name() + " was applied, and answered with " + request.failure().getMessage());
       }
     }
+  }
+
+  /**
+   * A refusal is an entry too. A forced start on an old log's tail leaves that branch, and runs the
+   * write.
+   */
+  private boolean isRefusalLeftBehind(Written written) {
+    return costs.mayLeaveWritesBehind()
+        && chronicle.branches.values().stream()
+            .anyMatch(
+                other ->
+                    other.refused.contains(written.id())
+                        && other.outline().ancestry().name() != written.history()
+                        && !other.outline().lineage().contains(written.position()));
   }
 
   /** A store that the last history does not have cannot be fenced, but its log must stay. */

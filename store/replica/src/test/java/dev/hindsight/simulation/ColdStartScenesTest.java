@@ -149,6 +149,20 @@ class ColdStartScenesTest extends Scene {
     assertEquals(List.of(), cluster.clients.issued);
   }
 
+  @Test
+  void twoLedgersThatRestartEachOtherKeepOneHistory() {
+    begin("a b c");
+    cluster.replaceMembers(cluster.emptyLedger(), List.of(GATEWAY));
+    for (int second = 0; second < 60; second++) {
+      send(GATEWAY, "AB");
+      send(OPERATOR, "BC");
+      simulator.run(1_000);
+    }
+
+    assertTrue(cluster.chronicle.branches.size() > 5);
+    assertTrue(cluster.clients.requests.stream().filter(Request::isAcknowledged).count() > 20);
+  }
+
   /** Gives the disks of a ledger whose last entries no keeper has. */
   private Map<String, SimulatedRaft.Disk> commitALongTail() {
     starve("abc");

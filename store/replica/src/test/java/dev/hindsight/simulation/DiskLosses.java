@@ -29,6 +29,12 @@ final class DiskLosses {
 
   private boolean replaced;
 
+  /**
+   * Whether some nodes ask the old members, who could name their era to one that has lost its
+   * promise.
+   */
+  private boolean nodesAreSplit;
+
   DiskLosses(SimulatedCluster cluster) {
     this.cluster = cluster;
     simulator = cluster.simulator;
@@ -59,6 +65,9 @@ final class DiskLosses {
   }
 
   void loseNode() {
+    if (nodesAreSplit) {
+      return;
+    }
     cluster.chronicle.branches.values().forEach(branch -> admits(branch.layout()));
     failed.removeIf(this::hasCaughtUp);
     String node = simulator.pick(cluster.plan.nodes());
@@ -118,10 +127,16 @@ final class DiskLosses {
       replaced = true;
       simulator.note("replace the members, while the old ones run on");
       cluster.chronicle.count("two ledgers");
+      List<String> unaware =
+          cluster.machines().stream()
+              .filter(name -> !cluster.members.contains(name) && simulator.random.nextBoolean())
+              .toList();
+      nodesAreSplit = simulator.random.nextBoolean();
       cluster.replaceMembers(
           anyBackup(),
-          List.of(
-              simulator.pick(List.of(SimulatedCluster.GATEWAY, SimulatedCluster.STAGING_GATEWAY))));
+          unaware.stream()
+              .filter(name -> nodesAreSplit || !cluster.nodes.containsKey(name))
+              .toList());
     }
   }
 }

@@ -1,60 +1,98 @@
 package dev.hindsight.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.List;
-import java.util.Set;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordedFrame;
-import jdk.jfr.consumer.RecordingStream;
-import org.junit.jupiter.api.extension.AfterAllCallback;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
 /**
- * Fails a class of tests if anything but an expected failure was thrown in simulated time. A future
- * that nobody looks at would hide it, so the flight recorder is asked.
+ * Fails at its end if anything but an expected failure was thrown in simulated time, on its thread.
+ * A future that nobody looks at would hide that, so the flight recorder is asked.
  */
-public final class NoSurprises implements BeforeAllCallback, AfterAllCallback {
-  private static final String THROW = "jdk.JavaExceptionThrow";
-  private static final Pattern EXPECTED =
-      Pattern.compile("dev\\.hindsight\\..*|" + CompletionException.class.getName());
+final class NoSurprises implements AutoCloseable {
+  private static final String OWN_CODE = "dev.hindsight.";
+
+  private static final String DAMAGED_NOTES = "notes is not an intact";
 
   /** Loading and linking classes throws and catches some. */
   private static final Pattern LINKING =
       Pattern.compile(
           "<clinit>|ClassLoader|java\\.lang\\.invoke|java\\.lang\\.reflect\\.Proxy|slf4j");
 
-  private final Set<String> surprises = new ConcurrentSkipListSet<>();
-  private RecordingStream recording;
-
-  @Override
-  public void beforeAll(ExtensionContext context) {
-    recording = new RecordingStream();
-    recording.enable(THROW).withStackTrace().with("throttle", "off");
-    recording.setOrdered(false);
-    recording.onEvent(THROW, this::weigh);
-    recording.startAsync();
+  /** Watches a whole class of tests. */
+  static final class InClass implements BeforeAllCallback {
+    @Override
+    public void beforeAll(ExtensionContext context) {
+      context
+          .getStore(ExtensionContext.Namespace.GLOBAL)
+          .put(InClass.class, new NoSurprises(context.getDisplayName()));
+    }
   }
 
-  private void weigh(RecordedEvent event) {
+  private final Recording recording = new Recording();
+  private final long thread = Thread.currentThread().threadId();
+  private final String name;
+
+  NoSurprises(String name) {
+    this.name = name;
+    recording.enable("jdk.JavaExceptionThrow").withStackTrace().with("throttle", "off");
+    recording.start();
+  }
+
+  @Override
+  public void close() throws IOException {
+    Path dump = Files.createTempFile("throws", ".jfr");
+    try (recording) {
+      recording.stop();
+      recording.dump(dump);
+      assertTrue(check(dump) > 0, "not even a refusal was recorded");
+    } finally {
+      Files.delete(dump);
+    }
+  }
+
+  /** Gives how many there were. */
+  private int check(Path dump) throws IOException {
+    int count = 0;
+    try (RecordingFile events = new RecordingFile(dump)) {
+      while (events.hasMoreEvents()) {
+        RecordedEvent event = events.readEvent();
+        if (event.hasField("thrownClass") && event.getThread().getJavaThreadId() == thread) {
+          check(event);
+          count++;
+        }
+      }
+    }
+    return count;
+  }
+
+  private void check(RecordedEvent event) {
     String type = event.getClass("thrownClass").getName();
-    if (EXPECTED.matcher(type).matches() || event.getStackTrace() == null) {
+    if (type.startsWith(OWN_CODE)
+        || type.equals(CompletionException.class.getName())
+        || String.valueOf(event.getString("message")).contains(DAMAGED_NOTES)) {
       return;
     }
     String frames =
         event.getStackTrace().getFrames().stream()
             .map(NoSurprises::describe)
             .collect(Collectors.joining());
-    if ((frames.contains(Simulator.class.getName())
-            || (event.getStackTrace().isTruncated() && frames.contains("dev.hindsight")))
-        && !LINKING.matcher(frames.split("dev\\.hindsight", 2)[0]).find()) {
-      surprises.add(type + ": " + event.getString("message") + frames);
-    }
+    boolean simulated =
+        frames.contains(Simulator.class.getName()) || event.getStackTrace().isTruncated();
+    assertFalse(
+        simulated && !LINKING.matcher(frames.split(OWN_CODE, 2)[0]).find(),
+        () -> "in %s: %s: %s%s".formatted(name, type, event.getString("message"), frames));
   }
 
   private static String describe(RecordedFrame frame) {
@@ -63,12 +101,5 @@ public final class NoSurprises implements BeforeAllCallback, AfterAllCallback {
             frame.getMethod().getType().getName(),
             frame.getMethod().getName(),
             frame.getLineNumber());
-  }
-
-  @Override
-  public void afterAll(ExtensionContext context) {
-    recording.stop();
-    recording.close();
-    assertEquals(List.of(), surprises.stream().limit(3).toList());
   }
 }

@@ -3,14 +3,13 @@ package dev.hindsight.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 
 /** {@code -Dseeds=N} runs more {@link Storm}s, and {@code -Dseed=N} others. */
-@ExtendWith(NoSurprises.class)
 class RandomFaultsTest {
   private static final int USUAL_SEEDS = 40;
   private static final List<String> EVENTS =
@@ -39,17 +38,19 @@ class RandomFaultsTest {
           "AddMirror");
 
   @Test
-  void noOrderOfFaultsBreaksAPromise() {
+  void noOrderOfFaultsBreaksAPromise() throws IOException {
     long first = Long.getLong("seed", 0);
     int seeds = Integer.getInteger("seeds", USUAL_SEEDS);
     Map<String, Integer> counts = new TreeMap<>();
     for (long seed = first; seed < first + seeds; seed++) {
       Storm storm = new Storm(seed);
       String name = "seed " + seed;
-      assertEquals(
-          List.of(),
-          storm.run(),
-          () -> String.join("\n", storm.cluster.simulator.story()) + "\n" + name);
+      try (NoSurprises _ = new NoSurprises(name)) {
+        assertEquals(
+            List.of(),
+            storm.run(),
+            () -> String.join("\n", storm.cluster.simulator.story()) + "\n" + name);
+      }
       storm.cluster.chronicle.counts.forEach(
           (event, count) -> counts.merge(event, count, Integer::sum));
     }

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
  * The steps of which tests play one order of events. A string of letters names machines, or stores
  * if they are capitals. After each test all faults end, and every promise must have held.
  */
-@ExtendWith(NoSurprises.class)
+@ExtendWith(NoSurprises.InClass.class)
 abstract class Scene {
   static final String GATEWAY = SimulatedCluster.GATEWAY;
   static final String STAGING = SimulatedCluster.STAGING_GATEWAY;
