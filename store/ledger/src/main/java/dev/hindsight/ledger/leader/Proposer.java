@@ -82,20 +82,24 @@ final class Proposer {
     return nextEntry;
   }
 
+  /** A mark does not wait for the tick: it is not sent to keepers by itself, so it costs little. */
   void advance(View view, long settled, int keepers) {
-    if (!lastEntry.isDone()
-        || (queue.isEmpty() && nextEntry == null && settled < view.firstDue())) {
+    if (!lastEntry.isDone()) {
       return;
     }
-    long waitMicros = Math.max(dueMicros, setup.home().nowMicros()) - setup.home().nowMicros();
-    if (waitMicros <= 0) {
-      commit(view.layout(), settled, keepers);
-    } else if (!timing) {
+    long nowMicros = setup.home().nowMicros();
+    if (!queue.isEmpty() && nowMicros >= dueMicros) {
+      List<Waiting> batch = nextBatch();
+      dueMicros = nowMicros + (queue.isEmpty() ? Tick.micros(batch.size(), keepers) : 0);
+      commit(batch, view.layout(), settled);
+    } else if (nextEntry != null || settled >= view.firstDue()) {
+      commit(List.of(), view.layout(), settled);
+    } else if (!queue.isEmpty() && !timing) {
       timing = true;
       setup
           .home()
           .after(
-              waitMicros,
+              dueMicros - nowMicros,
               () -> {
                 timing = false;
                 onDue.run();
@@ -103,18 +107,29 @@ final class Proposer {
     }
   }
 
-  private void commit(Layout layout, long settled, int keepers) {
+  /**
+   * What follows a change of keepers must be held by the new ones, so it goes in the next entry.
+   */
+  private List<Waiting> nextBatch() {
     List<Waiting> batch = new ArrayList<>();
+    long bytes = 0;
+    do {
+      batch.add(queue.remove());
+      bytes += batch.getLast().bytes.length;
+    } while (!queue.isEmpty()
+        && bytes < Limits.BATCH_BYTES
+        && !batch.getLast().command.reconfigures());
+    return batch;
+  }
+
+  private void commit(List<Waiting> batch, Layout layout, long settled) {
     Encoder commands = new Encoder();
     long stores = 0;
     boolean reconfigures = false;
-    // What follows a change of keepers must be held by the new ones, so it goes in the next entry.
-    while (!queue.isEmpty() && commands.size() < Limits.BATCH_BYTES && !reconfigures) {
-      Waiting next = queue.remove();
-      batch.add(next);
+    for (Waiting next : batch) {
       commands.raw(next.bytes, 0, next.bytes.length);
       stores |= next.command.stores(layout);
-      reconfigures = next.command.reconfigures();
+      reconfigures |= next.command.reconfigures();
     }
     lastId = setup.random().nextLong();
     lastEntry = nextEntry == null ? new CompletableFuture<>() : nextEntry;
@@ -122,8 +137,7 @@ final class Proposer {
     if (!batch.isEmpty()) {
       unexecuted.put(lastId, batch);
     }
-    dueMicros =
-        setup.home().nowMicros() + (queue.isEmpty() ? Tick.micros(batch.size(), keepers) : 0);
+
     setup
         .atHome(
             raft.apply(

@@ -6,10 +6,10 @@ package dev.hindsight.ledger.leader;
  * next one waits. A lone writer never waits, and no query ever does.
  */
 final class Tick {
-  private static final long MICROS_PER_COMMAND = 1_500;
-  private static final long NARROWEST_CAP_MICROS = 8_000;
-  private static final long WIDEST_CAP_MICROS = 20_000;
-  private static final long CAP_MICROS_PER_KEEPER = 250;
+  private static final long MICROS_PER_COMMAND = 3_000;
+  private static final long NARROWEST_CAP_MICROS = 16_000;
+  private static final long WIDEST_CAP_MICROS = 40_000;
+  private static final long CAP_MICROS_PER_KEEPER = 500;
 
   private Tick() {}
 
