@@ -581,6 +581,30 @@ class ForcedStartScenesTest extends Scene {
   }
 
   @Test
+  void aWriteWhoseRefusalWasLeftBehindIsNotSentAgain() {
+    begin("a b c");
+    starve("abc");
+    Request request =
+        cluster.clients.write(
+            STAGING, cluster.layout().shardsOf(1), write -> write.withIdempotencyKey(""));
+    simulator.run(200);
+    Map<String, SimulatedRaft.Disk> withTail = cluster.copyOfLedger();
+    cluster.host(STAGING).pause(3_000);
+    cluster.putBack(cluster.emptyLedger());
+    starve("b");
+    start("b");
+    await(() -> !cluster.chronicle.newest().refused.isEmpty());
+    cluster.host(STAGING).pause(3_000);
+    simulator.run(200);
+    kill("ac");
+    cluster.putBack(withTail);
+    waive("AC");
+
+    assertTrue(isExecuted(request));
+    assertFalse(answered(request).isRefused());
+  }
+
+  @Test
   void aMirrorGivesUpACommitWhoseVersionTheForcedStartGaveToAnother() {
     begin("a b c");
     amend(new LayoutChange.AddMirror("B", "A"));

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** {@code -Dseeds=N} runs more {@link Storm}s, and {@code -Dseed=N} others. */
@@ -37,22 +38,29 @@ class RandomFaultsTest {
           "DropStore",
           "AddMirror");
 
+  /** Gives how often each kind of thing happened. */
+  private static Map<String, Integer> weather(long seed) {
+    Storm storm = new Storm(seed);
+    assertEquals(
+        List.of(),
+        storm.run(),
+        () -> String.join("\n", storm.cluster.simulator.story()) + "\nseed " + seed);
+    return storm.cluster.chronicle.counts;
+  }
+
   @Test
   void noOrderOfFaultsBreaksAPromise() throws IOException {
     long first = Long.getLong("seed", 0);
     int seeds = Integer.getInteger("seeds", USUAL_SEEDS);
     Map<String, Integer> counts = new TreeMap<>();
-    for (long seed = first; seed < first + seeds; seed++) {
-      Storm storm = new Storm(seed);
-      String name = "seed " + seed;
-      try (NoSurprises _ = new NoSurprises(name)) {
-        assertEquals(
-            List.of(),
-            storm.run(),
-            () -> String.join("\n", storm.cluster.simulator.story()) + "\n" + name);
+    for (long from = first; from < first + seeds; from += USUAL_SEEDS) {
+      try (NoSurprises _ = new NoSurprises("the seeds from " + from)) {
+        LongStream.range(from, Math.min(from + USUAL_SEEDS, first + seeds))
+            .forEach(
+                seed ->
+                    weather(seed)
+                        .forEach((event, count) -> counts.merge(event, count, Integer::sum)));
       }
-      storm.cluster.chronicle.counts.forEach(
-          (event, count) -> counts.merge(event, count, Integer::sum));
     }
     for (String event : EVENTS) {
       assertTrue(

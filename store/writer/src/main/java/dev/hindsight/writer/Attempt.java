@@ -4,6 +4,7 @@ import static dev.hindsight.writer.Committer.ANSWER_MILLIS;
 import static dev.hindsight.writer.Committer.notApplied;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
@@ -67,6 +68,11 @@ final class Attempt {
   private long lastOfferMillis;
   private boolean admitted;
   private int rounds;
+
+  /**
+   * The history that has ruled out an earlier round. A forced start may leave that ruling behind.
+   */
+  private @Nullable History refusedIn;
 
   /** Whether it names a store that it has no shard of, as when it gives a graph a home. */
   private boolean namesUnwrittenStore;
@@ -142,6 +148,12 @@ final class Attempt {
   private void begin(Catalog catalog, boolean fresh) {
     if (isCancelled()) {
       endCancelled();
+      return;
+    }
+    if (refusedIn != null
+        && refusedIn.name() != catalog.history().name()
+        && write.idempotencyKey().isEmpty()) {
+      unknown("the ledger was forced to start again meanwhile");
       return;
     }
     WriteId id = shared.newId(catalog);
@@ -308,6 +320,9 @@ final class Attempt {
       }
       case Outcome.Refused(Outcome.Reason reason, String message) -> {
         round.discard();
+        if (reason != Outcome.Reason.EXPIRED) {
+          refusedIn = round.catalog.history();
+        }
         switch (reason) {
           case READ_CHANGED -> giveUp(new ReadsChanged(message));
           case INVALID -> giveUp(new HindsightException(ErrorCode.BAD_REQUEST, message));

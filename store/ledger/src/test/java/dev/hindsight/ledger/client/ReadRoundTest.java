@@ -3,14 +3,17 @@ package dev.hindsight.ledger.client;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.History;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.protocol.Feed;
+import dev.hindsight.ledger.protocol.Introduction;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.News;
@@ -105,6 +108,20 @@ class ReadRoundTest {
     assertEquals(9, readWithout("l0"));
     assertEquals(10, readWithout("l2"));
     assertEquals(10, readWithout("l0"));
+  }
+
+  @Test
+  void aLaterEraIsFollowedOnlyIfItLeadsThroughWhatTheReaderHasSeen() {
+    History first = History.NONE.then(Ancestry.FIRST, new History.Era(1, 0, 0, 1));
+    CatalogCopy copy = new CatalogCopy();
+    copy.jumpTo(Catalog.of(Writes.LAYOUT).with(first).skippedTo(10, Map.of()));
+
+    for (long after : List.of(9L, 10L)) {
+      History next = first.then(Ancestry.FIRST, new History.Era(2, after, after + 1, 1));
+      Encoder reply = new Encoder();
+      Introduction.write(Catalog.of(Writes.LAYOUT).with(next).skippedTo(20, Map.of()), 1, reply);
+      assertEquals(after == 10, copy.accepts(new Decoder(reply.toBytes())));
+    }
   }
 
   @Test
