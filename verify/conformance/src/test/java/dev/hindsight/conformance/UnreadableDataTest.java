@@ -31,7 +31,8 @@ class UnreadableDataTest {
 
       // The ledger's log went with the data, so the store is heard only on the operator's word.
       Path dir = cluster.local().folder();
-      Shell.failsWith("store a to be heard", "cluster", "ledger-rebuild", "--wait=2s", "--dir", dir);
+      Shell.failsWith(
+          "store a to be heard", "cluster", "ledger-rebuild", "--wait=2s", "--dir", dir);
       assertEquals(503, gateway.send("GET", "/ready", new byte[0]).status());
       cluster.command("ledger-rebuild", "--without", node);
 

@@ -1,19 +1,21 @@
 package dev.hindsight.gateway.call;
 
-import java.util.Map;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
-import java.util.List;
 import dev.hindsight.catalog.Outages;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 
 class PastCatalogsTest {
   @Test
   void aStoreThatIsFencedNowIsSoAtEarlierVersions() {
-    Catalog before = Catalog.of(Layout.EMPTY.with(new LayoutChange.AddStore("a", List.of(List.of("node"))))).skippedTo(2, Map.of(0, 2L));
+    Catalog before =
+        Catalog.of(Layout.EMPTY.with(new LayoutChange.AddStore("a", List.of(List.of("node")))))
+            .skippedTo(2, Map.of(0, 2L));
     Catalog now = before.apply(new LayoutChange.SplitShard(0)).with(new Outages(0, 1));
     PastCatalogs past = new PastCatalogs();
     past.jumped(before);
