@@ -62,7 +62,8 @@ final class Branch implements KeptLog.Observer {
   }
 
   private void readImage(Shard shard) {
-    imageCommits.merge(layout().store(shard.store()).name(), lastCommit(shard.id()), Math::max);
+    long last = shard.isDropped() && !shard.isSalvaged() ? catalog().lastCommit(shard.id()) : lastCommit(shard.id());
+imageCommits.merge(layout().store(shard.store()).name(), last, Math::max);
     for (long after = commits(shard.id(), 0).truncatedThrough();
         isOwn(shard) && after < lastCommit(shard.id()); ) {
       // An answer may end its batches before its links.
@@ -200,14 +201,18 @@ final class Branch implements KeptLog.Observer {
     return ends;
   }
 
-  /** Describes the store's writes after a version: all, or those that went to other stores too. */
+  boolean hasEachWriteAfter(long version) {
+return imageCommits.getOrDefault(store, 0L) <= version;
+}
+
+/** Describes the store's writes after a version: all, or those that went to other stores too. */
   List<String> writesAfter(long version, boolean onlyToSeveral) {
     List<String> found = new ArrayList<>();
     List<String> written =
         imageCommits.keySet().stream()
             .filter(name -> imageCommits.getOrDefault(name, 0L) > version)
             .toList();
-    if (written.contains(store) && (written.size() > 1 || !onlyToSeveral)) {
+    if (!hasEachWriteAfter(version) && (written.size() > 1 || !onlyToSeveral)) {
       found.add(
           "%s of versions %d to %d, which the log no longer has one by one; they went to %s"
               .formatted(

@@ -1,5 +1,8 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.ledger.client.LedgerAdmin;
+import dev.hindsight.ledger.protocol.MemberStatus;
+
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
@@ -62,22 +65,38 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
 
   private static Branch readPresent(
       Network network, List<String> members, String name, Catalog seen) {
-    for (String member : members) {
-      Branch log = new Branch(name);
-      boolean fetched =
-          LogPage.fetch(
-                  network,
-                  LogOwner.member(member),
-                  new LogPage.Request(LogPage.COMMITTED, 0, 0),
-                  records -> CompletableFuture.runAsync(() -> records.forEach(log::add)))
-              .handle((_, failure) -> failure == null)
-              .join();
-      if (fetched && log.finish() && log.includes(seen.version())) {
+    for (MemberStatus member : new LedgerAdmin(network, members).statuses()) {
+      Branch log = read(network, LogOwner.member(member.name()), member.index(), name);
+      if (log != null && log.includes(seen.version())) {
         return log;
       }
     }
-    throw new HindsightException(
+throw new HindsightException(
         ErrorCode.LEDGER_UNREACHABLE, "no member of the ledger gives its log");
+  }
+
+  private static @Nullable Branch read(Network network, LogOwner owner, long leastIndex, String name) {
+    Branch log = new Branch(name);
+    boolean fetched = LogPage.fetch(network, owner, new LogPage.Request(LogPage.COMMITTED, 0, leastIndex), records -> CompletableFuture.runAsync(() -> records.forEach(log::add)))
+        .handle((_, failure) -> failure == null).join();
+    return fetched && log.finish() ? log : null;
+  }
+
+  /**
+   * Describes its writes in the present history after a version. A member gives only an image, so
+   * keepers are asked for the entries. It blocks.
+   */
+  List<String> writesAfter(long version, Network network) {
+    List<String> summary = present.writesAfter(version, false);
+    for (String keeper : summary.isEmpty() ? List.<String>of() : keepersIn(present)) {
+      Branch log = read(network, LogOwner.keeper(keeper), 0, name);
+      if (log != null && log.hasEachWriteAfter(version)
+          && present.shards().stream().allMatch(shard -> present.lastCommit(shard.id()) <= log.partsFrom(present))) {
+        List<String> each = log.writesAfter(version, false);
+return each.isEmpty() ? summary : each;
+      }
+    }
+    return summary;
   }
 
   @Nullable Store store() {
@@ -177,11 +196,11 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
    * Whether its shards could serve the present history as they are. Commits that were left behind
    * can be taken out of a folder only while they are in its log alone.
    */
-  boolean canGoOn() {
-    return unfinished() == null && present.shards().stream().allMatch(this::canGoOn);
+  boolean canGoOn(long lastShared) {
+    return unfinished() == null && present.shards().stream().allMatch(shard -> canGoOn(shard, lastShared));
   }
 
-  private boolean canGoOn(Shard shard) {
+  private boolean canGoOn(Shard shard, long lastShared) {
     long forgotten = present.commits(shard.id(), 0).truncatedThrough();
     return present.lastCommit(shard.id()) == 0
         || copies().stream()
@@ -190,7 +209,7 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
                     copy.isOf(present.layout(), shard.id())
                         && !copy.setAside()
                         && shard.nodes().contains(copy.files().node())
-                        && present.includes(copy.flushedVersion())
+                        && copy.agreesWith(present, copy.flushedVersion(), lastShared)
                         && copy.lastCommit()
                             >= Math.max(forgotten, present.commits(shard.id(), 0).held()));
   }

@@ -156,12 +156,9 @@ public final class Salvage {
                 renamed.add(graph + " becomes " + given);
               }
             });
-    List<String> undone =
-        Stream.concat(branches.stream(), Stream.of(present))
-            .flatMap(other -> other.writesAfter(own.partsFrom(other), false).stream())
-            .distinct()
-            .toList();
-    // Within one history no version is skipped, so a folder cannot tell which commits were lost.
+    List<String> undone = new ArrayList<>(fenced.writesAfter(own.partsFrom(present), network));
+lost.forEach(other -> undone.addAll(other.writesAfter(own.partsFrom(other), false)));
+// Within one history no version is skipped, so a folder cannot tell which commits were lost.
     boolean forked =
         lost.stream()
             .allMatch(
@@ -172,7 +169,7 @@ public final class Salvage {
         own.writesAfter(own.partsFrom(present), true),
         undone,
         List.copyOf(renamed),
-        forked && fenced.canGoOn());
+        forked && fenced.canGoOn(own.partsFrom(present)));
   }
 
   private List<String> doubtsAbout(Branch own) {
@@ -213,7 +210,7 @@ public final class Salvage {
     exportedShards = own.shards();
     for (Shard shard : exportedShards) {
       ShardReplay.Result result =
-          new ShardReplay(network, own, shard, fenced.copies(), own == fenced.present(), scratch)
+          new ShardReplay(network, own, shard, fenced, scratch)
               .exportTo(folder);
       result.segment().ifPresent(file -> segments.add(String.valueOf(file.getFileName())));
       String which = name + "/" + exportedShards.indexOf(shard);

@@ -55,6 +55,8 @@ final class ShardReplay {
   /** Whether a folder's commits count even if the branch lacks them, since their log is gone. */
   private final boolean trustsFolders;
 
+private final long lastShared;
+
   private final Map<Long, Link> links = new HashMap<>();
   private final Map<WriteId, WritePart> batches = new HashMap<>();
 
@@ -62,19 +64,19 @@ final class ShardReplay {
       Network network,
       Branch branch,
       Shard shard,
-      List<ShardCopy> found,
-      boolean trustsFolders,
+      FencedStore found,
       Path scratch) {
     this.network = network;
     this.branch = branch;
     this.shard = shard;
-    this.trustsFolders = trustsFolders;
+    trustsFolders = branch == found.present();
+lastShared = branch.partsFrom(found.present());
     this.scratch = scratch;
     for (int id = shard.id(); id != Shard.NO_PARENT; id = ancestors.getLast().parent()) {
       ancestors.add(branch.layout().shard(id));
     }
     copies =
-        found.stream()
+        found.copies().stream()
             .filter(copy -> !(trustsFolders && copy.setAside()))
             .filter(
                 copy -> ancestors.stream().anyMatch(each -> copy.isOf(branch.layout(), each.id())))
@@ -124,7 +126,7 @@ final class ShardReplay {
   }
 
   private boolean counts(ShardCopy copy, long commit) {
-    return trustsFolders || (branch.includes(commit) && commit <= branch.lastCommit(copy.shard()));
+    return trustsFolders || (copy.agreesWith(branch, commit, lastShared) && commit <= branch.lastCommit(copy.shard()));
   }
 
   private void learn(Link link, @Nullable WritePart batch) {

@@ -1,0 +1,194 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.catalog.Catalog;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import java.io.IOException;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.ledger.client.LedgerAdmin;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.raft.LedgerServer;
+import java.util.List;
+import dev.hindsight.wire.LocalNetworks;
+import java.util.Map;
+import dev.hindsight.wire.NettyNetwork;
+import dev.hindsight.wire.Network;
+import java.nio.file.Path;
+import dev.hindsight.core.Quad;
+import dev.hindsight.ledger.client.RemoteLedger;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.wire.Service;
+import java.util.Set;
+import dev.hindsight.ledger.protocol.StartOrder;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import dev.hindsight.writer.Write;
+import dev.hindsight.writer.Writer;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import static dev.hindsight.replica.LocalCluster.await;
+
+/** A real ledger of one member, real keepers and replicas, and a writer, in one process. */
+final class KeptCluster implements AutoCloseable {
+  static final String LEDGER = "ledger";
+  private static final List<String> MEMBERS = List.of(LEDGER);
+
+  final LocalNetworks networks = new LocalNetworks();
+  final LedgerClient ledger;
+  final Writer writer;
+
+  /** These nodes keep the log, and their shards hear of no commit. */
+  final Set<String> deaf = ConcurrentHashMap.newKeySet();
+
+  private final Network client = networks.start("client");
+  private final Map<String, ReplicaServer> replicas = new TreeMap<>();
+  private final Path folder;
+  private final Layout first;
+  private final List<String> nodes;
+  private LedgerServer member;
+
+  KeptCluster(Path folder, Layout first) {
+    this.folder = folder;
+    this.first = first;
+    nodes = first.shards().stream().flatMap(shard -> shard.nodes().stream()).distinct().toList();
+    start(LEDGER);
+    nodes.forEach(this::start);
+    ledger = RemoteLedger.connect(client, MEMBERS);
+    writer = new Writer(client, ledger, _ -> true, folder.resolve("client"));
+    awaitReady();
+  }
+
+  void start(String... names) {
+    for (String name : names) {
+      NettyNetwork network = networks.start(name);
+      if (name.equals(LEDGER)) {
+        member = LedgerServer.start(folder.resolve(name), network, network.loops().next(), MEMBERS, nodes, first, _ -> {});
+      } else {
+        Network ears = new Ears(network);
+        replicas.put(name, ReplicaServer.start(folder.resolve(name), ears, RemoteLedger.connect(ears, MEMBERS), MEMBERS));
+      }
+    }
+  }
+
+  /** Loses deliveries and questions about commits while its node is deaf. */
+  private final class Ears implements Network {
+    private final Network network;
+
+    Ears(Network network) {
+      this.network = network;
+    }
+
+    private boolean loses(byte[] request, LedgerRequest kind) {
+      return deaf.contains(self()) && LedgerRequest.of(new Decoder(request)) == kind;
+    }
+
+    private static CompletableFuture<byte[]> lost() {
+      return CompletableFuture.failedFuture(new HindsightException(ErrorCode.NOT_READY, "deaf"));
+    }
+
+    @Override
+    public String self() {
+      return network.self();
+    }
+
+    @Override
+    public CompletableFuture<byte[]> call(String node, Service service, byte[] request, long timeoutMillis) {
+      return service == Service.LEDGER && loses(request, LedgerRequest.COMMITS) ? lost() : network.call(node, service, request, timeoutMillis);
+    }
+
+    @Override
+    public void serve(Service service, Handler handler) {
+      network.serve(service, request -> service == Service.KEEPER && loses(request, LedgerRequest.DELIVER) ? lost() : handler.handle(request));
+    }
+  }
+
+  void stop(String... names) {
+    for (String name : names) {
+      if (name.equals(LEDGER)) {
+        member.close();
+        member = null;
+      } else {
+        replicas.remove(name).close();
+      }
+      networks.stop(name);
+    }
+  }
+
+  void wipe(String... names) throws IOException {
+    for (String name : names) {
+      Folders.delete(folder.resolve(name));
+    }
+  }
+
+  ReplicaServer server(String node) {
+    return replicas.get(node);
+  }
+
+  void awaitReady() {
+    replicas.forEach((node, server) -> {
+      long shards = catalog().layout().shardsOn(node).stream().filter(shard -> !shard.retired()).count();
+      await(() -> server.ready() && server.status().size() >= shards);
+    });
+  }
+
+  /** Forces a start, as soon as the ledger takes the order. */
+  void force(List<String> waived, List<String> without) {
+    await(() -> {
+      try {
+        return new LedgerAdmin(client, MEMBERS).force(new StartOrder(waived, without, StartOrder.ANY_HISTORY, List.of()));
+      } catch (HindsightException early) {
+        assertEquals(503, early.code().httpStatus(), early.getMessage());
+        return false;
+      }
+    });
+    await(() -> catalog().history().name() != 0);
+  }
+
+  Catalog catalog() {
+    await(() -> ledger.snapshot().handle((_, failure) -> failure == null).join());
+    return ledger.latest();
+  }
+
+  long write(Write write) {
+    return Fiber.await(writer.write(write));
+  }
+
+  void amend(LayoutChange change) {
+    await(() -> ledger.amend(change).handle((_, failure) -> failure == null).join());
+  }
+
+  Set<Quad> content(String... names) {
+    Catalog catalog = catalog();
+    return Stream.of(names).flatMap(node -> LocalCluster.content(server(node), node, catalog).stream()).collect(Collectors.toSet());
+  }
+
+  Salvage salvage(String store) {
+    return salvage(store, ledger);
+  }
+
+  Salvage salvage(String store, LedgerClient through) {
+    return new Salvage(client, through, MEMBERS, nodes, store, folder.resolve("salvage").resolve(store));
+  }
+
+  byte[] ask(String node, ReplicaRequest request) {
+    return Fiber.await(client.call(node, Service.REPLICA, request.encode(0), 60_000));
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+    replicas.values().forEach(ReplicaServer::close);
+    if (member != null) {
+      member.close();
+    }
+    networks.close();
+  }
+}

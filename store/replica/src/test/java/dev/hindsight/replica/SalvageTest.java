@@ -1,0 +1,298 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.ledger.Command;
+import java.util.concurrent.CompletableFuture;
+import java.nio.file.Files;
+import java.util.HashSet;
+import dev.hindsight.core.HindsightException;
+import java.io.IOException;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.ledger.LedgerClient;
+import java.util.List;
+import java.util.Map;
+import dev.hindsight.ledger.Outcome;
+import java.nio.file.Path;
+import dev.hindsight.core.Quad;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.SegmentFile;
+import java.util.Set;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.Strays;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import dev.hindsight.core.Term;
+import org.junit.jupiter.api.Test;
+import java.util.TreeMap;
+import dev.hindsight.writer.Write;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import static dev.hindsight.replica.KeptCluster.LEDGER;
+import static dev.hindsight.replica.LocalCluster.LEFT;
+import static dev.hindsight.replica.LocalCluster.PREDICATE;
+import static dev.hindsight.replica.LocalCluster.RIGHT;
+import static dev.hindsight.replica.LocalCluster.await;
+import static dev.hindsight.replica.LocalCluster.insert;
+import static dev.hindsight.replica.LocalCluster.quads;
+import java.lang.reflect.Proxy;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Store right takes writes while store left is down, and a start is then forced from left alone. */
+class SalvageTest {
+  private static final Term GRAPH = Term.iri("http://example.org/graph");
+  private static final Term EXTRA = Term.iri("urn:store:extra");
+  private static final int LOAD = 10_500;
+
+  @TempDir Path folder;
+  private KeptCluster cluster;
+  private final Set<Quad> written = new HashSet<>();
+
+  @BeforeEach
+  void start() {
+    cluster = new KeptCluster(folder, Layout.EMPTY
+        .with(new LayoutChange.AddStore("left", List.of(List.of("a"))))
+        .with(new LayoutChange.AddStore("right", List.of(List.of("b"), List.of("c")))));
+    add(quads(RIGHT, 0, 30));
+    cluster.write(insert(quads(LEFT, 0, 3)));
+    cluster.stop("a");
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  private long add(List<Quad> quads) {
+    written.addAll(quads);
+    return cluster.write(insert(quads).withNewGraphStore("right"));
+  }
+
+  private void forceFromLeft() throws IOException {
+    cluster.stop(LEDGER, "b", "c");
+    cluster.wipe(LEDGER);
+    cluster.deaf.clear();
+    cluster.start(LEDGER, "a");
+    cluster.force(List.of("right"), List.of());
+  }
+
+  private Salvage fence() throws IOException {
+    forceFromLeft();
+    cluster.start("b", "c");
+    return cluster.salvage("right");
+  }
+
+  private static void loadWithoutObjection(Salvage salvage) throws IOException {
+    assertTrue(salvage.isNeeded());
+    Salvage.Findings found = salvage.export();
+    assertEquals(List.of(), found.losses());
+    assertFalse(found.needsChoice(), found::toString);
+    salvage.load();
+  }
+
+  private Map<Path, Long> checksums(String path) throws IOException {
+    Map<Path, Long> sums = new TreeMap<>();
+    try (Stream<Path> all = Files.walk(folder.resolve(path))) {
+      for (Path file : all.filter(Files::isRegularFile).toList()) {
+        sums.put(folder.resolve(path).relativize(file), SegmentFile.of(0, 0, file).checksum());
+      }
+    }
+    return sums;
+  }
+
+  @Test
+  void everyWriteComesBackWithItsHomeAndTheOldFilesStayAsTheyWere() throws IOException {
+    Term blank = Term.blank("b1");
+    Term empty = Term.iri("urn:empty");
+    add(quads(GRAPH, 0, LOAD));
+    add(List.of(new Quad(blank, PREDICATE, blank, blank)));
+    cluster.write(Write.of(List.of(), quads(RIGHT, 0, 9), List.of()).withHomes(Map.of(empty, "right")));
+    quads(RIGHT, 0, 9).forEach(written::remove);
+    forceFromLeft();
+    Map<Path, Long> keeper = checksums("b/shard-1");
+    Map<Path, Long> other = checksums("c/shard-2");
+    cluster.start("b", "c");
+    await(() -> cluster.server("c").awaited().contains("cluster salvage right"));
+
+    loadWithoutObjection(cluster.salvage("right"));
+
+    assertEquals(written, cluster.content("b", "c"));
+    Stream.of(GRAPH, blank, empty).forEach(graph -> assertEquals(1, cluster.catalog().home(graph)));
+    assertFalse(cluster.salvage("right").isNeeded());
+    cluster.amend(new LayoutChange.SetAddress("any", ""));
+    await(() -> Stream.of("b/shard-1", "c/shard-2").map(folder::resolve).noneMatch(Files::exists));
+    assertEquals(keeper, checksums("b/aside/shard-1.1"));
+    assertEquals(other, checksums("c/aside/shard-2.1"));
+  }
+
+  @Test
+  void commitsThatNoReplicaAppliedComeFromTheLogAndFromStagedBatches() throws IOException {
+    cluster.deaf.addAll(List.of("b", "c"));
+    for (List<Quad> quads : List.of(quads(RIGHT, 30, 60), quads(GRAPH, 0, LOAD), quads(RIGHT, 60, 9_000))) {
+      long before = cluster.catalog().lastCommit(2);
+      written.addAll(quads);
+      cluster.writer.write(insert(quads).withNewGraphStore("right"));
+      await(() -> cluster.catalog().lastCommit(2) > before);
+    }
+
+    loadWithoutObjection(fence());
+
+    assertEquals(written, cluster.content("b", "c"));
+  }
+
+  @Test
+  void shardsAndAStoreOfTheLostBranchAloneComeBackAndTheirCommonWriteIsListed() throws IOException {
+    cluster.amend(new LayoutChange.SplitShard(2));
+    cluster.amend(new LayoutChange.AddStore("extra", List.of(List.of("c"))));
+    cluster.awaitReady();
+    add(quads(RIGHT, 30, 90));
+    long common = add(Stream.concat(quads(RIGHT, 90, 99).stream(), quads(EXTRA, 0, 9).stream()).toList());
+    fence();
+
+    for (String store : List.of("right", "extra")) {
+      Salvage salvage = cluster.salvage(store);
+      Salvage.Findings found = salvage.export();
+      assertEquals(List.of(), found.losses());
+      assertEquals(1, found.torn().size(), found::toString);
+      assertTrue(found.torn().getFirst().matches("version " + common + ",.* right and extra.*"));
+      salvage.load();
+    }
+
+    assertEquals(written, cluster.content("b", "c"));
+  }
+
+  @Test
+  void discardingLeavesTheStoreAsThePresentHistoryHasIt() throws IOException {
+    add(quads(GRAPH, 0, 30));
+    cluster.content("b", "c");
+    Salvage salvage = fence();
+
+    assertTrue(salvage.export().mayDiscard());
+    salvage.discard();
+
+    assertEquals(Set.copyOf(quads(RIGHT, 0, 30)), cluster.content("b", "c"));
+    assertTrue(Files.exists(folder.resolve("c/aside/shard-2.1")));
+  }
+
+  @Test
+  void writesThatTheDataFilesHaveAbsorbedCannotBeDiscarded() throws IOException {
+    long version = add(quads(GRAPH, 0, LOAD));
+    await(() -> new ShardFolder(folder.resolve("c/shard-2")).flushedVersion() == version);
+
+    assertFalse(fence().export().mayDiscard());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSalvageThatDiedBeforeItsLoadIsRunAgain(boolean exportIsLost) throws IOException {
+    add(quads(GRAPH, 0, 30));
+    fence();
+    LedgerClient dying = (LedgerClient) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {LedgerClient.class},
+        (_, method, arguments) -> arguments != null && arguments[0] instanceof Command.Commit commit && commit.record().empties(1)
+            ? CompletableFuture.completedFuture(Outcome.Refused.invalid("killed"))
+            : method.invoke(cluster.ledger, arguments));
+    String failure = assertThrows(HindsightException.class, () -> loadWithoutObjection(cluster.salvage("right", dying))).getMessage();
+    assertEquals("killed", failure);
+    assertTrue(cluster.catalog().outages().covers(1));
+    if (exportIsLost) {
+      cluster.wipe("salvage/right");
+    }
+
+    loadWithoutObjection(cluster.salvage("right"));
+
+    assertEquals(written, cluster.content("b", "c"));
+  }
+
+  @Test
+  void aStoreWhoseDisksAreGoneSaysSoAndComesBackEmpty() throws IOException {
+    cluster.start("a");
+    cluster.write(insert(quads(RIGHT, 0, LOAD)).emptying(2));
+    cluster.write(insert(quads(LEFT, 3, 6)));
+    cluster.stop("a");
+    forceFromLeft();
+    cluster.wipe("b", "c");
+    cluster.start("b", "c");
+    Salvage salvage = cluster.salvage("right");
+
+    Salvage.Findings found = salvage.export();
+    assertEquals(3, found.losses().size(), found::toString);
+    assertFalse(found.mayDiscard());
+    salvage.load();
+
+    cluster.write(insert(quads(RIGHT, 50, 53)));
+    assertEquals(Set.copyOf(quads(RIGHT, 50, 53)), cluster.content("b", "c"));
+  }
+
+  @Test
+  void aStoreThatLostOnlyTheLogKeepsWhatItsShardsHold() throws IOException {
+    add(quads(GRAPH, 0, 30));
+    cluster.content("b", "c");
+    forceFromLeft();
+    cluster.wipe("b/keeper");
+    cluster.start("b", "c");
+    Salvage salvage = cluster.salvage("right");
+
+    assertFalse(salvage.export().losses().isEmpty());
+    salvage.load();
+
+    assertEquals(written, cluster.content("b", "c"));
+  }
+
+  @Test
+  void writesOfThePresentHistoryThatTheExportLacksAreListed() throws IOException {
+    cluster.start("a");
+    for (String node : List.of("a", "c")) {
+      cluster.amend(new LayoutChange.AddFollower(1, node));
+      cluster.content(node);
+      cluster.amend(new LayoutChange.AddVoter(1, node));
+    }
+    cluster.write(insert(quads(LEFT, 0, 3)));
+    cluster.stop("a");
+    // Node c is put back to before it, along with the ledger.
+    List<Quad> lost = quads(GRAPH, 0, 30).stream().filter(quad -> cluster.catalog().layout().shard(1).owns(quad.subject().hash())).toList();
+    cluster.stop("c");
+    try (Stream<Path> files = Files.walk(folder.resolve("c"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, folder.resolve("old").resolve(folder.resolve("c").relativize(file)));
+      }
+    }
+    cluster.start("c");
+    cluster.awaitReady();
+    add(lost);
+    cluster.stop(LEDGER, "b", "c");
+    cluster.wipe(LEDGER, "c");
+    Files.move(folder.resolve("old"), folder.resolve("c"));
+    cluster.start(LEDGER, "a", "c");
+    cluster.force(List.of(), List.of("b"));
+    cluster.awaitReady();
+    long later = cluster.write(insert(quads(RIGHT, 40, 50)));
+    cluster.write(insert(quads(GRAPH, 40, 50)).withNewGraphStore("left"));
+    cluster.start("b");
+    Salvage salvage = cluster.salvage("right");
+
+    Salvage.Findings found = salvage.export();
+    assertEquals(List.of(), found.losses());
+    assertEquals(1, found.undone().size(), found::toString);
+    assertTrue(found.undone().getFirst().startsWith("version " + later + ","));
+    assertEquals(1, found.renamed().size());
+    assertTrue(found.mayDiscard());
+    salvage.load();
+
+    Set<Quad> expected = new HashSet<>(quads(RIGHT, 0, 30));
+    Term renamed = Strays.recovered(new Store(1, "right"), GRAPH);
+    lost.forEach(quad -> expected.add(new Quad(quad.subject(), PREDICATE, quad.object(), renamed)));
+    assertEquals(expected, cluster.content("b", "c"));
+  }
+
+  @Test
+  void aNodeGivesOutNoOtherFile() {
+    for (String path : List.of("keeper/notes", "shard-1/../keeper/notes", "../a/keeper/notes")) {
+      assertThrows(HindsightException.class, () -> cluster.ask("b", new ReplicaRequest.ReadRemains(path, 0)));
+    }
+  }
+}
