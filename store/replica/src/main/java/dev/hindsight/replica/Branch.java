@@ -62,8 +62,11 @@ final class Branch implements KeptLog.Observer {
   }
 
   private void readImage(Shard shard) {
-    long last = shard.isDropped() && !shard.isSalvaged() ? catalog().lastCommit(shard.id()) : lastCommit(shard.id());
-imageCommits.merge(layout().store(shard.store()).name(), last, Math::max);
+    long last =
+        shard.isDropped() && !shard.isSalvaged()
+            ? catalog().lastCommit(shard.id())
+            : lastCommit(shard.id());
+    imageCommits.merge(layout().store(shard.store()).name(), last, Math::max);
     for (long after = commits(shard.id(), 0).truncatedThrough();
         isOwn(shard) && after < lastCommit(shard.id()); ) {
       // An answer may end its batches before its links.
@@ -202,10 +205,10 @@ imageCommits.merge(layout().store(shard.store()).name(), last, Math::max);
   }
 
   boolean hasEachWriteAfter(long version) {
-return imageCommits.getOrDefault(store, 0L) <= version;
-}
+    return imageCommits.getOrDefault(store, 0L) <= version;
+  }
 
-/** Describes the store's writes after a version: all, or those that went to other stores too. */
+  /** Describes the store's writes after a version: all, or those that went to other stores too. */
   List<String> writesAfter(long version, boolean onlyToSeveral) {
     List<String> found = new ArrayList<>();
     List<String> written =

@@ -1,8 +1,5 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.ledger.client.LedgerAdmin;
-import dev.hindsight.ledger.protocol.MemberStatus;
-
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
@@ -11,10 +8,12 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.keeper.AsideLogs;
 import dev.hindsight.ledger.log.Lineage;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.protocol.LogPage;
+import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.ledger.state.Keeping;
 import dev.hindsight.replica.Remains.ShardCopy;
 import dev.hindsight.wire.Fiber;
@@ -39,6 +38,11 @@ import org.jspecify.annotations.Nullable;
  */
 record FencedStore(String name, Branch present, Map<String, Remains> remains) {
   private static final long LISTING_MILLIS = 20_000;
+
+  /** A member makes only a few images a second, and keepers may want those. */
+  static final long REST_NANOS = 600_000_000;
+
+  private static final int TRIES = 20;
 
   /** Asks the ledger's members, and then these nodes and all in the layout. It blocks. */
   static FencedStore survey(
@@ -65,20 +69,30 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
 
   private static Branch readPresent(
       Network network, List<String> members, String name, Catalog seen) {
-    for (MemberStatus member : new LedgerAdmin(network, members).statuses()) {
-      Branch log = read(network, LogOwner.member(member.name()), member.index(), name);
-      if (log != null && log.includes(seen.version())) {
-        return log;
+    for (int tries = 0; tries < TRIES; tries++) {
+      for (MemberStatus member : new LedgerAdmin(network, members).statuses()) {
+        Branch log = read(network, LogOwner.member(member.name()), member.index(), name);
+        if (log != null && log.includes(seen.version())) {
+          return log;
+        }
       }
+      Fiber.sleepNanos(REST_NANOS);
     }
-throw new HindsightException(
+    throw new HindsightException(
         ErrorCode.LEDGER_UNREACHABLE, "no member of the ledger gives its log");
   }
 
-  private static @Nullable Branch read(Network network, LogOwner owner, long leastIndex, String name) {
+  private static @Nullable Branch read(
+      Network network, LogOwner owner, long leastIndex, String name) {
     Branch log = new Branch(name);
-    boolean fetched = LogPage.fetch(network, owner, new LogPage.Request(LogPage.COMMITTED, 0, leastIndex), records -> CompletableFuture.runAsync(() -> records.forEach(log::add)))
-        .handle((_, failure) -> failure == null).join();
+    boolean fetched =
+        LogPage.fetch(
+                network,
+                owner,
+                new LogPage.Request(LogPage.COMMITTED, 0, leastIndex),
+                records -> CompletableFuture.runAsync(() -> records.forEach(log::add)))
+            .handle((_, failure) -> failure == null)
+            .join();
     return fetched && log.finish() ? log : null;
   }
 
@@ -90,10 +104,12 @@ throw new HindsightException(
     List<String> summary = present.writesAfter(version, false);
     for (String keeper : summary.isEmpty() ? List.<String>of() : keepersIn(present)) {
       Branch log = read(network, LogOwner.keeper(keeper), 0, name);
-      if (log != null && log.hasEachWriteAfter(version)
-          && present.shards().stream().allMatch(shard -> present.lastCommit(shard.id()) <= log.partsFrom(present))) {
+      if (log != null
+          && log.hasEachWriteAfter(version)
+          && present.shards().stream()
+              .allMatch(shard -> present.lastCommit(shard.id()) <= log.partsFrom(present))) {
         List<String> each = log.writesAfter(version, false);
-return each.isEmpty() ? summary : each;
+        return each.isEmpty() ? summary : each;
       }
     }
     return summary;
@@ -197,7 +213,8 @@ return each.isEmpty() ? summary : each;
    * can be taken out of a folder only while they are in its log alone.
    */
   boolean canGoOn(long lastShared) {
-    return unfinished() == null && present.shards().stream().allMatch(shard -> canGoOn(shard, lastShared));
+    return unfinished() == null
+        && present.shards().stream().allMatch(shard -> canGoOn(shard, lastShared));
   }
 
   private boolean canGoOn(Shard shard, long lastShared) {

@@ -113,14 +113,18 @@ record Remains(Notes notes, List<Listing> logs, List<ShardCopy> shards) {
     }
 
     /**
-     * Whether one of its versions is a branch's. Past the last that two branches share, both may have
-     * given out the same ones.
+     * Whether one of its versions is a branch's. Past the last that two branches share, both may
+     * have given out the same ones.
      */
     boolean agreesWith(Branch branch, long version, long lastShared) {
-      return branch.includes(version) && (version <= lastShared || provenance == null || provenance.history() == branch.catalog().history().name());
+      return branch.includes(version)
+          && (version <= lastShared
+              || provenance == null
+              || provenance.history() == branch.catalog().history().name());
     }
 
-    void encode(Encoder out) { out.number(shard).bool(provenance != null);
+    void encode(Encoder out) {
+      out.number(shard).bool(provenance != null);
       if (provenance != null) {
         provenance.encode(out);
       }

@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Brings back a store that a forced start has fenced: {@link #export}, and then {@link #load} or
@@ -38,8 +37,6 @@ import java.util.stream.Stream;
 public final class Salvage {
   /** For the ledger to hear a store that has just come back. */
   private static final long SETTLING_MILLIS = 20_000;
-
-  private static final long REST_NANOS = 200_000_000;
 
   /**
    * What an operator must know to choose. Each list has lines for people.
@@ -104,7 +101,7 @@ public final class Salvage {
                     + found.name()
                     + " have yet to get the ledger's log; try again");
       }
-      Fiber.sleepNanos(REST_NANOS);
+      Fiber.sleepNanos(FencedStore.REST_NANOS);
     }
     if (found.store() == null && !found.hasOpenFence()) {
       throw new HindsightException(
@@ -157,8 +154,8 @@ public final class Salvage {
               }
             });
     List<String> undone = new ArrayList<>(fenced.writesAfter(own.partsFrom(present), network));
-lost.forEach(other -> undone.addAll(other.writesAfter(own.partsFrom(other), false)));
-// Within one history no version is skipped, so a folder cannot tell which commits were lost.
+    lost.forEach(other -> undone.addAll(other.writesAfter(own.partsFrom(other), false)));
+    // Within one history no version is skipped, so a folder cannot tell which commits were lost.
     boolean forked =
         lost.stream()
             .allMatch(
@@ -210,8 +207,7 @@ lost.forEach(other -> undone.addAll(other.writesAfter(own.partsFrom(other), fals
     exportedShards = own.shards();
     for (Shard shard : exportedShards) {
       ShardReplay.Result result =
-          new ShardReplay(network, own, shard, fenced, scratch)
-              .exportTo(folder);
+          new ShardReplay(network, own, shard, fenced, scratch).exportTo(folder);
       result.segment().ifPresent(file -> segments.add(String.valueOf(file.getFileName())));
       String which = name + "/" + exportedShards.indexOf(shard);
       long last = own.lastCommit(shard.id());

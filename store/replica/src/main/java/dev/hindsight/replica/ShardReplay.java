@@ -55,22 +55,17 @@ final class ShardReplay {
   /** Whether a folder's commits count even if the branch lacks them, since their log is gone. */
   private final boolean trustsFolders;
 
-private final long lastShared;
+  private final long lastShared;
 
   private final Map<Long, Link> links = new HashMap<>();
   private final Map<WriteId, WritePart> batches = new HashMap<>();
 
-  ShardReplay(
-      Network network,
-      Branch branch,
-      Shard shard,
-      FencedStore found,
-      Path scratch) {
+  ShardReplay(Network network, Branch branch, Shard shard, FencedStore found, Path scratch) {
     this.network = network;
     this.branch = branch;
     this.shard = shard;
     trustsFolders = branch == found.present();
-lastShared = branch.partsFrom(found.present());
+    lastShared = branch.partsFrom(found.present());
     this.scratch = scratch;
     for (int id = shard.id(); id != Shard.NO_PARENT; id = ancestors.getLast().parent()) {
       ancestors.add(branch.layout().shard(id));
@@ -126,7 +121,9 @@ lastShared = branch.partsFrom(found.present());
   }
 
   private boolean counts(ShardCopy copy, long commit) {
-    return trustsFolders || (copy.agreesWith(branch, commit, lastShared) && commit <= branch.lastCommit(copy.shard()));
+    return trustsFolders
+        || (copy.agreesWith(branch, commit, lastShared)
+            && commit <= branch.lastCommit(copy.shard()));
   }
 
   private void learn(Link link, @Nullable WritePart batch) {

@@ -1,23 +1,5 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.ledger.Command;
-import dev.hindsight.core.HindsightException;
-import java.io.IOException;
-import dev.hindsight.catalog.Layout;
-import dev.hindsight.catalog.LayoutChange;
-import java.util.List;
-import dev.hindsight.ledger.Outcome;
-import java.nio.file.Path;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import dev.hindsight.core.Term;
-import org.junit.jupiter.api.Test;
-import dev.hindsight.writer.Write;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-
 import static dev.hindsight.replica.KeptCluster.LEDGER;
 import static dev.hindsight.replica.LocalCluster.LEFT;
 import static dev.hindsight.replica.LocalCluster.PREDICATE;
@@ -25,8 +7,26 @@ import static dev.hindsight.replica.LocalCluster.RIGHT;
 import static dev.hindsight.replica.LocalCluster.await;
 import static dev.hindsight.replica.LocalCluster.insert;
 import static dev.hindsight.replica.LocalCluster.quads;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.writer.Write;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,9 +39,12 @@ class HalfAppliedWritesTest {
 
   @BeforeEach
   void start() {
-    cluster = new KeptCluster(folder, Layout.EMPTY
-        .with(new LayoutChange.AddStore("left", List.of(List.of("a"))))
-        .with(new LayoutChange.AddStore("right", List.of(List.of("b")))));
+    cluster =
+        new KeptCluster(
+            folder,
+            Layout.EMPTY
+                .with(new LayoutChange.AddStore("left", List.of(List.of("a"))))
+                .with(new LayoutChange.AddStore("right", List.of(List.of("b")))));
   }
 
   @AfterEach
@@ -52,7 +55,10 @@ class HalfAppliedWritesTest {
   /** A write to both stores that only one node applies. */
   private Write halfApply(int size, String by, String without) {
     cluster.deaf.add(without);
-    Write both = insert(Stream.concat(quads(LEFT, 0, 3).stream(), quads(GRAPH, 0, size).stream()).toList()).withNewGraphStore("right").withIdempotencyKey("key");
+    Write both =
+        insert(Stream.concat(quads(LEFT, 0, 3).stream(), quads(GRAPH, 0, size).stream()).toList())
+            .withNewGraphStore("right")
+            .withIdempotencyKey("key");
     cluster.writer.write(both);
     await(() -> cluster.server(by).status().getFirst().appliedVersion() > 0);
     assertEquals(0, cluster.server(without).status().getFirst().appliedVersion());
@@ -110,7 +116,9 @@ class HalfAppliedWritesTest {
     cluster.start(LEDGER, "a");
     cluster.force(List.of("right"), List.of());
     assertEquals(Set.copyOf(quads(LEFT, 0, 3)), cluster.content("a"));
-    String refusal = assertThrows(HindsightException.class, () -> cluster.write(insert(quads(RIGHT, 0, 1)))).getMessage();
+    String refusal =
+        assertThrows(HindsightException.class, () -> cluster.write(insert(quads(RIGHT, 0, 1))))
+            .getMessage();
     assertTrue(refusal.contains("store right"), refusal);
 
     cluster.start("b");

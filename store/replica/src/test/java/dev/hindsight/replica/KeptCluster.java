@@ -1,40 +1,40 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.catalog.Catalog;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.hindsight.core.Decoder;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.wire.Fiber;
-import dev.hindsight.core.Folders;
-import dev.hindsight.core.HindsightException;
-import java.io.IOException;
-import dev.hindsight.catalog.Layout;
-import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.ledger.client.LedgerAdmin;
-import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.ledger.protocol.LedgerRequest;
-import dev.hindsight.ledger.raft.LedgerServer;
-import java.util.List;
-import dev.hindsight.wire.LocalNetworks;
-import java.util.Map;
-import dev.hindsight.wire.NettyNetwork;
-import dev.hindsight.wire.Network;
-import java.nio.file.Path;
-import dev.hindsight.core.Quad;
-import dev.hindsight.ledger.client.RemoteLedger;
-import dev.hindsight.writer.protocol.ReplicaRequest;
-import dev.hindsight.wire.Service;
-import java.util.Set;
-import dev.hindsight.ledger.protocol.StartOrder;
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import dev.hindsight.writer.Write;
-import dev.hindsight.writer.Writer;
+import static dev.hindsight.replica.LocalCluster.await;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import static dev.hindsight.replica.LocalCluster.await;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.client.LedgerAdmin;
+import dev.hindsight.ledger.client.RemoteLedger;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.StartOrder;
+import dev.hindsight.ledger.raft.LedgerServer;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.LocalNetworks;
+import dev.hindsight.wire.NettyNetwork;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import dev.hindsight.writer.Write;
+import dev.hindsight.writer.Writer;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A real ledger of one member, real keepers and replicas, and a writer, in one process. */
 final class KeptCluster implements AutoCloseable {
@@ -70,10 +70,21 @@ final class KeptCluster implements AutoCloseable {
     for (String name : names) {
       NettyNetwork network = networks.start(name);
       if (name.equals(LEDGER)) {
-        member = LedgerServer.start(folder.resolve(name), network, network.loops().next(), MEMBERS, nodes, first, _ -> {});
+        member =
+            LedgerServer.start(
+                folder.resolve(name),
+                network,
+                network.loops().next(),
+                MEMBERS,
+                nodes,
+                first,
+                _ -> {});
       } else {
         Network ears = new Ears(network);
-        replicas.put(name, ReplicaServer.start(folder.resolve(name), ears, RemoteLedger.connect(ears, MEMBERS), MEMBERS));
+        replicas.put(
+            name,
+            ReplicaServer.start(
+                folder.resolve(name), ears, RemoteLedger.connect(ears, MEMBERS), MEMBERS));
       }
     }
   }
@@ -100,13 +111,21 @@ final class KeptCluster implements AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<byte[]> call(String node, Service service, byte[] request, long timeoutMillis) {
-      return service == Service.LEDGER && loses(request, LedgerRequest.COMMITS) ? lost() : network.call(node, service, request, timeoutMillis);
+    public CompletableFuture<byte[]> call(
+        String node, Service service, byte[] request, long timeoutMillis) {
+      return service == Service.LEDGER && loses(request, LedgerRequest.COMMITS)
+          ? lost()
+          : network.call(node, service, request, timeoutMillis);
     }
 
     @Override
     public void serve(Service service, Handler handler) {
-      network.serve(service, request -> service == Service.KEEPER && loses(request, LedgerRequest.DELIVER) ? lost() : handler.handle(request));
+      network.serve(
+          service,
+          request ->
+              service == Service.KEEPER && loses(request, LedgerRequest.DELIVER)
+                  ? lost()
+                  : handler.handle(request));
     }
   }
 
@@ -133,22 +152,26 @@ final class KeptCluster implements AutoCloseable {
   }
 
   void awaitReady() {
-    replicas.forEach((node, server) -> {
-      long shards = catalog().layout().shardsOn(node).stream().filter(shard -> !shard.retired()).count();
-      await(() -> server.ready() && server.status().size() >= shards);
-    });
+    replicas.forEach(
+        (node, server) -> {
+          long shards =
+              catalog().layout().shardsOn(node).stream().filter(shard -> !shard.retired()).count();
+          await(() -> server.ready() && server.status().size() >= shards);
+        });
   }
 
   /** Forces a start, as soon as the ledger takes the order. */
   void force(List<String> waived, List<String> without) {
-    await(() -> {
-      try {
-        return new LedgerAdmin(client, MEMBERS).force(new StartOrder(waived, without, StartOrder.ANY_HISTORY, List.of()));
-      } catch (HindsightException early) {
-        assertEquals(503, early.code().httpStatus(), early.getMessage());
-        return false;
-      }
-    });
+    await(
+        () -> {
+          try {
+            return new LedgerAdmin(client, MEMBERS)
+                .force(new StartOrder(waived, without, StartOrder.ANY_HISTORY, List.of()));
+          } catch (HindsightException early) {
+            assertEquals(503, early.code().httpStatus(), early.getMessage());
+            return false;
+          }
+        });
     await(() -> catalog().history().name() != 0);
   }
 
@@ -167,7 +190,9 @@ final class KeptCluster implements AutoCloseable {
 
   Set<Quad> content(String... names) {
     Catalog catalog = catalog();
-    return Stream.of(names).flatMap(node -> LocalCluster.content(server(node), node, catalog).stream()).collect(Collectors.toSet());
+    return Stream.of(names)
+        .flatMap(node -> LocalCluster.content(server(node), node, catalog).stream())
+        .collect(Collectors.toSet());
   }
 
   Salvage salvage(String store) {
@@ -175,7 +200,8 @@ final class KeptCluster implements AutoCloseable {
   }
 
   Salvage salvage(String store, LedgerClient through) {
-    return new Salvage(client, through, MEMBERS, nodes, store, folder.resolve("salvage").resolve(store));
+    return new Salvage(
+        client, through, MEMBERS, nodes, store, folder.resolve("salvage").resolve(store));
   }
 
   byte[] ask(String node, ReplicaRequest request) {

@@ -1,35 +1,5 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.ledger.Command;
-import java.util.concurrent.CompletableFuture;
-import java.nio.file.Files;
-import java.util.HashSet;
-import dev.hindsight.core.HindsightException;
-import java.io.IOException;
-import dev.hindsight.catalog.Layout;
-import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.ledger.LedgerClient;
-import java.util.List;
-import java.util.Map;
-import dev.hindsight.ledger.Outcome;
-import java.nio.file.Path;
-import dev.hindsight.core.Quad;
-import dev.hindsight.writer.protocol.ReplicaRequest;
-import dev.hindsight.writer.protocol.SegmentFile;
-import java.util.Set;
-import dev.hindsight.catalog.Store;
-import dev.hindsight.catalog.Strays;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import dev.hindsight.core.Term;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import dev.hindsight.writer.Write;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-
 import static dev.hindsight.replica.KeptCluster.LEDGER;
 import static dev.hindsight.replica.LocalCluster.LEFT;
 import static dev.hindsight.replica.LocalCluster.PREDICATE;
@@ -37,13 +7,45 @@ import static dev.hindsight.replica.LocalCluster.RIGHT;
 import static dev.hindsight.replica.LocalCluster.await;
 import static dev.hindsight.replica.LocalCluster.insert;
 import static dev.hindsight.replica.LocalCluster.quads;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.Strays;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.writer.Write;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.SegmentFile;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Store right takes writes while store left is down, and a start is then forced from left alone. */
+/**
+ * Store right takes writes while store left is down, and a start is then forced from left alone.
+ */
 class SalvageTest {
   private static final Term GRAPH = Term.iri("http://example.org/graph");
   private static final Term EXTRA = Term.iri("urn:store:extra");
@@ -55,9 +57,12 @@ class SalvageTest {
 
   @BeforeEach
   void start() {
-    cluster = new KeptCluster(folder, Layout.EMPTY
-        .with(new LayoutChange.AddStore("left", List.of(List.of("a"))))
-        .with(new LayoutChange.AddStore("right", List.of(List.of("b"), List.of("c")))));
+    cluster =
+        new KeptCluster(
+            folder,
+            Layout.EMPTY
+                .with(new LayoutChange.AddStore("left", List.of(List.of("a"))))
+                .with(new LayoutChange.AddStore("right", List.of(List.of("b"), List.of("c")))));
     add(quads(RIGHT, 0, 30));
     cluster.write(insert(quads(LEFT, 0, 3)));
     cluster.stop("a");
@@ -111,7 +116,8 @@ class SalvageTest {
     Term empty = Term.iri("urn:empty");
     add(quads(GRAPH, 0, LOAD));
     add(List.of(new Quad(blank, PREDICATE, blank, blank)));
-    cluster.write(Write.of(List.of(), quads(RIGHT, 0, 9), List.of()).withHomes(Map.of(empty, "right")));
+    cluster.write(
+        Write.of(List.of(), quads(RIGHT, 0, 9), List.of()).withHomes(Map.of(empty, "right")));
     quads(RIGHT, 0, 9).forEach(written::remove);
     forceFromLeft();
     Map<Path, Long> keeper = checksums("b/shard-1");
@@ -133,7 +139,8 @@ class SalvageTest {
   @Test
   void commitsThatNoReplicaAppliedComeFromTheLogAndFromStagedBatches() throws IOException {
     cluster.deaf.addAll(List.of("b", "c"));
-    for (List<Quad> quads : List.of(quads(RIGHT, 30, 60), quads(GRAPH, 0, LOAD), quads(RIGHT, 60, 9_000))) {
+    for (List<Quad> quads :
+        List.of(quads(RIGHT, 30, 60), quads(GRAPH, 0, LOAD), quads(RIGHT, 60, 9_000))) {
       long before = cluster.catalog().lastCommit(2);
       written.addAll(quads);
       cluster.writer.write(insert(quads).withNewGraphStore("right"));
@@ -151,7 +158,8 @@ class SalvageTest {
     cluster.amend(new LayoutChange.AddStore("extra", List.of(List.of("c"))));
     cluster.awaitReady();
     add(quads(RIGHT, 30, 90));
-    long common = add(Stream.concat(quads(RIGHT, 90, 99).stream(), quads(EXTRA, 0, 9).stream()).toList());
+    long common =
+        add(Stream.concat(quads(RIGHT, 90, 99).stream(), quads(EXTRA, 0, 9).stream()).toList());
     fence();
 
     for (String store : List.of("right", "extra")) {
@@ -192,11 +200,22 @@ class SalvageTest {
   void aSalvageThatDiedBeforeItsLoadIsRunAgain(boolean exportIsLost) throws IOException {
     add(quads(GRAPH, 0, 30));
     fence();
-    LedgerClient dying = (LedgerClient) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {LedgerClient.class},
-        (_, method, arguments) -> arguments != null && arguments[0] instanceof Command.Commit commit && commit.record().empties(1)
-            ? CompletableFuture.completedFuture(Outcome.Refused.invalid("killed"))
-            : method.invoke(cluster.ledger, arguments));
-    String failure = assertThrows(HindsightException.class, () -> loadWithoutObjection(cluster.salvage("right", dying))).getMessage();
+    LedgerClient dying =
+        (LedgerClient)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {LedgerClient.class},
+                (_, method, arguments) ->
+                    arguments != null
+                            && arguments[0] instanceof Command.Commit commit
+                            && commit.record().empties(1)
+                        ? CompletableFuture.completedFuture(Outcome.Refused.invalid("killed"))
+                        : method.invoke(cluster.ledger, arguments));
+    String failure =
+        assertThrows(
+                HindsightException.class,
+                () -> loadWithoutObjection(cluster.salvage("right", dying)))
+            .getMessage();
     assertEquals("killed", failure);
     assertTrue(cluster.catalog().outages().covers(1));
     if (exportIsLost) {
@@ -254,7 +273,10 @@ class SalvageTest {
     cluster.write(insert(quads(LEFT, 0, 3)));
     cluster.stop("a");
     // Node c is put back to before it, along with the ledger.
-    List<Quad> lost = quads(GRAPH, 0, 30).stream().filter(quad -> cluster.catalog().layout().shard(1).owns(quad.subject().hash())).toList();
+    List<Quad> lost =
+        quads(GRAPH, 0, 30).stream()
+            .filter(quad -> cluster.catalog().layout().shard(1).owns(quad.subject().hash()))
+            .toList();
     cluster.stop("c");
     try (Stream<Path> files = Files.walk(folder.resolve("c"))) {
       for (Path file : files.toList()) {
@@ -292,7 +314,9 @@ class SalvageTest {
   @Test
   void aNodeGivesOutNoOtherFile() {
     for (String path : List.of("keeper/notes", "shard-1/../keeper/notes", "../a/keeper/notes")) {
-      assertThrows(HindsightException.class, () -> cluster.ask("b", new ReplicaRequest.ReadRemains(path, 0)));
+      assertThrows(
+          HindsightException.class,
+          () -> cluster.ask("b", new ReplicaRequest.ReadRemains(path, 0)));
     }
   }
 }
