@@ -126,4 +126,24 @@ class HalfAppliedWritesTest {
 
     assertEquals(Set.copyOf(both.inserts()), cluster.content("a", "b"));
   }
+
+  @Test
+  void anEmptyLedgerWaitsForANodeOutsideItsFirstLayout() throws IOException {
+    cluster.start("heir");
+    for (int shard : List.of(0, 1)) {
+      cluster.amend(new LayoutChange.AddFollower(shard, "heir"));
+      cluster.content("heir");
+      cluster.amend(new LayoutChange.AddVoter(shard, "heir"));
+      cluster.amend(new LayoutChange.DropNode(shard, shard == 0 ? "a" : "b"));
+    }
+    cluster.write(insert(quads(LEFT, 0, 3)));
+    loseLedger("a", "b", "heir");
+    cluster.wipe("a", "b");
+
+    cluster.start(LEDGER, "a", "b");
+    await(() -> cluster.ledgerState().contains("heir"));
+    cluster.start("heir");
+
+    assertEquals(Set.copyOf(quads(LEFT, 0, 3)), cluster.content("heir"));
+  }
 }

@@ -27,6 +27,7 @@ import dev.hindsight.writer.Writer;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -58,7 +59,9 @@ final class KeptCluster implements AutoCloseable {
   KeptCluster(Path folder, Layout first) {
     this.folder = folder;
     this.first = first;
-    nodes = first.shards().stream().flatMap(shard -> shard.nodes().stream()).distinct().toList();
+    nodes =
+        new ArrayList<>(
+            first.shards().stream().flatMap(shard -> shard.nodes().stream()).distinct().toList());
     start(LEDGER);
     nodes.forEach(this::start);
     ledger = RemoteLedger.connect(client, MEMBERS);
@@ -76,10 +79,13 @@ final class KeptCluster implements AutoCloseable {
                 network,
                 network.loops().next(),
                 MEMBERS,
-                nodes,
+                List.copyOf(nodes),
                 first,
                 _ -> {});
       } else {
+        if (!nodes.contains(name)) {
+          nodes.add(name);
+        }
         Network ears = new Ears(network);
         replicas.put(
             name,
@@ -145,6 +151,10 @@ final class KeptCluster implements AutoCloseable {
     for (String name : names) {
       Folders.delete(folder.resolve(name));
     }
+  }
+
+  String ledgerState() {
+    return member.state();
   }
 
   ReplicaServer server(String node) {

@@ -72,6 +72,8 @@ class LostLedgerTest {
       failsWith(
           "store a to be heard", "cluster", "ledger-rebuild", "--wait=5s", "--dir", local.folder());
       cluster.command("ledger-rebuild", "--waive=a");
+      assertTrue(succeeds("cluster", "up", "--dir", local.folder()).contains("cluster salvage a"));
+      cluster.command("restart", "a-s0-r1");
       failsWith("--accept-loss", "cluster", "salvage", "a", "--dir", local.folder());
       cluster.command("salvage", "a", "--accept-loss");
 
