@@ -6,6 +6,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.storage.Checkpoint;
+import dev.hindsight.storage.DiskReserve;
 import dev.hindsight.storage.ShardStore;
 import java.io.File;
 import java.io.IOException;
@@ -34,15 +35,16 @@ import org.slf4j.LoggerFactory;
  */
 final class KeptStates {
   private static final Logger LOG = LoggerFactory.getLogger(KeptStates.class);
+  static final String FOLDER = "kept";
   static final int MOST_REFUSALS = 5;
   private static final int MOST_KEPT = 5;
   private static final Duration LONGEST = Duration.ofDays(7);
 
-  /** Longer than old versions and the files of finished loads stay. */
+  /** For a merge, or a load that fails, to give its room back. */
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
   /**
-   * By folder, the bytes that only kept states hold. Together they leave at least as much free, for
+   * By folder, the bytes that only kept states hold. Together they leave at least as much room, for
    * loads, merges and serving copies.
    */
   private static final Map<Path, Long> OWN_BYTES = new ConcurrentHashMap<>();
@@ -87,7 +89,11 @@ final class KeptStates {
   private final Map<Long, Integer> refusals = new HashMap<>();
 
   private boolean unsynced;
-  private long patientUntilNanos;
+
+  /** When the states last fitted beside the shards' data, and the disk last had room to spare. */
+  private long fittedNanos;
+
+  private long spareNanos;
 
   KeptStates(Path folder) {
     this(folder, System::nanoTime);
@@ -97,7 +103,8 @@ final class KeptStates {
     ages = new RunningAges(nanos);
     this.folder = folder;
     this.nanos = nanos;
-    patientUntilNanos = nanos.getAsLong();
+    fittedNanos = nanos.getAsLong();
+    spareNanos = fittedNanos;
   }
 
   /** Keeps a store as it is, just before a commit. A failure only means that it is not kept. */
@@ -228,14 +235,19 @@ final class KeptStates {
   synchronized void maintain(LongSupplier freeBytes, long diskBytes) throws IOException {
     List<State> states = states();
     OWN_BYTES.remove(folder);
+    long now = nanos.getAsLong();
     if (states.isEmpty()) {
-      patientUntilNanos = nanos.getAsLong() + PATIENCE.toNanos();
+      fittedNanos = now;
     }
+    if (freeBytes.getAsLong() >= DiskReserve.bytes(diskBytes)) {
+      spareNanos = now;
+    }
+    boolean full = now - spareNanos > DiskReserve.YIELDING.toNanos();
     for (int i = 0; i < states.size(); i++) {
       Path path = states.get(i).path;
       if (states.size() - i > MOST_KEPT
           || ages.of(path).compareTo(LONGEST) > 0
-          || crowd(states.subList(i, states.size()), freeBytes, diskBytes)) {
+          || crowd(states.subList(i, states.size()), freeBytes.getAsLong(), diskBytes, full)) {
         OWN_BYTES.remove(folder);
         Folders.delete(path);
         ages.forget(path);
@@ -249,20 +261,24 @@ final class KeptStates {
   }
 
   /**
-   * Whether states must give way. Room that will come back counts as free. Since not all of that
-   * can be seen, such as a merge's, a mild shortage must last.
+   * Whether states must give way. Free room alone proves no shortage, since any node on the disk
+   * may hold old versions, which it would give up. So they go only if the disk is too small for
+   * them and the data that is seen here, or if it is full.
+   *
+   * @param full whether the disk has been in its {@link DiskReserve} for so long that all have
+   *     yielded
    */
-  private boolean crowd(List<State> states, LongSupplier freeBytes, long diskBytes) {
-    long room = freeBytes.getAsLong();
-    if (room < diskBytes / 2 && takeMoreThan(room, states)) {
-      long passing = new SharedDisk(folder.resolve("..")).passingBytes();
-      room = passing + Math.max(room, freeBytes.getAsLong());
+  private boolean crowd(List<State> states, long freeBytes, long diskBytes, boolean full) {
+    boolean large = freeBytes < diskBytes / 2 && takeMoreThan(freeBytes, states);
+    if (large && full) {
+      return true;
     }
-    if (room >= diskBytes / 2 || !takeMoreThan(room, states)) {
-      patientUntilNanos = nanos.getAsLong() + PATIENCE.toNanos();
+    long room = large ? diskBytes - new SharedDisk(folder.resolve("..")).lastingBytes() : diskBytes;
+    if (!large || !takeMoreThan(room, states)) {
+      fittedNanos = nanos.getAsLong();
       return false;
     }
-    return nanos.getAsLong() - patientUntilNanos >= 0 || takeMoreThan(2 * room, states);
+    return nanos.getAsLong() - fittedNanos >= PATIENCE.toNanos() || takeMoreThan(2 * room, states);
   }
 
   /** Whether these hold bytes of their own, and all shards' kept states more than so many. */

@@ -6,6 +6,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.storage.DiskReserve;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.ShardView;
@@ -67,7 +68,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     shelf = new SegmentShelf(folder.resolve(SegmentShelf.FOLDER), shard.id(), peers);
     Folders.delete(folder.resolve("readings"));
     data = new DataFolders(folder, shard, failure::complete);
-    kept = new KeptStates(folder.resolve("kept"));
+    kept = new KeptStates(folder.resolve(KeptStates.FOLDER));
     readings = new PastReadings(folder.resolve("readings"), shard, data, kept);
     try {
       log = new StagingLog(folder.resolve(StagingLog.FOLDER), this::replay);
@@ -313,7 +314,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     try {
       store().scrub();
       readings.expire();
-      shelf.noteFinished(folder.toFile()::getUsableSpace);
+      shelf.noteFinished(() -> DiskReserve.spareBytes(folder));
       kept.maintain();
       if (caughtUp) {
         data.tidy();

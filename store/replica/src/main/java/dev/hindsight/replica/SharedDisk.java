@@ -13,9 +13,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * What the shards on one disk hold only for a minute or two: old versions, and the files of
- * finished loads. It sees this node's shards, and those of the nodes whose folders are beside this
- * one's. What it cannot read is left out. Methods block.
+ * What the shards on one disk hold. It sees this node's shards, and those of the nodes whose
+ * folders are beside this one's. What it cannot read is left out. Methods block.
  */
 final class SharedDisk {
   /** A node's folder of shards. */
@@ -34,7 +33,7 @@ final class SharedDisk {
     return shards().flatMap(DataFolders::storesIn).toList();
   }
 
-  /** The room that will come back by itself. */
+  /** The room that will come back by itself: of old versions, and the files of finished loads. */
   long passingBytes() {
     return exclusiveBytes(
         shards()
@@ -43,6 +42,25 @@ final class SharedDisk {
                     Stream.concat(
                         DataFolders.storesIn(shard).map(ShardStore::oldVersionsIn),
                         SegmentShelf.finishedIn(shard))));
+  }
+
+  /** The room that will not: of the shards' data and kept states. */
+  long lastingBytes() {
+    Map<Object, Long> sizes = new HashMap<>();
+    Stream<Path> folders =
+        shards()
+            .flatMap(
+                shard ->
+                    Stream.concat(
+                        DataFolders.storesIn(shard), children(shard.resolve(KeptStates.FOLDER))));
+    for (Path file : folders.flatMap(SharedDisk::children).filter(Files::isRegularFile).toList()) {
+      try {
+        sizes.put(Files.getAttribute(file, "fileKey"), Files.size(file));
+      } catch (IOException _) {
+        // Its owner has just deleted it.
+      }
+    }
+    return sizes.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private Stream<Path> shards() {

@@ -22,9 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeptStatesTest {
+  private static final long MIB = 1 << 20;
   private static final long GIB = 1 << 30;
 
   /** The file is sparse. */
@@ -37,12 +37,13 @@ class KeptStatesTest {
   }
 
   @Test
-  void allShardsTogetherLeaveAsMuchFreeAsTheyHoldOfTheirOwn(@TempDir Path node) throws IOException {
-    Path live = segment(node.resolve("data"), "live", 40 * GIB);
+  void onAFullDiskAllShardsTogetherLeaveAsMuchFreeAsTheyHoldOfTheirOwn(@TempDir Path node)
+      throws IOException {
+    Path live = segment(node.resolve("data"), "live", 40 * MIB);
     Files.createLink(Files.createDirectories(node.resolve("a/7-7")).resolve("live"), live);
-    segment(node.resolve("b/1-1"), "old", 6 * GIB);
-    segment(node.resolve("c/2-2"), "older", 5 * GIB);
-    Path shared = segment(node.resolve("c/3-3"), "old", 3 * GIB);
+    segment(node.resolve("b/1-1"), "old", 6 * MIB);
+    segment(node.resolve("c/2-2"), "older", 5 * MIB);
+    Path shared = segment(node.resolve("c/3-3"), "old", 3 * MIB);
     Files.createLink(Files.createDirectories(node.resolve("c/4-4")).resolve("old"), shared);
 
     assertEquals("1", keptAt(node.resolve("b"), 15));
@@ -53,65 +54,32 @@ class KeptStatesTest {
     assertEquals("none", keptAt(node.resolve("c"), 2));
   }
 
+  /** Whoever has taken the room may be a node in an unrelated folder, with old versions. */
+  @ParameterizedTest
+  @CsvSource({"4, 3600, 1", "2, 8, 1", "2, 12, none"})
+  void roomThatOthersTakeEndsAStateOnlyOnceAllMustHaveYielded(
+      long freeGib, int seconds, String left, @TempDir Path nodes) throws IOException {
+    Path folder = nodes.resolve("one/replica/shard-0/kept");
+    segment(folder.resolve("1-1"), "old", 30 * GIB);
+    assertEquals(left, keptAfter(seconds, folder, freeGib * GIB));
+  }
+
   @ParameterizedTest
   @CsvSource({
-    "one/replica/shard-0/data-0/past, 1",
-    "other/replica/shard-3/data-2/past, 1",
-    "one/replica/shard-1/loads/finished, 1",
-    "other/replica/shard-1/loads/finished, 1",
-    "one/replica/shard-1/loads/running, none",
-    "other/replica/shard-1/data-0, none"
+    "one/replica/shard-0/data-0, 50, 60, 1",
+    "one/replica/shard-0/data-0, 50, 240, none",
+    "one/replica/shard-0/data-0, 60, 2, none",
+    "other/replica/shard-1/data-0, 60, 2, none",
+    "one/replica/shard-0/data-0/past, 60, 240, 1",
+    "other/replica/shard-3/data-2/past, 60, 240, 1",
+    "one/replica/shard-1/loads/any, 60, 240, 1"
   })
-  void onlyRoomThatComesBackByItselfCountsAsFree(String taker, String left, @TempDir Path nodes)
-      throws IOException {
+  void aStateGivesWayToTheShardsDataAndToNothingThatPasses(
+      String taker, long gib, int seconds, String left, @TempDir Path nodes) throws IOException {
     Path folder = nodes.resolve("one/replica/shard-0/kept");
-    segment(folder.resolve("1-1"), "old", 6 * GIB);
-    segment(nodes.resolve(taker), "0", 5 * GIB);
-    if (taker.endsWith("finished")) {
-      Files.createFile(nodes.resolve(taker).resolve("applied"));
-    }
-    assertEquals(left, keptAt(folder, 2));
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void soDoTheOldVersionsOfANodeInAnUnrelatedFolder(@TempDir Path disk) throws IOException {
-    Path folder = disk.resolve("here/one/replica/shard-0/kept");
-    segment(folder.resolve("1-1"), "old", 6 * GIB);
-    segment(disk.resolve("there/other/replica/shard-3/data-2/past"), "0", 5 * GIB);
-    AtomicLong nanos = new AtomicLong();
-    KeptStates kept = new KeptStates(folder, nanos::get);
-    kept.maintain(() -> 9 * GIB, 100 * GIB);
-
-    nanos.set(Duration.ofMinutes(4).toNanos());
-    kept.maintain(() -> 4 * GIB, 100 * GIB);
-
-    assertEquals("1", kept.describe());
-  }
-
-  @Test
-  void aFinishedLoadsFileThatTheDataSharesGivesNoRoomBack(@TempDir Path nodes) throws IOException {
-    Path shard = nodes.resolve("one/replica/shard-0");
-    segment(shard.resolve("kept/1-1"), "old", 6 * GIB);
-    Path file = segment(shard.resolve("loads/finished"), "0", 5 * GIB);
-    Files.createFile(file.resolveSibling("applied"));
-    Files.createLink(Files.createDirectory(shard.resolve("data-0")).resolve("live"), file);
-    assertEquals("none", keptAt(shard.resolve("kept"), 2));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"4, 60, 1", "4, 240, none", "2, 2, none"})
-  void aMildShortageMustLastToEndAState(long freeGib, int seconds, String left, @TempDir Path shard)
-      throws IOException {
-    segment(shard.resolve("kept/1-1"), "old", 6 * GIB);
-    AtomicLong nanos = new AtomicLong();
-    KeptStates kept = new KeptStates(shard.resolve("kept"), nanos::get);
-    kept.maintain(() -> 7 * GIB, 100 * GIB);
-    for (int second = 0; second < seconds; second += 2) {
-      nanos.addAndGet(Duration.ofSeconds(2).toNanos());
-      kept.maintain(() -> freeGib * GIB, 100 * GIB);
-    }
-    assertEquals(left, kept.describe());
+    segment(folder.resolve("1-1"), "old", 30 * GIB);
+    segment(nodes.resolve(taker), "0", gib * GIB);
+    assertEquals(left, keptAfter(seconds, folder, (70 - gib) * GIB));
   }
 
   @Test
@@ -187,9 +155,17 @@ class KeptStatesTest {
     assertEquals("none", kept.describe());
   }
 
-  private static String keptAt(Path folder, long freeGib) throws IOException {
-    KeptStates kept = new KeptStates(folder);
-    kept.maintain(() -> freeGib * GIB, 100 * GIB);
+  private static String keptAt(Path folder, long freeMib) throws IOException {
+    return keptAfter(20, folder, freeMib * MIB);
+  }
+
+  private static String keptAfter(int seconds, Path folder, long freeBytes) throws IOException {
+    AtomicLong nanos = new AtomicLong();
+    KeptStates kept = new KeptStates(folder, nanos::get);
+    for (int second = 0; second < seconds; second += 2) {
+      nanos.addAndGet(Duration.ofSeconds(2).toNanos());
+      kept.maintain(() -> freeBytes, 100 * GIB);
+    }
     return kept.describe();
   }
 }

@@ -51,7 +51,7 @@ final class PastVersions {
   /** Below such a part of the room, files are not worth a look at all other shards. */
   private static final int ROOM_PER_TRIFLE = 256;
 
-  private static final Duration TIDYING = Duration.ofSeconds(5);
+  static final Duration TIDYING = Duration.ofSeconds(5);
 
   private static final MemoryAccount DELTAS =
       MemoryAccount.PROCESS.share(Runtime.getRuntime().maxMemory() / 8);

@@ -78,7 +78,7 @@ public final class ShardStore implements AutoCloseable {
   }
 
   private static ShardStore open(Path directory, Residence residence, Supplier<List<Path>> onDisk) {
-    LongSupplier free = directory.toFile()::getUsableSpace;
+    LongSupplier free = () -> DiskReserve.spareBytes(directory);
     return open(
         directory, residence, new PastVersions(directory, residence, Clock::nanos, free, onDisk));
   }

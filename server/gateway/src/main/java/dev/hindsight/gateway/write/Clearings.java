@@ -1,7 +1,6 @@
 package dev.hindsight.gateway.write;
 
 import dev.hindsight.algebra.Dataset;
-import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.Term;
@@ -18,18 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts what a write clears, as far as that decides whether it is a bulk write. The replicas are
- * asked, since the catalog's counts are estimates. A count that is too low for that is noted as a
- * read, so the write runs again if another that could make up the rest commits first.
+ * asked, since the catalog's counts are estimates. A count that is too low for that is a read like
+ * any other: the write commits only if nothing has been added since.
  */
 final class Clearings {
-  /** Later counts are not checked, since a busy graph would starve its clear. */
-  private static final int CHECKED_COUNTS = 3;
-
   /** As the stores of a read, it lets deletions pass, which cannot make a count too low. */
   private static final long NO_DELETIONS = 0;
 
   private final Call call;
-  private int counts;
 
   Clearings(Call call) {
     this.call = call;
@@ -59,25 +54,18 @@ final class Clearings {
                 (large >>> store & 1) != 0
                     ? Write.LEAST_BULK_QUADS
                     : count(store, dataset, patienceMillis)));
-    if (++counts <= CHECKED_COUNTS) {
-      emptied.stream().forEach(store -> watch(pending, null, quads.getOrDefault(store, 0L)));
-      for (Term graph : graphs) {
-        watch(pending, graph, quads.getOrDefault(call.catalog().home(graph), 0L));
-        Fiber.breathe();
-      }
+    emptied.stream().forEach(store -> watch(pending, null, quads.getOrDefault(store, 0L)));
+    for (Term graph : graphs) {
+      watch(pending, graph, quads.getOrDefault(call.catalog().home(graph), 0L));
+      Fiber.breathe();
     }
     return write.clearing(quads);
   }
 
-  /** Notes a read of a graph, or of all for null, which each write that may be enough changes. */
+  /** Notes a read of a graph, or of all for null, unless the count is high enough already. */
   private void watch(Pending pending, @Nullable Term graph, long counted) {
-    long missing = Write.LEAST_BULK_QUADS - counted;
-    if (missing > 0) {
-      ReadSet.Entry read =
-          missing > CommitRecordBuilder.MAX_KEYS
-              ? ReadSet.UNLISTED_KEYS
-              : ReadSet.Entry.of(null, null, null);
-      pending.read(read, graph, call.catalog(), NO_DELETIONS);
+    if (counted < Write.LEAST_BULK_QUADS) {
+      pending.read(ReadSet.Entry.of(null, null, null), graph, call.catalog(), NO_DELETIONS);
     }
   }
 

@@ -43,6 +43,9 @@ final class RightOfWay implements AutoCloseable {
 
   private static final int ATTEMPTS_COVERED = 3;
 
+  /** Ten pauses that each grow by this outlast the spreading. */
+  private static final long GROWING_PAUSE_NANOS = SPREAD_NANOS / 50;
+
   /** Its time runs from when this process first saw it, so no clocks need agree. */
   private record Claim(
       long owner, long endNanos, long stores, boolean graphNames, Predicate<CommitRecord> overlap) {
@@ -65,6 +68,7 @@ final class RightOfWay implements AutoCloseable {
   private final Call call;
   private final long owner = ThreadLocalRandom.current().nextLong();
   private boolean claimed;
+  private int lossesSinceClaim;
 
   RightOfWay(Call call) {
     this.call = call;
@@ -141,7 +145,12 @@ final class RightOfWay implements AutoCloseable {
     }
     giveWhile((_, _) -> true);
     Catalog catalog = snapshot();
-    if (current(catalog) != null) {
+    Claim standing = current(catalog);
+    if (standing != null) {
+      if (standing.owner == owner) {
+        // It has yet to reach some gateway, and quick attempts would run out before it does.
+        Fiber.sleepNanos(++lossesSinceClaim * GROWING_PAUSE_NANOS);
+      }
       return;
     }
     Encoder out =

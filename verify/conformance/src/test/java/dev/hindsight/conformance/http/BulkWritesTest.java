@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only what the manual calls a bulk write takes one of a store's five places for a rollback. */
 @Timeout(180)
@@ -134,7 +133,6 @@ class BulkWritesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void evenIfItComesInSeveralSmallLoads() throws IOException {
     client.send("POST", "/load?store=b", QUADS, quads(1, "urn:g")).ok();
 
