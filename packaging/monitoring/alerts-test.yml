@@ -22,3 +22,19 @@ tests:
           - { labels: '{alertname="HindsightStoreOutOfService"}', value: 1 }
           - { labels: '{alertname="HindsightDiskFilling", node="db1"}', value: 1 }
           - { labels: '{alertname="HindsightCertificateEnding", node="db1"}', value: 1 }
+  - interval: 1m
+    input_series:
+      - { series: 'hindsight_request_seconds_count{job="hindsight", instance="late", route="sparql"}', values: 0x30 }
+      - { series: 'hindsight_request_failures_total{job="hindsight", instance="late", route="sparql", code="DEADLINE"}', values: 1+5x30 }
+      - { series: 'hindsight_request_seconds_count{job="hindsight", instance="left", route="sparql"}', values: 0+1000x30 }
+      - { series: 'hindsight_request_failures_total{job="hindsight", instance="left", route="sparql", code="DEADLINE"}', values: 1+5x30 }
+      - { series: 'hindsight_request_failures_total{job="hindsight", instance="left", route="sparql", code="CANCELLED"}', values: 1+500x30 }
+      - { series: 'hindsight_version{job="hindsight", instance="back"}', values: 900 stale _x20 5+1x7 }
+      - { series: 'hindsight_version{job="hindsight", instance="on"}', values: 900 stale _x20 900+1x7 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - { labels: '{alertname="HindsightRequestsTimeOut", instance="late"}', value: 1 }
+          - { labels: '{alertname="HindsightRequestsFail", instance="left"}', value: 1 }
+          - { labels: '{alertname="HindsightVersionWentBack", instance="back"}', value: 1 }

@@ -2,8 +2,9 @@
 groups:
   - name: exact-answers
     rules:
+      # A gateway gives no version while the ledger is down, which may be for long.
       - alert: HindsightVersionWentBack
-        expr: resets(hindsight_version[10m]) > 0
+        expr: resets(hindsight_version[10m]) > 0 or min_over_time(hindsight_version[10m]) < last_over_time(hindsight_version[7d] offset 10m)
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} saw the version go back, so acknowledged writes may be missing."
@@ -103,6 +104,25 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Over 1 request in 100 is refused."
+      # Only requests that succeed are timed.
+      - alert: HindsightRequestsTimeOut
+        expr: >-
+          sum by (job, instance, route) (rate(hindsight_request_failures_total{code="DEADLINE"}[5m]))
+          > 0.01 * sum by (job, instance, route) (rate(hindsight_request_seconds_count[5m]))
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Over 1 in 100 requests to /{{ $labels.route }} on {{ $labels.instance }} run past their deadline."
+      # A client with a timeout of its own hangs up.
+      - alert: HindsightRequestsFail
+        expr: >-
+          sum by (job, instance, route, code) (rate(hindsight_request_failures_total{route=~"sparql|update|data|load",
+          code=~"CANCELLED|SERVICE_FAILED|NOT_READY|VERSION_GONE|.*_UNREACHABLE|WRITE_.*"}[5m]))
+          > ignoring (code) group_left 0.1 * sum by (job, instance, route) (rate(hindsight_request_seconds_count[5m]))
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Over 1 in 10 requests to /{{ $labels.route }} on {{ $labels.instance }} end with {{ $labels.code }}."
       - alert: HindsightQueriesSlow
         expr: >-
           histogram_quantile(0.99,

@@ -27,6 +27,7 @@ import dev.hindsight.gateway.forward.Forwarder;
 import dev.hindsight.gateway.forward.HolderService;
 import dev.hindsight.gateway.http.CertificateWatch;
 import dev.hindsight.gateway.http.HttpServer;
+import dev.hindsight.gateway.http.PassiveBalancers;
 import dev.hindsight.gateway.outbound.AllowedAddresses;
 import dev.hindsight.gateway.outbound.Fetcher;
 import dev.hindsight.gateway.outbound.RemoteEndpoints;
@@ -227,6 +228,11 @@ public final class Gateway implements AutoCloseable {
         Clock.realNanos(SnapshotKeeper.ROUND),
         Clock.realNanos(SnapshotKeeper.ROUND),
         TimeUnit.NANOSECONDS);
+    chores.scheduleWithFixedDelay(
+        () -> server.balancers().probe(ledger::snapshot),
+        0,
+        PassiveBalancers.PROBE_MILLIS,
+        TimeUnit.MILLISECONDS);
     Recounts recounts = writer.recounts(place);
     chores.scheduleWithFixedDelay(
         () -> Optional.ofNullable(ledger.latest()).ifPresent(recounts::round),

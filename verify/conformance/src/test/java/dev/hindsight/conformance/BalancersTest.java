@@ -8,11 +8,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.http.HttpServer;
 import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Secrets;
+import dev.hindsight.wire.Loops;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,9 +26,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -139,19 +151,7 @@ class BalancersTest {
     Programs.require("haproxy");
     Programs.require("nginx");
     int port = TestCluster.freePorts();
-    Path out = folder.resolve("out");
-    Path hosts = Files.writeString(folder.resolve("hosts"), "127.0.0.1\n".repeat(3));
-    succeeds(
-        "cluster",
-        "init",
-        "--hosts=" + hosts,
-        "--out=" + out,
-        "--stores=a",
-        "--port=" + (port + 1),
-        "--node-port=" + (port + 4),
-        "--balancer=sparql.example",
-        "--balancer=localhost",
-        "--trust-proxy=127.0.0.1");
+    Path out = init(port);
     ClusterConfig config = LocalCluster.open(out).config();
     Secrets secrets = new Secrets(out);
     try (Machines machines = new Machines(folder, out)) {
@@ -178,6 +178,86 @@ class BalancersTest {
         assertTrue(group.failures.size() <= CLIENTS, outcome);
         assertTrue(group.failures.stream().allMatch(each -> each.contains("status 502:")), outcome);
       }
+    }
+  }
+
+  private Path init(int port) throws IOException {
+    Path out = folder.resolve("out");
+    Path hosts = Files.writeString(folder.resolve("hosts"), "127.0.0.1\n".repeat(3));
+    succeeds(
+        "cluster",
+        "init",
+        "--hosts=" + hosts,
+        "--out=" + out,
+        "--stores=a",
+        "--port=" + (port + 1),
+        "--node-port=" + (port + 4),
+        "--balancer=sparql.example",
+        "--balancer=localhost",
+        "--trust-proxy=127.0.0.1");
+    return out;
+  }
+
+  /** Each of the two gateways answers with its number. */
+  @Test
+  void nginxPostsNothingToAGatewayThatIsCutOff() throws Exception {
+    Programs.require("nginx");
+    int port = TestCluster.freePorts();
+    Path out = init(port);
+    ClusterConfig config = LocalCluster.open(out).config();
+    Secrets secrets = new Secrets(out);
+    Secrets own = secrets.issuedTo(config.namesWith(Role.GATEWAY).getFirst());
+    SslContext tls =
+        SslContextBuilder.forServer(own.certificate().toFile(), own.key().toFile()).build();
+    EventLoopGroup loops = Loops.create("test", 1);
+    IntFunction<HttpServer> gateway =
+        at ->
+            new HttpServer(
+                new InetSocketAddress("127.0.0.1", config.gateways().get(at).getPort()),
+                loops,
+                tls,
+                exchange -> exchange.response().json(200, at));
+    try (HttpServer first = gateway.apply(0);
+        HttpServer last = gateway.apply(2);
+        var _ = startBalancer("nginx", port, config, secrets);
+        GatewayClient client =
+            new GatewayClient("https://localhost:" + port, null, secrets.authority());
+        GatewayClient direct =
+            new GatewayClient(config.gateways().getFirst().toString(), null, secrets.authority())) {
+      awaitAnswers(client, Set.of("0", "2"));
+      Supplier<CompletableFuture<?>> failing =
+          () -> CompletableFuture.failedFuture(new IOException());
+      first.balancers().probe(failing);
+      awaitAnswers(client, Set.of("2"));
+      assertEquals("0", answerTo(direct));
+      last.balancers().probe(failing);
+      awaitAnswers(client, Set.of("NOT_READY"));
+      first.balancers().probe(() -> CompletableFuture.completedFuture(true));
+      awaitAnswers(client, Set.of("0"));
+    } finally {
+      loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    }
+  }
+
+  private static void awaitAnswers(GatewayClient client, Set<String> wanted) {
+    assertTrue(
+        Polling.await(
+            Duration.ofSeconds(30),
+            () ->
+                wanted.equals(
+                    Stream.generate(() -> answerTo(client)).limit(20).collect(Collectors.toSet()))),
+        wanted::toString);
+  }
+
+  private static String answerTo(GatewayClient client) {
+    try {
+      return client
+          .json(client.request("/sparql").POST(HttpRequest.BodyPublishers.ofString("ASK {}")))
+          .asText();
+    } catch (HindsightException refusal) {
+      return refusal.code().name();
+    } catch (IOException failure) {
+      return failure.toString();
     }
   }
 }

@@ -269,6 +269,10 @@ public final class Exchange {
     parameters().add(form, 0);
   }
 
+  ClientConnection connection() {
+    return connection;
+  }
+
   RequestBody body() {
     return body;
   }

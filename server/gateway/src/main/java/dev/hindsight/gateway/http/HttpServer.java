@@ -47,6 +47,7 @@ public final class HttpServer implements AutoCloseable {
   private volatile @Nullable SslContext tls;
   private final ChannelGroup connections;
   private final Map<EventExecutor, LoopLag> lags = new HashMap<>();
+  private final PassiveBalancers balancers = new PassiveBalancers();
   private final Channel listener;
 
   /**
@@ -70,6 +71,11 @@ public final class HttpServer implements AutoCloseable {
     Map<EventExecutor, Handshakes> handshakes = new HashMap<>();
     loops.forEach(loop -> handshakes.put(loop, new Handshakes(loop, System::nanoTime)));
     loops.forEach(loop -> lags.put(loop, new LoopLag(loop)));
+    Consumer<Exchange> noting =
+        exchange -> {
+          balancers.note(exchange);
+          handler.accept(exchange);
+        };
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
@@ -94,7 +100,7 @@ public final class HttpServer implements AutoCloseable {
                           .pipeline()
                           .addLast(
                               requireNonNull(handshakes.get(channel.eventLoop())).newGate(),
-                              secure.newHandler(channel.alloc()));
+                              balancers.screened(secure.newHandler(channel.alloc()), channel));
                     }
                     ConnectionMemory memory = new ConnectionMemory(channel, secure != null);
                     channel
@@ -103,7 +109,7 @@ public final class HttpServer implements AutoCloseable {
                             memory,
                             new HttpServerCodec(limits, MAX_PIPELINED),
                             new ClientConnection(
-                                channel, memory, lagOf(channel), lagOf(channel.parent()), handler));
+                                channel, memory, lagOf(channel), lagOf(channel.parent()), noting));
                   }
                 })
             .bind(address)
@@ -124,6 +130,10 @@ public final class HttpServer implements AutoCloseable {
 
   public int port() {
     return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  public PassiveBalancers balancers() {
+    return balancers;
   }
 
   /** New connections use this certificate. */

@@ -4,20 +4,27 @@ import static dev.hindsight.conformance.http.SmallCluster.await;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.hindsight.conformance.Balancer;
 import dev.hindsight.conformance.TestCluster;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +46,8 @@ class BalancerFilesTest extends OnSmallCluster {
                 text.replaceAll("(?m)^ *(proxy_)?ssl_.*", "")
                     .replaceAll(" ssl( crt \\S+| verify .* sparql.example)?( alpn \\S+)?", "")
                     .replace("https://gateways", "http://gateways")
+                    // Stalled clients get seconds for minutes.
+                    .replace(" 5m", " 2s")
                     .replaceAll("db\\d:7070", "127.0.0.1:" + gatewayPort));
     await(() -> listens(port));
     return balancer;
@@ -97,6 +106,61 @@ class BalancerFilesTest extends OnSmallCluster {
           .write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0".getBytes(US_ASCII));
       byte[] head = socket.getInputStream().readNBytes(4);
       assertNotEquals(SETTINGS_FRAME, head.length < 4 ? -1 : head[3]);
+    }
+  }
+
+  /**
+   * The final status of the answer to some text, or the empty string if the connection just closes.
+   */
+  private static String status(int port, String sent) throws IOException {
+    try (Socket socket = new Socket(LOOPBACK, port)) {
+      socket.setSoTimeout(30_000);
+      socket.getOutputStream().write(sent.getBytes(US_ASCII));
+      return new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII))
+          .lines()
+          .filter(line -> line.matches("HTTP/1.1 [2-5].*"))
+          .map(line -> line.split(" ", 3)[1])
+          .findFirst()
+          .orElse("");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nginx", "haproxy"})
+  void theGatewaysGuardsAndLimitsHoldBehindIt(String program) throws IOException {
+    client.update("INSERT DATA { GRAPH <urn:g> { <urn:s> <urn:p> 1 } }").ok();
+    int port = TestCluster.freePorts();
+    String rest = " HTTP/1.1\r\nHost: localhost\r\n";
+    try (var _ = start(program, port, URI.create(client.url()).getPort())) {
+      for (String sign : List.of("Content-Type: text/turtle", "Expect: 100-continue")) {
+        assertEquals(
+            "400",
+            status(port, "DELETE /data?graph=urn:g" + rest + sign + "\r\n\r\n<urn:s> <urn:p> 2 ."));
+      }
+      assertEquals(
+          "200",
+          status(port, "GET /sparql?query=ASK%7B%7D&_=" + "x".repeat(1_000_000) + rest + "\r\n"));
+      if (program.equals("nginx")) {
+        // It is the file's own limit that ends a stalled upload, and not the program's of a minute.
+        assertNotEquals(
+            "200",
+            status(port, "PUT /data?graph=urn:g&format=nt" + rest + "Content-Length: 9\r\n\r\n"));
+      }
+    }
+    assertEquals(List.of("s,p,1,g"), client.quads());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nginx", "haproxy"})
+  @EnabledOnOs(OS.LINUX)
+  void aConnectionToAGatewayIsProbedInCaseItsMachineDies(String program) throws IOException {
+    int port = TestCluster.freePorts();
+    int gateway = URI.create(client.url()).getPort();
+    // Established, to that port, and with the timer of a keep-alive.
+    Pattern probed = Pattern.compile(":%04X 01 \\S+ 02:".formatted(gateway));
+    try (var _ = start(program, port, gateway)) {
+      new Client("http://127.0.0.1:" + port, List.of()).query("ASK {}").ok();
+      assertTrue(probed.matcher(Files.readString(Path.of("/proc/net/tcp"))).find());
     }
   }
 }
