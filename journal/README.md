@@ -35,6 +35,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Values](values.md) | Where Jena and Oxigraph give an answer, so do we, and a call that must fail is refused. |
 | [EXISTS](exists-substitution.md) | It runs as a join where that equals substitution, and row by row elsewhere. |
 | [SERVICE](service.md) | Bound keys are sent along, and an answer of a round size is checked for a cut. |
+| [Bindings and versions](read-parameters.md) | A binding enters during translation, and an earlier version is read with today's catalog. |
 | [Text in and out](text-in-and-out.md) | N-Triples, N-Quads and results have our own byte-level code, and other syntaxes stay with Jena. |
 
 ## Learning
@@ -67,6 +68,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Formats](formats.md) | Renaming the ledger's folder makes the first release stop, where a new label would have made it start empty. |
 | [Backup](backup.md) | A backup is one streamed export, not copies of files. |
 | [Rollback](rollback.md) | Replicas keep hard links to earlier states, and a rollback loads one as a finished segment. |
+| [Keeping states](keeping-states.md) | A small clear's count is an ordinary read, and nodes that share a disk agree on a reserve without knowing of each other. |
 
 ## The ledger
 

@@ -17,8 +17,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [After longer queries, a slowed burst of shorter ones is refused though it would end in time](longer-history-refuses-shorter-burst.md)
 - [Two rebuilds that share no store may disagree](rebuilds-that-share-no-store-disagree.md)
 - [A dead store's copy can still be lost when a store with a prefix is replaced](restart-after-replace-drops-dead-stores-copy.md)
-- [A clear keeps no state for what several small writes add just before its commit](small-writes-before-clear-not-counted.md)
-- [Old versions of a node in an unrelated folder can push out kept states](unrelated-folders-push-out-kept-states.md)
 
 ## Not reproduced
 
@@ -40,6 +38,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A backup's list of graphs was older than its data](backup-lists-graphs-of-an-older-version.md)
 - [A graph with a non-ASCII blank label made a backup useless](backup-with-accented-blank-graph.md)
 - [A malformed picture made an update drop every value](bad-picture-deletes-values.md)
+- [Balancers waited a week for a machine that had died](balancers-wait-for-dead-machine.md)
 - [A base in SPARQL, or given to a Turtle load, was rewritten](base-is-rewritten.md)
 - [A borrowed copy could be older than a drop or a rebuild](borrowed-copy-misses-a-drop.md)
 - [Large updates that arrive briskly get others' long answers refused](brisk-uploads-refuse-long-answers.md)
@@ -101,6 +100,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The node of a waived and dropped store gave a rebuild the lost history's layout](dropped-waived-node-misleads-rebuild.md)
 - [An archive of no bytes emptied a store](empty-archive-replaces-store.md)
 - [A delete of nothing gave the graph's name to the deleter's store](empty-delete-claims-graph-name.md)
+- [The empty file of a failed export emptied a store](empty-file-replaces-store.md)
 - [A ledger that looked new gave `STORE_UNREACHABLE` and named no store](empty-ledger-names-no-store.md)
 - [A replica on an empty folder vouched for an old ledger](empty-replica-confirms-old-ledger.md)
 - [A blank password was the root token](empty-root-token-opens-cluster.md)
@@ -195,6 +195,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A new gateway took a root token that had been replaced](new-gateway-takes-replaced-root-token.md)
 - [A gateway preferred its own older keys to the ledger's](new-sign-on-key-refused-in-outage.md)
 - [A provider's new key was refused unless it had a new name](new-sign-on-key-refused.md)
+- [Balancers had tighter limits than gateways](nginx-cuts-paused-transfers.md)
+- [nginx kept using a gateway that could not reach the ledger](nginx-keeps-cut-off-gateway.md)
 - [Behind nginx an applied DELETE was answered as not applied](nginx-repeat-says-not-applied.md)
 - [Behind nginx a DELETE or a PUT applied twice](nginx-resends-delete-and-put.md)
 - [No copy was built while no planner had run](no-copies-without-planners.md)
@@ -224,10 +226,12 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`ledger-override` failed though the members had resumed](override-fails-though-it-worked.md)
 - [An override, then a rebuild, kept half of a transfer](override-then-rebuild-tears-write.md)
 - [A few xz or zstd files at once exhausted a gateway's memory](packed-files-exhaust-gateway.md)
+- [A compressed file that was padded with zeros was called damaged](padded-gzip-called-damaged.md)
 - [Overlapping first writes to one path, in two spellings, made two graphs](path-spellings-race.md)
 - [A paused voter delayed every later load by two seconds](paused-voter-delays-loads.md)
 - [A repeated pin or claim applied twice](pins-and-claims-ignore-key.md)
 - [`POST /data?format=nq` invented a graph](post-of-quads-invents-graph.md)
+- [Behind a balancer, a DELETE whose body had no length dropped the whole graph](proxied-delete-drops-whole-graph.md)
 - [The command line did not say that a write behind a proxy was in doubt](proxy-failure-not-explained.md)
 - [Loads of quads for a silent store hold up uploads to the first store](quad-loads-wait-in-first-stores-lane.md)
 - [A quiet gateway refused one of two quick updates](quiet-gateway-refuses-second-update.md)
@@ -239,6 +243,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An answer in RDF/XML could be ill-formed](rdfxml-answer-ill-formed.md)
 - [RDF/XML lost the attributes after `rdf:type`](rdfxml-attributes-after-type.md)
 - [Valid RDF/XML gave other triples](rdfxml-misread-forms.md)
+- [Reads ignored parameters that asked for another answer](read-parameters-ignored.md)
 - [A rebuild after a waiver dropped a store that had been added under a dropped store's name](readded-store-lost-after-waiver.md)
 - [/ready came and went while the ledger's disks were very slow](ready-flaps-with-slow-ledger-disks.md)
 - [`/ready` stays 200 while all the ledger's disks are frozen](ready-with-frozen-ledger-disks.md)
@@ -331,6 +336,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A replica's short pause got a small burst of heavy queries refused](short-pause-refuses-heavy-burst.md)
 - [A gateway that started while the provider was down refused its users](sign-on-keys-lost-in-outage.md)
 - [Sign-on took a token with an empty subject](sign-on-takes-empty-subject.md)
+- [With `skip-bad`, good lines beside a long one did not count](skip-bad-overlooks-long-lines.md)
 - [`skip-bad` took a file with no good line from a zip](skip-bad-takes-bad-file-in-zip.md)
 - [A pause outside an event loop could end at once](sleep-ends-early.md)
 - [Slow downloads of a CONSTRUCT answer killed the gateway](slow-construct-readers-kill-gateway.md)
@@ -341,6 +347,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Five tiny loads with `keep-labels` ended a store's kept states](small-loads-of-labels-end-kept-states.md)
 - [A small restore of all stores kept no state for a rollback](small-restore-keeps-no-state.md)
 - [A small load gives its store seconds, not a load's minute](small-upload-gives-up-early.md)
+- [A clear keeps no state for what several small writes add just before its commit](small-writes-before-clear-not-counted.md)
 - [Five writes of one triple each ended a store's state for a rollback](small-writes-end-rollback-state.md)
 - [A sort took the heavy lane's refusal for a lack of memory, and ran on in no lane](sort-swallows-heavy-refusal.md)
 - [A sort waits until its deadline for memory that unread answers hold](sort-waits-for-unread-answers.md)
@@ -364,6 +371,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A store that gave a stray back could not be rolled back to before that](stray-repair-ends-rollback.md)
 - [The repair of stray graphs took the home of healthy ones](stray-repair-unlists-other-graphs.md)
 - [A sound zip was refused as damaged](streamed-zip-called-damaged.md)
+- [Archives, and ontologies that are no RDF, got a parser's error](tar-and-owl-files-get-wrong-advice.md)
+- [No alert fired while half of all queries timed out](timeouts-raise-no-alert.md)
 - [A repeated revocation ended the successor too](token-requests-ignore-idempotency-key.md)
 - [`drain` said "holds nothing" of a node that held shards](two-drains-fill-each-other.md)
 - [Two rebuilds at once could both fail, or print a token that did not work](two-rebuilds-at-once.md)
@@ -374,12 +383,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Quads for a dead store hold up other uploads that name no store](unnamed-uploads-share-one-lane.md)
 - [An unpin succeeded and was ignored](unpin-ignored-after-restart.md)
 - [Answers that nobody read took all of a gateway's direct memory](unread-answers-exhaust-direct-memory.md)
+- [Old versions of a node in an unrelated folder can push out kept states](unrelated-folders-push-out-kept-states.md)
 - [Writes to other graphs made an update fail all its attempts](unrelated-writes-starve-update.md)
 - [A query that was asked after each write was slower than its baseline](unused-results-slow-their-queries.md)
 - [An update with no length got a version, and did nothing](update-without-length-acknowledged.md)
 - [An upgrade replayed refused commands under new rules](upgrade-replays-refused-commands.md)
 - [An upload ignored `Content-Encoding` and `charset`](upload-ignores-its-headers.md)
 - [On full cores, a waiter's 429 took over a second](waiters-refused-late-on-full-cores.md)
+- [A large form that had to wait was refused, for a failure of a sound disk](waiting-form-loses-its-text.md)
 - [A waiting ledger gave STORE_UNREACHABLE with no store's name](waiting-ledger-blames-unnamed-store.md)
 - [A waiting query could see a write that a rebuild had dropped](waiting-query-outlives-rebuild.md)
 - [Long texts that waited for a store stopped everyone's long texts](waiting-texts-stop-other-texts.md)
