@@ -1,73 +1,97 @@
-# Simulating lost ledgers
+# Simulating the kept log
 
-`RandomFaultsTest` runs `LossStorm`: three stores on ten nodes, with the real state machine, roll call, notary, rebuild, committer and replicas, in virtual time.
-A seed empties the ledger or puts it back about ten times, often twice in a row, just after commits that only some replicas heard of. Gateways run on.
-Around that come claims and settings, splits and drains, wiped and absent nodes, overrides, waivers and rebuilds.
+The models of the kept log are small, and leave out shards, mirrors, staged writes and nodes with several stores. The simulation before this one drove a copy of the member, with a ledger of one process.
 
-Raft is left out, so a member that returns late is in `LedgerFaultsTest`. Hosting and the dossier's files are stand-ins, and there are no loads.
+The package `simulation`, in the tests of `store/replica`, runs whole clusters in virtual time, on one thread, from a seed.
 
-## With a rule taken out
+| Real | Stand-in |
+|---|---|
+| `Member`, with its leader, cold start and machine | Raft: a small one with elections, slow deposed leaders, uncommitted tails and snapshots |
+| `Keeper` and its journal | Files in memory. Any change or sync can fail, and a power cut tears what was not synced |
+| `Replica`, `Admission`, `Provenance`, `CommonPast` | A shard's folder, and `Hosting` and `HostedShard`, which block and are copied by hand |
+| `Committer`, `CommandSender`, `ReadRound` | The gateway's gate and tokens, relays, loads, and the export of a salvage |
 
-The test requires a seed that fails without the rule and passes with it. These counts are from runs made while the workload was still being sharpened.
+Jimfs was not used, since it can neither fail a sync nor lose a write.
 
-| Rule | Seeds that failed | With |
-|---|---|---|
-| The roll call after a cold start | 4 of 50 | An acknowledged write lost; a version given twice |
-| An empty replica vouches for nothing | 2 of 90 | An acknowledged write lost |
-| Stores note facts before they are acknowledged | 38 of 50 | A claim or a revocation lost |
-| Eras | 32 of 50 | A claim lost |
-| Dossiers keep proofs | 2 of 60 | A seen write lost |
-| Logs are kept for other shards | 2 of 50 | A torn write |
-| Queries wait for confirmation | 1 of 50 | A seen write lost |
-| Holds | 4 of 45 | A torn write |
-| A confirmation names its write | 2 of 90 | An acknowledged write lost |
-| Dossiers keep idempotency keys | 1 of 20 | A write applied twice |
-| A shard's gaps* | 3 of 20 | A shard never comes back |
-| A rebuild has nodes note its mark* | 20 of 20 | Two rebuilds give one version |
-| The roll call of nodes outside the layout* | 20 of 20 | A version given twice |
+## What is checked
 
-Chance does not meet those marked *, so `AimedLosses` adds a scene for each, in seeds of their own. A later write covers up a missing gap, so that scene comes last.
-A gateway's refusal to read a waived store is in `gateway`, which the simulation does not run. [The fault checker](fault-checker.md#the-rules-that-it-had-missed) catches it.
+Each era's log is replayed from the cluster's first entry, beside the members, and answers are held against that.
+
+- One history is executed, and a member's state equals the replay byte for byte.
+- The keepers' disks are read when an entry is executed, applied or acknowledged: always in a scene, and one time in twenty in a storm.
+- Every read is fresh, and every replica's answer is exactly its shard at that version.
+- No acknowledged write is lost, unless its store is out of service and a salvage is shown its log. None applies twice, and no refused one applies.
+- No revoked token works, and no store is fenced beside an intact ledger.
+- Once the faults end, everything serves within two minutes. The operator helps only after a forced start, or to mend a stale `cluster.json`.
+- Nothing throws but the project's own failures. The flight recorder shows also what a future swallows.
+
+`Costs` has the excuses. `RandomFaultsTest` runs 40 storms on twelve layouts; `-Dseeds=N -Dseed=FIRST` runs others. The 133 scenes are the models' traces, and the losses of the earlier design.
 
 ## What it found
 
-[A write acknowledged by a later commit](bugs/ack-by-a-later-commit.md), [a query that outlived a rebuild](bugs/waiting-query-outlives-rebuild.md), [a waived shard ended at one copy](bugs/rebuild-ends-waived-shard.md),
-[a rebuild from an old layout](bugs/rebuild-from-old-layout-empties-stores.md), three mistakes in [the holds](bugs/waived-store-tears-write.md), and [facts that only a waived store noted](bugs/waived-store-alone-noted-a-claim.md), which is open.
+| Bug | Found by | Fix | Scene |
+|---|---|---|---|
+| A forced start adopts an old log's tail, which takes versions that a later era gave to other writes. A mirror, or a store whose fence ended without a load, answered with the wrong write | Reading | `CommonPast` compares a folder's commits with the ledger's, by id | `aMirrorGivesUpACommit…`, `soDoesAStore…` |
+| In the same way, another write confirmed a lost one, which was acknowledged | Reading | A write is confirmed only in its own history | `aWriteIsNotConfirmedByAnother…` |
+| That tail ran a write which the later era had refused. The gateway had begun a new round, so it applied twice | Seed 3331 | Without a key, the outcome is unknown | `aWriteWhoseRefusalWasLeftBehind…` |
+| A node handed a store over in a lost branch, and went on keeping for another. The store rejoined unfenced, without acknowledged writes | Reading | Entries count for the stores that a node keeps in either log | `soIsOneWhoseFormerKeeper…` |
+| A wiped keeper came over for another store. After a second forced start it vouched for the waived one | Reading | The log records where each waiver began | `keepersThatCameOver…` |
+| Only one member took a forced start. A later plain restart adopted it, and dropped all that an intact ledger had executed since | Reading | A history that has had no leader does not outrank one that has | `otherwiseItDoesNotUndo…` |
+| Such a start then needed an operator, long after | Seeds 1897, 2014, 2245 | It is forgotten once a later era has passed it | `aForcedStartThatOnlyOneMemberTook…` |
+| With a stale `cluster.json`, an empty ledger beside retired keepers served an empty cluster | Reading, after seed 155 | A cluster with a retired keeper is not new | `anEmptyLedgerDoesNotStartAnew…` |
+| A node deleted a dropped store before its keeper had the drop | Reading | It waits for its keeper | `aStoreThatWasDroppedInALostBranch…` |
 
-## Further seeds
+Each scene failed before its fix. The first 1,600 storms met none of these bugs, each of which needs three or more faults in one order. Storms now also aim at interrupted starts and at old tails.
 
-`RandomFaultsTest` runs seeds 0 to 99. Seeds 1,000 to 4,999 failed 16 times. With the fixes below they fail 5 times, and seeds 5,000 to 6,999 fail 6 times, each of which failed before too.
-A fix shifts a seed's later draws, so a seed that passes proves nothing. `LossScenesTest` and `RestorationTest` play the causes step by step.
+## What remains
 
-| Cause | Of the first 4,000 | Of all 6,000, after the fixes |
+All three need a forced start, and a loss of the ledger's data.
+
+- A refusal is an entry, and can be left behind like any other. If the ledger is lost, and a later forced start adopts the tail that was lost with it, a write that was answered `WRITE_NOT_APPLIED` may apply, once.
+  Five of 700 storms met this, and exactly this is now excused. No disk tells that tail from an acknowledged one.
+- A node that only holds a further shard of a dropped store does not wait for the keepers, who may be gone. If the drop is left behind, that shard stays down until the store is dropped again.
+- `CommonPast` has no id for a commit that a folder has only as flushed data. A mirror then refills. A store's own copy is kept, which is wrong only if that version was given twice and the fence ended without a load.
+
+## With a rule taken out
+
+Each of 87 edits took one rule out of the real code. With the first 122 scenes, eleven went unnoticed; they are marked *. A scene or a unit test now fails for every one.
+
+| Rule | Taken out | What fails |
 |---|---|---|
-| [A lost commit that replicas had heard of](bugs/replica-applies-a-lost-link.md) | 1 | 0 |
-| [A split's halves miss restored commits](bugs/split-misses-restored-commits.md) | 2 | 0 |
-| [A left-out replica misleads a rebuild](bugs/left-out-replica-misleads-a-rebuild.md) | 5 | 0 |
-| [A key that only a waived store kept](bugs/waived-store-alone-kept-a-key.md) | 1 | 0 |
-| [A version that the roll call did not hear of](bugs/cold-start-gives-an-unheard-version-again.md), fixed since | 4 | 4 |
-| [A write found late follows a later one](bugs/held-write-passes-a-later-one.md), open | 3 | 5 |
-| [A rebuild rests on one replica](bugs/rebuild-rests-on-one-replica.md) | 0 | 2 |
+| K1 | The keeper's sync; the unsettled entries of an image | Executed before it was held; the state differs from the replay |
+| K2 | Settling; half of the stores; a majority of keepers; the layout before the entry; a change ends its entry* | Executed before it was held |
+| K2 | A restarted member's barrier* | A stale read |
+| K3 | Telling a majority of members | A stale read |
+| K3 | The wait before an acknowledgement; its part for shards | Acknowledged before it was on disk |
+| K3 | Holding before a delivery, or a fetch | Applied before it was held |
+| K3 | The barrier, in the leader and in the replica | A batch is dropped too soon |
+| K4 | Refusing a write to a dead store; doubting the refusal of a second copy* | The wrong outcome |
+| K5 | The seal; the keeper's refusal* | The old ledger writes |
+| K5 | Unique eras | Two entries at one position |
+| K5 | Starting again at a higher promise, or another history | The ledger runs on |
+| K6 | More than half; the first layout; the last; unknown nodes | It serves without a write |
+| K7 | Doubting restarted, retired and empty keepers; a wiped one until it has caught up*; both conditions of a new cluster | It serves without a write, or counts too soon |
+| K8 | Era before index; the member's log contains the keeper's | Two histories |
+| K8 | Matching entries; the era's first entry* | Executed before it was held |
+| K8 | Fencing for a settled entry*; the gateway's check of its position* | `JournalTest`; `ReadRoundTest` |
+| K8 | Fencing only for entries that name the store | A needless fence |
+| K9 | The naming of the era; catching up | The old ledger writes; it serves without a write |
+| K9 | Catching up first; one change at a time; the old majority; the new; keeping until the end; ignoring a late word to retire* | A change goes ahead, or never completes; a keeper deletes its log |
+| K10 | Only the silent; all the fenced; never all; all the unheard; a majority despite `--without`; each layout | The start is forced, or the store rejoins |
+| K10 | Waived stores do not count; skipping versions; skipping eras | It never serves; an era is not passed |
+| K10 | Ending tokens, and root tokens | A revoked token works |
+| K10 | Refusing writes, reads and new homes | A store that is out of service is used |
+| K11 | A replica answers only its history; a keeper never goes back*; `CommonPast` | A wrong answer; a history is forgotten |
+| K11 | Fencing at all; for unsettled entries; for stores that were not waived; for empty keepers; setting the tail aside | A store is not fenced; a log is deleted |
+| K11 | Sealing a waived store; hearing it; in each layout; sending it nothing before* | It rejoins without a write |
+| K11 | Replacing every history; replaced logs are no candidates; two left; executed entries | It never serves, or swaps branches |
+| K12 | The fence lasts until the load; replacing a minority | A store is served empty, or stays fenced |
+| I3 | Incarnations; a repair is a start; handing over while recovering; links | A shard never recovers; a wrong answer |
+| I4 | Suspect starts; all of three members | Two entries at one position; it starts too soon |
+| I5 | Keeping commits, and their data, until they are applied | A wrong answer; a shard never recovers |
 
-Under the simulation's earlier draws, seed 172 tore a write by the first cause of the left-out replica, and seed 438 is the write found late. No check was wrong.
+## Wrong guesses
 
-With the whole of [the attempt at the rebuild that rests on one replica](bugs/rebuild-rests-on-one-replica.md), half of which was withdrawn, seeds 0 to 2,999 fail 7 times. Three failed before (438, 1589, 2595). The draws of the other four have shifted, and each also fails if the attempt is turned off from the write in question on:
-
-| Seed | What breaks | Cause |
-|---|---|---|
-| 1868 | The voters of a shard differ | A cold start gives a version again |
-| 1880 | A write follows a later one | Not traced; it looks like the write found late |
-| 1400 | An unacknowledged write to two stores ends in one | [Fixed since](bugs/rebuilds-with-waivers-spoil-unacknowledged-writes.md), in scenes of its kind. A rebuild with a waiver renumbers a shard's later commits and holds the write. The next hears a replica that has them all under their first versions, and restores the write only in the other store |
-| 2870 | A repeat is acknowledged, and its write is in no store | The same. A rebuild drops the unacknowledged write, and after the next its key is known |
-
-With only the half that was kept, seeds 0 to 599 fail once, at 438. Seed 1868 fails too; 1400, 1880 and 2870 pass, which shows only that their draws differ.
-
-With [the skip at a cold start](bugs/cold-start-gives-an-unheard-version-again.md), seeds 0 to 1,499 fail 3 times. Seeds 741 and 1021 have the symptom of the write found late.
-Seed 1442 tears an unacknowledged write, with no skip in its course: one rebuild holds the write, the next waives the holder and restores the write in the other store, and the third leaves the holder without it.
-
-## On real clusters
-
-- 70,000 keyed writes, a lost ledger and a rebuild: of 7,450 repeats each got its first version, and none applied again.
-- Four of five members wiped, the fifth back before the rebuild, then each member killed in turn under a write: nothing lost.
-- A store moved to new nodes, an old ledger, and a waiver: the ledger asked for a rebuild, and no data was deleted. A member that had missed an override then returned and counted.
-- The default store lost for good, and brought back empty as the manual says: the other store kept its data.
+- The check for swallowed exceptions first used a `RecordingStream`, which delivered no event, and so passed. A planted `NullPointerException` showed that. It now reads a dump, and fails if that is empty.
+- A scene's "long tail" of 100 writes was four entries, since a gateway has four bunches open. The scene passed, and proved nothing until its rule was taken out.
+- The simulated operator at first salvaged with no keeper running, and discarded writes that every replica had flushed. Three seeds failed for that. The command does neither unasked.

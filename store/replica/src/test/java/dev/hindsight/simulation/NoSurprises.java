@@ -89,7 +89,10 @@ final class NoSurprises implements AutoCloseable {
             .map(NoSurprises::describe)
             .collect(Collectors.joining());
     boolean simulated =
-        frames.contains(Simulator.class.getName()) || event.getStackTrace().isTruncated();
+        frames.contains(Simulator.class.getName())
+            || (event.getStackTrace().isTruncated()
+                && frames.contains(OWN_CODE)
+                && !frames.contains("org.junit"));
     assertFalse(
         simulated && !LINKING.matcher(frames.split(OWN_CODE, 2)[0]).find(),
         () -> "in %s: %s: %s%s".formatted(name, type, event.getString("message"), frames));
