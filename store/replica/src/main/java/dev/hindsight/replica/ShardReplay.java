@@ -57,6 +57,9 @@ final class ShardReplay {
 
   private final long lastShared;
 
+  /** Whether no node has a commit or a lost log of any shard of the store. */
+  private final boolean storeIsGone;
+
   private final Map<Long, Link> links = new HashMap<>();
   private final Map<WriteId, WritePart> batches = new HashMap<>();
 
@@ -65,6 +68,9 @@ final class ShardReplay {
     this.branch = branch;
     this.shard = shard;
     trustsFolders = branch == found.present();
+    storeIsGone =
+        trustsFolders
+            && found.copies().stream().allMatch(copy -> copy.setAside() || copy.lastCommit() == 0);
     lastShared = branch.partsFrom(found.present());
     this.scratch = scratch;
     for (int id = shard.id(); id != Shard.NO_PARENT; id = ancestors.getLast().parent()) {
@@ -80,6 +86,10 @@ final class ShardReplay {
   }
 
   Result exportTo(Path folder) throws IOException {
+    if (storeIsGone) {
+      // The ledger may still have the writes of some shards, which would be parts of larger ones.
+      return new Result(0, Optional.empty());
+    }
     try {
       for (Shard each : ancestors) {
         branch

@@ -66,10 +66,10 @@ class SalvageCommandTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"--load, ?o 1 3 4", "--discard, ?o 1"})
+  @CsvSource({"--load, ?o \"1\" \"3\" \"4\"", "--discard, ?o \"1\""})
   void itListsAWriteThatItWouldTearAndGoesOnAsItIsTold(String choice, String values)
       throws IOException {
-    succeeds(client("update", "INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:p> 1 } }"));
+    succeeds(client("update", "INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:p> '1' } }"));
     machines.close();
     Path data = folder.resolve("node-2/data");
     try (Stream<Path> files = Files.walk(data)) {
@@ -82,7 +82,8 @@ class SalvageCommandTest {
     machines.awaitReady();
     succeeds(
         client(
-            "update", "INSERT DATA { <urn:s> <urn:p> 2 GRAPH <urn:store:b> { [] <urn:p> 3, 4 } }"));
+            "update",
+            "INSERT DATA { <urn:s> <urn:p> '2' GRAPH <urn:store:b> { [] <urn:p> '3', '4' } }"));
     machines.close();
     Folders.delete(data);
     Files.move(folder.resolve("old"), data);
