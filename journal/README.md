@@ -34,6 +34,10 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Spilling](spilling.md) | Sorts, groups and `DISTINCT` all move to disk through one external sort. |
 | [Values](values.md) | Where Jena and Oxigraph give an answer, so do we, and a call that must fail is refused. |
 | [EXISTS](exists-substitution.md) | It runs as a join where that equals substitution, and row by row elsewhere. |
+| [First matches](first-matches.md) | Inside `EXISTS`, joins give each row a few partners at a time, and drop the rows that have matched. |
+| [Path search](path-search.md) | A path with two known ends is explored from both, with equal effort after a head start. |
+| [Joins by value](value-joins.md) | A product before a filter on equality becomes a look-up or a hash join, and rows with unbound keys are hashed in groups. |
+| [Cycles](cycles.md) | Each row closes a cycle from its shorter list, in a shard and across stores. |
 | [SERVICE](service.md) | Bound keys are sent along, and an answer of a round size is checked for a cut. |
 | [Bindings and versions](read-parameters.md) | A binding enters during translation, and an earlier version is read with today's catalog. |
 | [Text in and out](text-in-and-out.md) | N-Triples, N-Quads and results have our own byte-level code, and other syntaxes stay with Jena. |

@@ -1,195 +1,104 @@
 package dev.hindsight.operators;
 
 import dev.hindsight.core.Terms;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Repeated path steps. It first explores from all of a batch's starts together, one round of
- * requests for each level, and then walks the edges that it found from each start in memory.
+ * Repeated path steps. It explores from all of a batch's starts together, and walks the edges that
+ * it found from each start in memory. Rows that know their end need only a {@link PathSearch}.
  */
-record ClosureOperator(Plan.Closure plan, Operator step) implements Operator {
-  private static final int NODE_BYTES = 32;
-  private static final int EDGE_BYTES = 16;
+final class ClosureOperator implements Operator {
+  private static final int PLAIN_WORK_PER_ROW = 16;
+  private static final int FEW_ROWS = 16;
+  private static final int GROWTH = 4;
+
+  private final Plan.Closure plan;
+  private final Operator step;
+  private final @Nullable Operator stepBack;
+
+  ClosureOperator(Plan.Closure plan) {
+    this.plan = plan;
+    step = Operators.compile(plan.step());
+    stepBack = plan.stepBack() == null ? null : Operators.compile(plan.stepBack());
+  }
 
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
-    Explored graph = run.local(this, () -> new Explored(1 + plan.carried().length));
-    int[] starts = new int[input.size()];
-    int[][] startColumn = input.columns(node(plan.start()));
-    Arrays.setAll(starts, row -> graph.node(startColumn, row));
-    explore(run, graph, starts, input.columns().length);
+    PathGraph graph =
+        run.local(this, () -> new PathGraph(run, plan, step, stepBack, input.columns().length));
+    Batch aimed = input.where(row -> isAimed(input, row));
+    Batch free = aimed.size() == 0 ? input : input.where(row -> !isAimed(input, row));
+    return (aimed.size() == 0
+            || new PathSearch(graph, plan, aimed).connectedRows(plainWork(run, aimed)).pushTo(sink))
+        && (free.size() == 0 || list(run, graph, free, sink));
+  }
 
+  private boolean isAimed(Batch input, int row) {
+    boolean aimed = input.value(plan.end(), row) != Terms.UNBOUND;
+    for (int slot : plan.carried()) {
+      aimed &= input.value(slot, row) != Terms.UNBOUND;
+    }
+    return aimed;
+  }
+
+  /** The nodes and edges that are explored before anything is done to stop early. */
+  private static long plainWork(Run run, Batch rows) {
+    return run.batchRows() / 4 + (long) PLAIN_WORK_PER_ROW * rows.size();
+  }
+
+  /**
+   * Gives each row all that it reaches. Where few rows may need only a part, it does so as it goes.
+   */
+  private boolean list(Run run, PathGraph graph, Batch input, Sink sink) {
+    FirstMatches exists = run.firstMatches(input);
+    long allowed =
+        exists != null || input.size() <= FEW_ROWS ? plainWork(run, input) : Long.MAX_VALUE;
+    int givenEdges = -1;
+    for (Batch rows = input; rows.size() > 0; allowed *= GROWTH) {
+      int[] starts = graph.nodesOf(rows, plan.start());
+      PathGraph.Frontier frontier = graph.forward.from(starts);
+      for (long work = 0; work < allowed && !frontier.isExhausted(); ) {
+        work += frontier.advance(Long.MAX_VALUE);
+      }
+      if (!give(run, graph, rows, starts, givenEdges, sink)) {
+        return false;
+      }
+      if (frontier.isExhausted()) {
+        break;
+      }
+      givenEdges = graph.edges();
+      rows = exists == null ? input : input.where(row -> exists.isOpen(input, row));
+    }
+    return true;
+  }
+
+  /** Leaves out what the first {@code givenEdges} lead to, unless that is negative. */
+  private boolean give(
+      Run run, PathGraph graph, Batch rows, int[] starts, int givenEdges, Sink sink) {
+    FirstMatches exists = run.firstMatches(rows);
     Pairs pairs =
-        new Pairs(
-            run,
-            input,
-            0,
-            sink,
-            (output, nodes, count) -> graph.bind(output, node(plan.end()), nodes, count));
-    int[][] ends = plan.carried().length == 0 ? input.columns(node(plan.end())) : null;
+        new Pairs(run, rows, 0, sink, (output, nodes, _) -> graph.bind(output, plan.end(), nodes));
+    BitSet given = new BitSet();
     for (int row = 0, reached = 0; row < starts.length; row++) {
       if (row == 0 || starts[row] != starts[row - 1]) {
-        reached = graph.walk(run, starts[row], plan.reflexive(), plan.transitive());
-        run.passed(reached);
-      }
-      int wanted = input.value(plan.end(), row);
-      if (wanted != Terms.UNBOUND && ends != null) {
-        int end = graph.nodes.find(ends, row);
-        run.spend(1);
-        if (end >= 0 && graph.visited[end] == graph.walks && !pairs.add(row, end)) {
-          return false;
+        given.clear();
+        for (int at = givenEdges < 0 ? 0 : graph.walk(starts[row], givenEdges); at > 0; at--) {
+          given.set(graph.reached(at - 1));
         }
-        continue;
+        reached = graph.walk(starts[row], graph.edges());
       }
       run.spend(reached);
-      for (int i = 0; i < reached; i++) {
-        int node = graph.queue[i];
-        if ((wanted == Terms.UNBOUND || wanted == graph.nodes.column(0)[node])
+      int wanted = rows.value(plan.end(), row);
+      for (int at = 0; at < reached && (exists == null || exists.isOpen(rows, row)); at++) {
+        int node = graph.reached(at);
+        if ((wanted == Terms.UNBOUND || wanted == graph.termOf(node))
+            && !given.get(node)
             && !pairs.add(row, node)) {
           return false;
         }
       }
     }
     return pairs.flush();
-  }
-
-  /** The slots that make up a node: that of its term, and those that a walk carries. */
-  private int[] node(int slot) {
-    int[] slots = new int[1 + plan.carried().length];
-    slots[0] = slot;
-    System.arraycopy(plan.carried(), 0, slots, 1, plan.carried().length);
-    return slots;
-  }
-
-  private void explore(Run run, Explored graph, int[] starts, int slots) {
-    int[] frontier = graph.claim(IntStream.of(starts));
-    while (frontier.length > 0) {
-      int firstEdge = graph.edges;
-      run.reserve((long) NODE_BYTES * frontier.length);
-      for (int first = 0; first < frontier.length; first += run.batchRows()) {
-        int size = Math.min(run.batchRows(), frontier.length - first);
-        int[] nodes = Arrays.copyOfRange(frontier, first, first + size);
-        step.run(
-            run,
-            graph.bind(new Batch(new int[slots][], size), node(plan.from()), nodes, size),
-            found -> {
-              int[][] from = found.columns(node(plan.from()));
-              int[][] to = found.columns(node(plan.to()));
-              for (int row = 0; row < found.size(); row++) {
-                graph.link(graph.node(from, row), graph.node(to, row));
-              }
-              if (from.length > 1) {
-                graph.linkOpenStarts(
-                    found.only(new int[] {plan.from()}).columns(node(plan.from())),
-                    to,
-                    found.size());
-              }
-              run.reserve((long) EDGE_BYTES * found.size());
-              return true;
-            });
-      }
-      frontier =
-          plan.transitive()
-              ? graph.claim(Arrays.stream(graph.target, firstEdge, graph.edges))
-              : new int[0];
-    }
-  }
-
-  /** The part of the graph seen so far. Nodes are numbered densely, and edges from 1. */
-  private static final class Explored {
-    final TupleSet nodes;
-    final BitSet expanded = new BitSet();
-    int[] lastEdge = new int[16];
-    int[] visited = new int[16];
-    int[] queue = new int[16];
-    int[] target = new int[16];
-    int[] previousEdge = new int[16];
-    int edges = 1;
-    int walks;
-
-    Explored(int width) {
-      nodes = new TupleSet(width);
-    }
-
-    Batch bind(Batch batch, int[] slots, int[] numbers, int count) {
-      Batch bound = batch;
-      for (int i = 0; i < slots.length; i++) {
-        bound = bound.with(slots[i], Batch.gather(nodes.column(i), numbers, count));
-      }
-      return bound;
-    }
-
-    /** A start whose carried slots are unbound has the edges of its term with any values there. */
-    void linkOpenStarts(int[][] open, int[][] to, int count) {
-      for (int row = 0; row < count; row++) {
-        int start = nodes.find(open, row);
-        if (start >= 0) {
-          link(start, node(to, row));
-        }
-      }
-    }
-
-    int node(int[][] column, int row) {
-      int node = nodes.add(column, row);
-      if (node == lastEdge.length) {
-        lastEdge = Arrays.copyOf(lastEdge, 2 * node);
-        visited = Arrays.copyOf(visited, 2 * node);
-        queue = new int[2 * node];
-      }
-      return node;
-    }
-
-    void link(int from, int to) {
-      if (edges == target.length) {
-        target = Arrays.copyOf(target, 2 * edges);
-        previousEdge = Arrays.copyOf(previousEdge, 2 * edges);
-      }
-      target[edges] = to;
-      previousEdge[edges] = lastEdge[from];
-      lastEdge[from] = edges++;
-    }
-
-    /** Those of the nodes whose edges have not been asked for. */
-    int[] claim(IntStream candidates) {
-      IntStream.Builder fresh = IntStream.builder();
-      candidates.forEach(
-          node -> {
-            if (!expanded.get(node)) {
-              expanded.set(node);
-              fresh.add(node);
-            }
-          });
-      return fresh.build().toArray();
-    }
-
-    /** Fills the queue with the nodes that a start reaches, and counts them. */
-    int walk(Run run, int start, boolean reflexive, boolean transitive) {
-      walks++;
-      int count = 0;
-      if (reflexive) {
-        visited[start] = walks;
-        queue[count++] = start;
-      }
-      int next = count;
-      count = visitNeighbours(start, count);
-      while (transitive && next < count) {
-        count = visitNeighbours(queue[next++], count);
-        run.spend(1);
-      }
-      return count;
-    }
-
-    private int visitNeighbours(int node, int queued) {
-      int count = queued;
-      for (int edge = lastEdge[node]; edge != 0; edge = previousEdge[edge]) {
-        if (visited[target[edge]] != walks) {
-          visited[target[edge]] = walks;
-          queue[count++] = target[edge];
-        }
-      }
-      return count;
-    }
   }
 }

@@ -103,6 +103,28 @@ final class ConjunctionMembers {
         && (union(after, others) >>> member & 1) == 0;
   }
 
+  /**
+   * The patterns that close a cycle with this one, if it runs next: like it, they lead from what is
+   * bound to one of its new variables.
+   */
+  long rivals(int member, long placed) {
+    long rivals = 0;
+    for (long rest = extendsRows(member, placed) ? ready(placed) & ~(1L << member) : 0;
+        rest != 0;
+        rest &= rest - 1) {
+      int other = Long.numberOfTrailingZeros(rest);
+      if ((mentions[other] & fresh(member, placed)) != 0 && extendsRows(other, placed)) {
+        rivals |= 1L << other;
+      }
+    }
+    return rivals;
+  }
+
+  private boolean extendsRows(int member, long placed) {
+    return operators[member] instanceof MatchOperator pattern
+        && (mask(new int[] {pattern.slot(0), pattern.slot(2)}) & bound(placed)) != 0;
+  }
+
   /** The variables of a member that are not yet certain. */
   long fresh(int member, long placed) {
     return mentions[member] & ~bound(placed);

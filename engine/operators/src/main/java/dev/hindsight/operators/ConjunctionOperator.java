@@ -67,7 +67,7 @@ final class ConjunctionOperator implements Operator {
         restartsLeft = 0;
         return sink.accept(rows);
       }
-      return new Visit(leg, rows, 0).timed();
+      return new Visit(leg, rows, 0, false).timed();
     }
 
     /** One batch at one member. */
@@ -79,7 +79,13 @@ final class ConjunctionOperator implements Operator {
       /** The way for the rows that this member has left undone. */
       private @Nullable Leg detour;
 
-      Visit(Leg leg, Batch rows, long leastAllowance) {
+      /** Rows that came for a shorter list stay, or a detour could hand them back for ever. */
+      private final boolean diverted;
+
+      private @Nullable ShorterLists shorter;
+
+      Visit(Leg leg, Batch rows, long leastAllowance, boolean diverted) {
+        this.diverted = diverted;
         this.leg = leg;
         this.rows = rows;
         allowance = Math.max(leastAllowance, allowed(leg, rows.size()));
@@ -98,8 +104,19 @@ final class ConjunctionOperator implements Operator {
         if (!(operator instanceof MatchOperator pattern)) {
           return operator.run(run, rows, output -> accept(output.without(leg.dead())));
         }
-        int done = pattern.join(run, rows, leg.needsOneMatch(), leg.dead(), allowance, this, this);
-        if (done == MatchOperator.STOPPED || restart != null) {
+        int done =
+            pattern.join(
+                run,
+                rows,
+                leg.needsOneMatch(),
+                leg.dead(),
+                allowance,
+                diverted ? null : this,
+                this);
+        if (done == MatchOperator.STOPPED
+            || restart != null
+            || (shorter != null
+                && !shorter.send((way, own) -> new Visit(way, own, 0, true).timed()))) {
           return false;
         }
         if (detour == null) {
@@ -110,7 +127,7 @@ final class ConjunctionOperator implements Operator {
         Batch rest =
             done == 0 ? rows : rows.select(IntStream.range(done, rows.size()).toArray(), left);
         // The allowance grows with each detour, so two orders cannot hand rows back for ever.
-        return new Visit(detour, rest, 2 * allowance + 1).timed();
+        return new Visit(detour, rest, 2 * allowance + 1, false).timed();
       }
 
       @Override
@@ -118,6 +135,17 @@ final class ConjunctionOperator implements Operator {
         run.count(leg.counter(), 0, output.size());
         run.passed(output.size());
         return restart == null && follow(leg.next(), output);
+      }
+
+      @Override
+      public boolean mayTake() {
+        return leg.rivals() != 0;
+      }
+
+      @Override
+      public boolean takes(int row, long ofRow) {
+        shorter = shorter == null ? new ShorterLists(run, members, leg, rows) : shorter;
+        return shorter.takes(row, ofRow);
       }
 
       @Override

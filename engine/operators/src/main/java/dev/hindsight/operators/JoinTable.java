@@ -2,6 +2,8 @@ package dev.hindsight.operators;
 
 import dev.hindsight.core.Terms;
 import java.util.Arrays;
+import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,7 @@ public final class JoinTable {
   private int size;
   private @Nullable RowIndex index;
   private int[] indexed = {};
+  private @Nullable PartialIndex partialIndex;
 
   public JoinTable(int[] slots) {
     this.slots = slots;
@@ -51,34 +54,42 @@ public final class JoinTable {
     }
     size += count;
     index = null;
+    partialIndex = null;
   }
 
-  /** Pushes the merge of each input row with each compatible row here, in the input's order. */
+  /**
+   * Pushes the merge of each input row with each compatible row here. They come in the input's
+   * order, unless an EXISTS waits for them.
+   */
   public boolean join(Run run, Batch input, Sink sink) {
     if (size == 0) {
       return true;
     }
-    // Slots that both sides always bind are hashed; other shared ones are compared row by row.
-    int[] hashed = new int[slots.length];
-    int hashedCount = 0;
-    boolean compare = false;
+    int[] shared = new int[slots.length];
+    int count = 0;
+    boolean partial = false;
     for (int i = 0; i < slots.length; i++) {
       int[] theirs = input.column(slots[i]);
-      if (theirs != null && (hasUnbound[i] || anyUnbound(theirs, input.size()))) {
-        compare = true;
-      } else if (theirs != null) {
-        hashed[hashedCount++] = i;
+      if (theirs != null) {
+        shared[count++] = i;
+        partial |= hasUnbound[i] || anyUnbound(theirs, input.size());
       }
     }
-    RowIndex by = indexOn(run, Arrays.copyOf(hashed, hashedCount));
-    int[][] probe = new int[hashedCount][];
-    Arrays.setAll(probe, i -> input.columns()[slots[hashed[i]]]);
     Pairs pairs = new Pairs(run, input, size, sink, this::merge);
+    FirstMatches exists =
+        (long) size * input.size() > FirstMatches.PAIRS_AT_A_TIME ? run.firstMatches(input) : null;
+    if (partial) {
+      IntFunction<IntSupplier> partners = compatibleWith(run, input, false);
+      return exists == null ? pairs.addAll(partners) : exists.pair(input, partners, pairs);
+    }
+    RowIndex by = indexOn(run, Arrays.copyOf(shared, count), exists != null);
+    int[][] probe = new int[count][];
+    Arrays.setAll(probe, i -> input.columns()[slots[shared[i]]]);
+    if (exists != null) {
+      return exists.pair(input, row -> by.all(probe, row), pairs);
+    }
     for (int row = 0; row < input.size(); row++) {
       for (int mine = by.first(probe, row); mine >= 0; mine = by.next(mine)) {
-        if (compare && agreements(run, input, row, mine) < 0) {
-          continue;
-        }
         if (!pairs.add(row, mine)) {
           return false;
         }
@@ -87,30 +98,17 @@ public final class JoinTable {
     return pairs.flush();
   }
 
-  /** Whether a row here is compatible with an input row and shares a bound slot with it. */
-  boolean subtracts(Run run, Batch input, int row) {
-    for (int mine = 0; mine < size; mine++) {
-      if (agreements(run, input, row, mine) > 0) {
-        return true;
-      }
-    }
-    return false;
+  /** The input rows with which no row here is compatible and shares a bound slot. */
+  Batch subtractFrom(Run run, Batch input) {
+    IntFunction<IntSupplier> partners = compatibleWith(run, input, true);
+    return input.where(row -> partners.apply(row).getAsInt() < 0);
   }
 
-  /** How many slots two rows both bind, or -1 if they bind one differently. */
-  private int agreements(Run run, Batch input, int row, int mine) {
-    run.passed(1);
-    int count = 0;
-    for (int i = 0; i < slots.length; i++) {
-      int theirs = input.value(slots[i], row);
-      if (theirs != Terms.UNBOUND && columns[i][mine] != Terms.UNBOUND) {
-        if (theirs != columns[i][mine]) {
-          return -1;
-        }
-        count++;
-      }
-    }
-    return count;
+  private IntFunction<IntSupplier> compatibleWith(Run run, Batch input, boolean overlapping) {
+    PartialIndex by = partialIndex == null ? new PartialIndex(run, columns, size) : partialIndex;
+    partialIndex = by;
+    int[][] probe = input.columns(slots);
+    return row -> by.compatible(run, probe, row, overlapping);
   }
 
   /** The left batch's columns are its own, so they are filled in place. */
@@ -130,11 +128,11 @@ public final class JoinTable {
     return left;
   }
 
-  private RowIndex indexOn(Run run, int[] hashed) {
+  private RowIndex indexOn(Run run, int[] hashed, boolean scattered) {
     if (index == null || !Arrays.equals(indexed, hashed)) {
       int[][] keys = new int[hashed.length][];
       Arrays.setAll(keys, i -> columns[hashed[i]]);
-      index = new RowIndex(run, keys, size);
+      index = new RowIndex(run, keys, size, scattered);
       indexed = hashed;
     }
     return index;

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * One member of a conjunction in its place in an order, and the rest of that order.
  *
  * @param placed the members that ran before it
+ * @param rivals the later patterns that could bind one of its variables in its place
  * @param fanOut the rows for each row in that a sample has shown, or 0
  */
 record Leg(
@@ -17,6 +18,7 @@ record Leg(
     boolean needsOneMatch,
     int[] dead,
     int counter,
+    long rivals,
     double fanOut,
     @Nullable Leg next) {
 
@@ -37,9 +39,23 @@ record Leg(
               members.needsOneMatch(member, placed),
               members.dead(member, placed),
               members.counter(member, placed),
+              members.rivals(member, placed),
               fanOuts[at],
               leg);
     }
     return requireNonNull(leg);
+  }
+
+  /** The same order, with a later member moved to the front. */
+  Leg startingWith(int first, ConjunctionMembers members) {
+    int[] order = new int[members.count - Long.bitCount(placed)];
+    order[0] = first;
+    int count = 1;
+    for (Leg leg = this; leg != null; leg = leg.next) {
+      if (leg.member != first) {
+        order[count++] = leg.member;
+      }
+    }
+    return of(members, order, new double[order.length]);
   }
 }

@@ -4,6 +4,7 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardView;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Probes the local shard once for each input row, reading matches straight into columns. */
@@ -23,7 +24,16 @@ final class MatchOperator implements Operator {
      * @param inAll the same with those of earlier rows
      */
     long exceeded(int row, long ofRow, long inAll);
+
+    /** Whether {@link #takes} can be true. */
+    boolean mayTake();
+
+    /** Whether it will join a row with a long list in another way, so that the pattern skips it. */
+    boolean takes(int row, long ofRow);
   }
+
+  /** A list of no more matches is read without a look for a better way. */
+  private static final int SHORT_LIST = 16;
 
   private static final int[] NONE_DEAD = {};
   private static final int GUESSED_FROM = 16;
@@ -96,6 +106,11 @@ final class MatchOperator implements Operator {
     // The matches of the last row, while all of them are at hand.
     int last = Integer.MAX_VALUE;
     boolean inStretches = !named && run.readsStretches() && matches.takesStretches();
+    FirstMatches exists = most == 1 ? null : run.firstMatches(input);
+    IntStream.Builder withLongLists =
+        exists != null && matches.hasPlainKeys() ? IntStream.builder() : null;
+    boolean mindsLongLists =
+        withLongLists != null || (most > 1 && watch != null && watch.mayTake());
     int row = 0;
     for (; row < input.size(); row++) {
       if (row % ShardView.Cursor.PREPARED == 0) {
@@ -106,7 +121,8 @@ final class MatchOperator implements Operator {
               ? cursor.stretch(
                   row, most == 1, (int) Math.min(matches.room() - 1, allowed - expected))
               : null;
-      if (stretch != null) {
+      if (stretch != null
+          && !(mindsLongLists && stretch.mostMatches() > SHORT_LIST * (stretch.endRow() - row))) {
         matches.read(stretch);
         expected += stretch.mostMatches();
         last = Integer.MAX_VALUE;
@@ -123,8 +139,14 @@ final class MatchOperator implements Operator {
       if (!run.seek(cursor, ids, isNamed())) {
         continue;
       }
+      long length = mindsLongLists || watch != null || run.announces() ? cursor.estimate() : 0;
+      boolean isLong = mindsLongLists && length > SHORT_LIST;
+      if (isLong && watch != null && watch.takes(row, length)) {
+        last = Integer.MAX_VALUE;
+        continue;
+      }
       if (watch != null || run.announces()) {
-        long ofRow = Math.min(most == 1 ? 1 : Long.MAX_VALUE, cursor.estimate());
+        long ofRow = Math.min(most == 1 ? 1 : Long.MAX_VALUE, length);
         expected += ofRow;
         if (watch != null && expected > allowed) {
           allowed = watch.exceeded(row, ofRow, expected);
@@ -136,6 +158,11 @@ final class MatchOperator implements Operator {
           guessed = true;
           run.expect(expected + guessMatches(run, input, row + 1, most));
         }
+      }
+      if (isLong && withLongLists != null) {
+        withLongLists.add(row);
+        last = Integer.MAX_VALUE;
+        continue;
       }
       last = matches.read(cursor, row, most);
       run.scanned(last);
@@ -151,7 +178,15 @@ final class MatchOperator implements Operator {
     if (!byObject) {
       run.giveBack(cursor);
     }
-    return matches.count() == 0 || matches.take().pushTo(sink) ? row : STOPPED;
+    boolean wanted = matches.count() == 0 || matches.take().pushTo(sink);
+    if (wanted && exists != null && withLongLists != null) {
+      int[] rows = withLongLists.build().toArray();
+      wanted =
+          rows.length == 0
+              || new LongLists(run, this, exists, found -> sink.accept(found.without(dead)))
+                  .join(input.select(rows, rows.length));
+    }
+    return wanted ? row : STOPPED;
   }
 
   /** About how many matches the rows from one on have, by the degrees of a few. */

@@ -72,6 +72,16 @@ final class Matches {
     return !repeatsVariable && !isPartlyGiven(0) && !isPartlyGiven(2);
   }
 
+  /** Whether no variable repeats, and none is given in only some rows. */
+  boolean hasPlainKeys() {
+    for (int slot : slots) {
+      if (slot != NO_SLOT && input.column(slot) != null && !isGiven(slot)) {
+        return false;
+      }
+    }
+    return !repeatsVariable;
+  }
+
   private boolean isPartlyGiven(int place) {
     return found[place] != null && input.column(slots[place]) != null;
   }

@@ -35,8 +35,9 @@ public final class Operators {
           new UnionOperator(branches.stream().map(Operators::compile).toList());
       case Plan.Values values -> new HashJoinOperator(values(values), values.slots());
       case Plan.HashJoin(var right, var slots) -> new HashJoinOperator(compile(right), slots);
+      case Plan.ValueJoin join -> new ValueJoinOperator(join);
       case Plan.Minus(var right, var slots) -> minus(new HashJoinOperator(compile(right), slots));
-      case Plan.Closure closure -> new ClosureOperator(closure, compile(closure.step()));
+      case Plan.Closure closure -> new ClosureOperator(closure);
       case Plan.ForEach(var slot, var parameter, var body) ->
           forEach(slot, parameter, compile(body));
       case Plan.Seeded(var body, var keys, var slots) ->
@@ -191,10 +192,7 @@ public final class Operators {
   }
 
   private static Operator minus(HashJoinOperator right) {
-    return (run, input, sink) -> {
-      JoinTable table = right.table(run, input);
-      return input.where(row -> !table.subtracts(run, input, row)).pushTo(sink);
-    };
+    return (run, input, sink) -> right.table(run, input).subtractFrom(run, input).pushTo(sink);
   }
 
   private static Operator forEach(int slot, int parameter, Operator body) {

@@ -1,6 +1,8 @@
 package dev.hindsight.operators;
 
 import java.util.Arrays;
+import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 
 /** Collects the row pairs of a join, and turns them into a batch whenever there are enough. */
 final class Pairs {
@@ -34,6 +36,23 @@ final class Pairs {
     left[count] = leftRow;
     right[count++] = rightRow;
     return count < run.batchRows() || flush();
+  }
+
+  /** Pairs each input row with its partners, which end with -1, and flushes. */
+  boolean addAll(IntFunction<IntSupplier> partners) {
+    for (int row = 0; row < input.size(); row++) {
+      IntSupplier own = partners.apply(row);
+      for (int partner = own.getAsInt(); partner >= 0; partner = own.getAsInt()) {
+        if (!add(row, partner)) {
+          return false;
+        }
+      }
+    }
+    return flush();
+  }
+
+  int waiting() {
+    return count;
   }
 
   boolean flush() {

@@ -91,6 +91,26 @@ public sealed interface Plan {
   /** Runs a plan once, on its own, and joins the slots of its solutions to the input. */
   record HashJoin(Plan right, int[] slots) implements Plan {}
 
+  /**
+   * Joins the input to a plan, which runs once for each tuple of the variables that they share. It
+   * may leave out pairs whose keys are not equal, and a filter must drop the rest of those.
+   *
+   * @param slots those shared, and those of {@code right} that are read afterwards
+   * @param spare a slot that nothing binds
+   * @param lookUp the same plan for rows that bind the first right key, if that is a variable
+   */
+  record ValueJoin(
+      Plan right,
+      int[] shared,
+      int[] slots,
+      List<Expression> leftKeys,
+      List<Expression> rightKeys,
+      int spare,
+      @Nullable Plan lookUp)
+      implements Plan {
+    public static final int MAX_KEYS = 3;
+  }
+
   /** SPARQL's MINUS in general, for operands with no variable that both always bind. */
   record Minus(Plan right, int[] slots) implements Plan {}
 
@@ -99,6 +119,8 @@ public sealed interface Plan {
    *
    * @param carried slots that all steps of one walk bind alike, such as a graph's. They may start
    *     unbound unless the walk is reflexive.
+   * @param stepBack the same step for rows that bind {@code to}, if a walk may also begin at its
+   *     end
    */
   record Closure(
       int start,
@@ -108,7 +130,8 @@ public sealed interface Plan {
       int to,
       boolean reflexive,
       boolean transitive,
-      int[] carried)
+      int[] carried,
+      @Nullable Plan stepBack)
       implements Plan {}
 
   /** Runs a plan afresh for each value of a slot, with that value as a parameter. */

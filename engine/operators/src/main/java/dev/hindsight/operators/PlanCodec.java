@@ -8,6 +8,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The binary form of a {@link Plan}: a tag, then the record's fields in order. */
 public final class PlanCodec {
@@ -36,14 +37,25 @@ public final class PlanCodec {
               .ints(slots)
               .list(rows, (_, row) -> out.list(row, AlgebraCodec::writeOperand));
       case Plan.HashJoin(var right, var slots) -> write(out.number(8), right).ints(slots);
+      case Plan.ValueJoin join ->
+          optional(
+              write(out.number(21), join.right())
+                  .ints(join.shared())
+                  .ints(join.slots())
+                  .list(join.leftKeys(), PlanCodec::expression)
+                  .list(join.rightKeys(), PlanCodec::expression)
+                  .number(join.spare()),
+              join.lookUp());
       case Plan.Minus(var right, var slots) -> write(out.number(9), right).ints(slots);
       case Plan.Closure closure ->
-          write(out.number(10).number(closure.start()).number(closure.end()), closure.step())
-              .number(closure.from())
-              .number(closure.to())
-              .bool(closure.reflexive())
-              .bool(closure.transitive())
-              .ints(closure.carried());
+          optional(
+              write(out.number(10).number(closure.start()).number(closure.end()), closure.step())
+                  .number(closure.from())
+                  .number(closure.to())
+                  .bool(closure.reflexive())
+                  .bool(closure.transitive())
+                  .ints(closure.carried()),
+              closure.stepBack());
       case Plan.ForEach(var slot, var parameter, var body) ->
           write(out.number(11).number(slot).number(parameter), body);
       case Plan.Group(var input, var keys, var aggregates) ->
@@ -111,7 +123,8 @@ public final class PlanCodec {
               in.natural(),
               in.bool(),
               in.bool(),
-              in.ints());
+              in.ints(),
+              in.bool() ? child.get() : null);
       case 11 -> new Plan.ForEach(in.natural(), in.below(MAX_PARAMETERS), child.get());
       case 12 -> new Plan.Group(child.get(), in.ints(), in.list(AlgebraCodec::readAggregate));
       case 13 ->
@@ -129,6 +142,15 @@ public final class PlanCodec {
       case 18 ->
           new Plan.Sample(pattern(child.get()), in.below(Plan.Sample.MAX_DRAWS + 1), in.natural());
       case 20 -> new Plan.Seeded(child.get(), in.ints(), in.ints());
+      case 21 ->
+          new Plan.ValueJoin(
+              child.get(),
+              in.ints(),
+              in.ints(),
+              in.list(AlgebraCodec::readExpression),
+              in.list(AlgebraCodec::readExpression),
+              in.natural(),
+              in.bool() ? child.get() : null);
       case 17 -> new Plan.Correlated(child.get(), in.ints(), in.ints());
 
       case 19 ->
@@ -137,6 +159,10 @@ public final class PlanCodec {
 
       default -> throw Decoder.malformed("unknown kind of plan");
     };
+  }
+
+  private static Encoder optional(Encoder out, @Nullable Plan plan) {
+    return plan == null ? out.bool(false) : write(out.bool(true), plan);
   }
 
   private static void member(Encoder out, Plan.Member member) {

@@ -1,6 +1,8 @@
 package dev.hindsight.operators;
 
+import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a table's rows by the values of some columns. Rows come in their order, and then -1. */
@@ -11,13 +13,16 @@ final class RowIndex {
   private final int[] first;
   private final int[] next;
 
-  RowIndex(Run run, int[][] columns, int rows) {
+  /** If {@code scattered}, any first few rows of a key are spread over all that it has. */
+  RowIndex(Run run, int[][] columns, int rows, boolean scattered) {
     int bound = columns.length == 1 ? smallBound(columns[0], rows) : 0;
     keys = bound > 0 ? null : new TupleSet(columns.length).expect(rows);
     first = new int[bound > 0 ? bound : rows];
     next = new int[rows];
     Arrays.fill(first, -1);
-    for (int row = rows - 1; row >= 0; row--) {
+    int stride = scattered ? goldenStride(rows) : 1;
+    for (int left = rows, row = 0; left > 0; left--) {
+      row = row < stride ? row - stride + rows : row - stride;
       int key = keys == null ? columns[0][row] : keys.add(columns, row);
       next[row] = first[key];
       first[key] = row;
@@ -33,6 +38,25 @@ final class RowIndex {
 
   int next(int row) {
     return next[row];
+  }
+
+  /** Gives all of those rows in turn. */
+  IntSupplier all(int[][] probe, int row) {
+    int[] coming = {first(probe, row)};
+    return () -> {
+      int found = coming[0];
+      coming[0] = found < 0 ? found : next[found];
+      return found;
+    };
+  }
+
+  /** A step that visits every row once, and leaves the smallest gaps on its way. */
+  private static int goldenStride(int rows) {
+    int stride = Math.max(1, (int) (0.618_034 * rows));
+    while (!BigInteger.valueOf(stride).gcd(BigInteger.valueOf(rows)).equals(BigInteger.ONE)) {
+      stride--;
+    }
+    return stride;
   }
 
   /** One more than the highest value, or 0 if the values are negative or far apart. */

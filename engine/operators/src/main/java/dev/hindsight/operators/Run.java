@@ -45,6 +45,7 @@ public abstract class Run implements Scope {
   private Term[] parameters;
   private IdentityHashMap<Object, Object> locals = new IdentityHashMap<>(8);
   private @Nullable StepClock clock;
+  private @Nullable FirstMatches firstMatches;
   private long rowsPassed;
   private long effort;
   private long reservedBytes;
@@ -247,6 +248,25 @@ public abstract class Run implements Scope {
     }
   }
 
+  /**
+   * Runs the pattern of an EXISTS. With null it runs a side query, whose slots mean other things.
+   */
+  public final <T extends @Nullable Object> T seeking(
+      @Nullable FirstMatches matches, Supplier<T> body) {
+    FirstMatches outer = firstMatches;
+    firstMatches = matches;
+    try {
+      return body.get();
+    } finally {
+      firstMatches = outer;
+    }
+  }
+
+  /** Those of the innermost EXISTS, if the batch stems from its rows. */
+  public final @Nullable FirstMatches firstMatches(Batch batch) {
+    return firstMatches != null && firstMatches.isOriginOf(batch) ? firstMatches : null;
+  }
+
   /** The rows at which a batch is full. */
   public final int batchRows() {
     return batchRows;
@@ -302,6 +322,10 @@ public abstract class Run implements Scope {
     }
   }
 
+  final long memoryLimitBytes() {
+    return memoryLimitBytes;
+  }
+
   /** Accounts for memory that an operator holds, and fails the run if it is too much. */
   public final void reserve(long bytes) {
     reservedBytes += bytes;
@@ -347,7 +371,8 @@ public abstract class Run implements Scope {
   }
 
   public final void release(long bytes) {
-    reservedBytes -= bytes;
+    // It may have gone already, with all that the run forgot.
+    reservedBytes = Math.max(0, reservedBytes - bytes);
   }
 
   protected final long bytesHeld() {

@@ -200,15 +200,15 @@ public final class TestFederation implements Network, AutoCloseable {
   /** Makes the catalog count so many more triples of a known predicate, all of new terms. */
   public void overcount(int store, Term predicate, long triples) {
     Degrees unique = new Degrees(triples, (double) triples, Map.of());
+    count(store, predicate, new Counts(triples, unique, unique));
+  }
+
+  /** Adds counts to the catalog, as a load does. Inserts tell it nothing of hubs. */
+  public void count(int store, Term predicate, Counts counts) {
     catalog =
         catalog.apply(
             CommitRecord.builder()
-                .load(
-                    store,
-                    predicate,
-                    Namespaces.NONE,
-                    Namespaces.NONE,
-                    new Counts(triples, unique, unique))
+                .load(store, predicate, Namespaces.NONE, Namespaces.NONE, counts)
                 .build(new WriteId(catalog.version(), 0, 0)));
   }
 

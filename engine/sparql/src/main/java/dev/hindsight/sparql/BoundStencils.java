@@ -3,6 +3,7 @@ package dev.hindsight.sparql;
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.hindsight.core.Sightings;
 import dev.hindsight.core.Term;
+import dev.hindsight.functions.EqualValues;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +28,7 @@ final class BoundStencils {
       Term term = binding.getValue();
       int hole = holeOfTerm.computeIfAbsent(term, _ -> terms.size());
       terms.add(term);
-      Term marker = Skeleton.literalMarker(hole, !FilterSeeds.equalsOnlyItself(term));
+      Term marker = Skeleton.literalMarker(hole, !EqualValues.equalsOnlyItself(term));
       holeOfMarker.put(marker, hole);
       binding.setValue(marker);
     }

@@ -3,7 +3,7 @@ package dev.hindsight.sparql;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
-import dev.hindsight.core.Term;
+import dev.hindsight.functions.EqualValues;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -30,14 +30,6 @@ final class FilterSeeds {
 
   FilterSeeds(Names names) {
     this.names = names;
-  }
-
-  /** Whether {@code =} with this term is true of the term alone. A number has many spellings. */
-  static boolean equalsOnlyItself(Term term) {
-    return switch (term.kind()) {
-      case IRI, STRING, LANGUAGE -> true;
-      default -> false;
-    };
   }
 
   /** Takes out of the conditions each long list that it has made needless. */
@@ -93,7 +85,7 @@ final class FilterSeeds {
     for (Expression operand : operands.subList(1, operands.size())) {
       if (!(operand instanceof Operand.Parameter constant)
           || !(function.equals("sameterm")
-              || equalsOnlyItself(names.parameters().get(constant.index())))) {
+              || EqualValues.equalsOnlyItself(names.parameters().get(constant.index())))) {
         return false;
       }
       constants.add(constant);

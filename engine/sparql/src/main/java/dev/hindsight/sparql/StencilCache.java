@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Sightings;
 import dev.hindsight.core.Term;
+import dev.hindsight.functions.EqualValues;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -81,7 +82,7 @@ final class StencilCache {
         meter.accept(term.bytes().length);
         terms[hole] = term;
         firstEqual[hole] = Objects.requireNonNullElse(seen.putIfAbsent(term, hole), hole);
-        fixed.append(firstEqual[hole]).append(FilterSeeds.equalsOnlyItself(term) ? '=' : '~');
+        fixed.append(firstEqual[hole]).append(EqualValues.equalsOnlyItself(term) ? '=' : '~');
       } else {
         fixed.append(skeleton.written(hole));
       }
@@ -128,7 +129,7 @@ final class StencilCache {
       if (skeleton.holes().get(hole).token() != skeleton.holes().get(firstEqual[hole]).token()) {
         return null;
       }
-      Term marker = skeleton.marker(firstEqual[hole], !FilterSeeds.equalsOnlyItself(terms[hole]));
+      Term marker = skeleton.marker(firstEqual[hole], !EqualValues.equalsOnlyItself(terms[hole]));
       holeOfMarker.put(marker, firstEqual[hole]);
       tokens[hole] = Skeleton.written(marker);
     }

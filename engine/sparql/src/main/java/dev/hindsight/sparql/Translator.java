@@ -6,6 +6,7 @@ import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
+import dev.hindsight.functions.EqualValues;
 import dev.hindsight.rdf.Nodes;
 import dev.hindsight.sparql.ParsedQuery.Form;
 import dev.hindsight.sparql.ParsedQuery.Place;
@@ -22,7 +23,7 @@ import org.apache.jena.sparql.core.Var;
 
 /**
  * From Jena's syntax tree to a parsed query. Of a lifted constant it asks only which others it
- * equals, and {@link FilterSeeds#equalsOnlyItself}. That is what lets {@link Stencil} reuse its
+ * equals, and {@link EqualValues#equalsOnlyItself}. That is what lets {@link Stencil} reuse its
  * result for other constants.
  */
 final class Translator {

@@ -68,6 +68,7 @@ public final class Delivered implements AutoCloseable {
       case Plan.LeftJoin join -> isFixed(join.right());
       case Plan.Exists exists -> isFixed(exists.pattern());
       case Plan.HashJoin join -> isFixed(join.right());
+      case Plan.ValueJoin join -> isFixed(join.right());
       case Plan.Minus minus -> isFixed(minus.right());
       case Plan.Order order -> isFixed(order.input());
       case Plan.Distinct distinct -> isFixed(distinct.input());

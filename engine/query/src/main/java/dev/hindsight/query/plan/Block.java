@@ -16,4 +16,8 @@ record Block(int id, List<Item> items, Slots hidden) {
   boolean draws() {
     return items.stream().anyMatch(Item::draws);
   }
+
+  Item item(Choices.Move move) {
+    return items.get(move.position());
+  }
 }

@@ -37,7 +37,12 @@ public record Choices(List<List<Move>> blocks, double costMicros, int blindRows)
    * @param fanOut what the planner believed
    */
   public record Move(
-      int position, Method method, Step step, double rows, double catalogFanOut, double fanOut) {}
+      int position, Method method, Step step, double rows, double catalogFanOut, double fanOut) {
+    /** The same by the method that a pattern may use in any place. */
+    Move withAllKeys() {
+      return new Move(position, Method.BIND, step, rows, catalogFanOut, fanOut);
+    }
+  }
 
   /** Equal for plans of one shape with the same orders and methods, whatever they predict. */
   public long id() {

@@ -50,19 +50,19 @@ final class Conjunctions {
       ToIntFunction<Item> counter) {
     List<Item> items = part.moves().stream().map(move -> item(block, move)).toList();
     Slots given = part.before().certain();
-    Slots possible =
-        items.stream()
-            .map(item -> item.variables().possible())
-            .reduce(part.before().possible(), Slots::plus);
     List<Plan.Member> members = new ArrayList<>();
     Bound planned = part.before();
     for (int at = 0; at < items.size(); at++) {
       Item item = items.get(at);
       Choices.Move move = part.moves().get(at);
       Slots live = demand.live();
+      Slots possible = part.before().possible();
       long after = 0;
       for (int other = 0; other < items.size(); other++) {
-        live = other == at ? live : live.plus(items.get(other).variables().mentioned());
+        if (other != at) {
+          live = live.plus(items.get(other).variables().mentioned());
+          possible = possible.plus(items.get(other).variables().possible());
+        }
         after |= item.after().has(part.moves().get(other).position()) ? 1L << other : 0;
       }
       // What has blocks of its own was planned for the variables that it would find bound.
@@ -95,6 +95,7 @@ final class Conjunctions {
   private static boolean canMove(Block block, Part part) {
     Item item = item(block, part.moves().getFirst());
     return part.site() == null
+        && part.join() == null
         && item.repeatable()
         && switch (item.operation()) {
           case Pattern _,

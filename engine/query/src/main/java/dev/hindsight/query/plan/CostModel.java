@@ -59,7 +59,9 @@ final class CostModel {
       Lookup lookup = Lookup.of(item, pattern, keys);
       double least = estimates.leastMatches(lookup);
       fanOut = whole ? Math.max(fanOut, least) : fanOut;
-      next = cardinalities.after(item, pattern, flow, fanOut);
+      // Such a pattern is read once, and pairs each row with about one match.
+      boolean byValue = ValueJoins.follows(plan, item);
+      next = cardinalities.after(item, pattern, flow, byValue ? Math.min(1, fanOut) : fanOut);
       double fetched =
           whole
               ? fanOut
@@ -71,7 +73,7 @@ final class CostModel {
                       cardinalities.signature(item, pattern, flow, keys, true)),
                   cardinalities.fanOut(item, pattern, flow, keys));
       fetched = Math.max(fetched, least);
-      double probes = flow.rows() * sharing;
+      double probes = byValue ? Math.min(1, flow.rows()) : flow.rows() * sharing;
       micros += probes * (Work.PROBE_MICROS + fetched * Work.ENTRY_MICROS);
       micros +=
           joins || local ? 0 : dispatch(item, pattern, lookup, keys.size(), keyCount, fetched);

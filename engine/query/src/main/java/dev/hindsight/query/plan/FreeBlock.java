@@ -1,7 +1,6 @@
 package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Algebra;
-import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.operators.Operator;
 import dev.hindsight.operators.Plan;
@@ -136,20 +135,11 @@ public final class FreeBlock {
             Lookup.of(item(member), pattern, keys).bySubject()
                 ? 1
                 : (int) Math.max(1, Math.sqrt(Long.bitCount(stores)));
-        Slots outputs = draws == 0 ? Slots.NONE : pattern.variables().minus(keys);
         Fragment fragment =
-            new Fragment(
+            pattern.sampling(
                 new Plan.Sample(pattern.match(false), Math.ceilDiv(draws, parts), weightSlot()),
-                slots(),
-                new int[0],
-                pattern.places().stream()
-                    .filter(Operand.Parameter.class::isInstance)
-                    .mapToInt(place -> ((Operand.Parameter) place).index())
-                    .distinct()
-                    .toArray(),
-                given,
-                outputs.with(weightSlot()).toArray(),
-                true);
+                keys,
+                slots());
         return leaves.remote(new Leaves.Dispatch(fragment, stores, pattern, keySlot, false));
       }
 

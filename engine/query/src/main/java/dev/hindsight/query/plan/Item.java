@@ -22,4 +22,9 @@ record Item(
   boolean isEager() {
     return operation instanceof Operation.Test || operation instanceof Operation.Assign;
   }
+
+  /** Whether it may follow the items at some positions, which have bound some variables. */
+  boolean canRun(Slots placed, Slots certain) {
+    return placed.containsAll(after) && certain.containsAll(needs);
+  }
 }

@@ -1,16 +1,49 @@
 package dev.hindsight.query.plan;
 
+import dev.hindsight.operators.Plan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Moves that make one stage: a fragment if there is a site, else one item at the gateway. */
-record Part(List<Choices.Move> moves, @Nullable Site site, Bound before) {
+/**
+ * Moves that make one stage: a fragment if there is a site, else one item at the gateway.
+ *
+ * @param join makes the stage's plan, if its moves are joined in a way of their own
+ */
+record Part(
+    List<Choices.Move> moves,
+    @Nullable Site site,
+    Bound before,
+    @Nullable Function<RowDemand, Plan> join) {
   /** The keys and matches that may be asked for in vain, to save a round. */
   private static final double WASTE_FOR_A_ROUND = 24;
 
+  Part(List<Choices.Move> moves, @Nullable Site site, Bound before) {
+    this(moves, site, before, null);
+  }
+
+  /** Throws unless the moves are a legal order of the whole block. */
+  static void checkLegal(Block block, List<Choices.Move> moves, Bound entry) {
+    Slots placed = Slots.NONE;
+    Bound bound = entry;
+    for (Choices.Move move : moves) {
+      Item item = block.items().get(move.position());
+      if (placed.has(move.position())
+          || !item.canRun(placed, bound.certain())
+          || !Planner.methods(item, bound.certain(), bound.possible()).contains(move.method())) {
+        throw new IllegalArgumentException("these choices are not legal for the shape");
+      }
+      placed = placed.with(move.position());
+      bound = bound.after(item);
+    }
+    if (moves.size() != block.items().size()) {
+      throw new IllegalArgumentException("these choices leave out items of the shape");
+    }
+  }
+
   /**
-   * Cuts a block's moves into parts, and throws if they are not legal.
+   * Cuts some of a block's moves into parts.
    *
    * @param mode null inside a fragment, from where nothing travels further
    */
@@ -21,17 +54,10 @@ record Part(List<Choices.Move> moves, @Nullable Site site, Bound before) {
       Sources sources,
       PlanBuilder.@Nullable Mode mode) {
     List<Part> parts = new ArrayList<>();
-    Slots placed = Slots.NONE;
     Bound bound = entry;
     Site open = null;
     for (Choices.Move move : moves) {
       Item item = block.items().get(move.position());
-      if (placed.has(move.position())
-          || !placed.containsAll(item.after())
-          || !bound.certain().containsAll(item.needs())
-          || !Planner.methods(item, bound.certain(), bound.possible()).contains(move.method())) {
-        throw new IllegalArgumentException("these choices are not legal for the shape");
-      }
       boolean whole = Planner.sendsAll(item, move.method());
       Site longer =
           open == null || !whole
@@ -48,11 +74,7 @@ record Part(List<Choices.Move> moves, @Nullable Site site, Bound before) {
         parts.add(new Part(new ArrayList<>(List.of(move)), site, bound));
         open = mode == PlanBuilder.Mode.FRAGMENTS && whole ? site : null;
       }
-      placed = placed.with(move.position());
       bound = bound.after(item);
-    }
-    if (moves.size() != block.items().size()) {
-      throw new IllegalArgumentException("these choices leave out items of the shape");
     }
     return parts;
   }

@@ -3,6 +3,7 @@ package dev.hindsight.query.plan;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
 import dev.hindsight.operators.Plan;
+import dev.hindsight.operators.fragment.Fragment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,5 +29,24 @@ public record Pattern(Operand subject, Operand predicate, Operand object, @Nulla
   /** The predicate, unless it varies. */
   public @Nullable Term fixedPredicate() {
     return predicate instanceof Operand.Constant(Term term) ? term : null;
+  }
+
+  /** The fragment that takes a sample of its matches, for batches of so many slots. */
+  Fragment sampling(Plan.Sample sample, Slots keys, int slots) {
+    Slots outputs = sample.draws() == 0 ? Slots.NONE : variables().minus(keys);
+    int[] parameters =
+        places().stream()
+            .filter(Operand.Parameter.class::isInstance)
+            .mapToInt(place -> ((Operand.Parameter) place).index())
+            .distinct()
+            .toArray();
+    return new Fragment(
+        sample,
+        slots,
+        new int[0],
+        parameters,
+        keys.toArray(),
+        outputs.with(sample.weight()).toArray(),
+        true);
   }
 }

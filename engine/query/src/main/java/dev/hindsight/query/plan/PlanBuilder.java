@@ -13,6 +13,7 @@ import dev.hindsight.operators.fragment.Fragment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns choices into a plan for one catalog: it forms fragments, and drops what nothing reads. */
@@ -48,6 +49,15 @@ public final class PlanBuilder {
   private boolean readsCopy;
   private boolean restricted;
   private boolean asksStores;
+
+  /**
+   * Whether what is being built runs in another way than was planned, so history must not hear of
+   * it.
+   */
+  private boolean unplanned;
+
+  /** How many EXISTS patterns enclose what is being built. */
+  private int enclosingExists;
 
   /** The parameters of the fragment being built; null at the gateway. */
   private @Nullable BitSet shipped;
@@ -105,11 +115,30 @@ public final class PlanBuilder {
   }
 
   List<Part> parts(Block block, Bound entry) {
-    return Part.cut(
-        block, choices.blocks().get(block.id()), entry, sources, shipped == null ? mode : null);
+    List<Choices.Move> planned = choices.blocks().get(block.id());
+    List<Choices.Move> moves = unplanned ? Walks.reordered(block, planned, entry) : planned;
+    Part.checkLegal(block, moves, entry);
+    return valueJoins(block)
+        .gather(
+            shipped == null && mode == Mode.FRAGMENTS
+                ? new Cycles(this, block, sources, leaves, keySlot, choices.blindRows())
+                    .cut(moves, entry)
+                : Part.cut(block, moves, entry, sources, shipped == null ? mode : null));
   }
 
-  private Plan stages(Block block, List<Part> given, RowDemand demand) {
+  private ValueJoins valueJoins(Block block) {
+    return new ValueJoins(this, block, choices.blindRows());
+  }
+
+  <T> T unplanned(Supplier<T> building) {
+    boolean outer = unplanned;
+    unplanned = true;
+    T built = building.get();
+    unplanned = outer;
+    return built;
+  }
+
+  Plan stages(Block block, List<Part> given, RowDemand demand) {
     boolean forgets =
         demand.forgets() && shipped == null && !given.isEmpty() && given.getFirst().before().unit();
     boolean forgetsOnCopy = forgets && sources.isAllLocal();
@@ -146,7 +175,9 @@ public final class PlanBuilder {
       stages[at] =
           new Plan.Stage(
               at > 0 && at == forgetting ? new Plan.External(Operators.forgetting(plan)) : plan,
-              part.moves().size() == 1 ? counter(item) : Plan.Stage.UNCOUNTED,
+              part.moves().size() == 1 && part.join() == null
+                  ? counter(item)
+                  : Plan.Stage.UNCOUNTED,
               mentioned.minus(live).toArray(),
               shipped == null && mode == Mode.FRAGMENTS && !sources.isLocal(item.id())
                   ? Part.anchor(block, parts, at)
@@ -175,6 +206,9 @@ public final class PlanBuilder {
   }
 
   private Plan here(Block block, Part part, RowDemand demand) {
+    if (part.join() != null) {
+      return part.join().apply(demand);
+    }
     Choices.Move first = part.moves().getFirst();
     return part.moves().size() == 1
         ? item(block.items().get(first.position()), first.method(), part.before(), demand)
@@ -182,6 +216,9 @@ public final class PlanBuilder {
   }
 
   private int counter(Item item) {
+    if (unplanned) {
+      return Plan.Stage.UNCOUNTED;
+    }
     if (shipped == null) {
       return item.id();
     }
@@ -244,8 +281,16 @@ public final class PlanBuilder {
     Plan plan =
         inner.size() == 1
             ? item(item, method, inner.getFirst().before(), wanted)
-            : stages(block, inner, wanted);
+            : stages(block, valueJoins(block).gather(inner), wanted);
     boolean distinct = demand.distinct() && !outputs.containsAll(bindable.minus(settled));
+    if (enclosingExists > 0
+        && distinct
+        && outputs.isEmpty()
+        && !keys.isEmpty()
+        && inner.size() > 1) {
+      // The gateway could not stop the shard at each key's first match.
+      plan = exists(plan, slots++, true);
+    }
     if (reduction != null) {
       SubqueryModifiers.expressions(reduction.modifier()).forEach(this::noted);
       plan = reduction.inShard(plan);
@@ -272,10 +317,10 @@ public final class PlanBuilder {
         site.stores(),
         route,
         keySlot,
-        inner.size() == 1 ? Plan.Stage.UNCOUNTED : item.id(),
+        inner.size() == 1 || unplanned ? Plan.Stage.UNCOUNTED : item.id(),
         demand.rows(),
         demand.forgets(),
-        route == null ? null : Lookup.of(item, route, keys));
+        route == null || unplanned ? null : Lookup.of(item, route, keys));
   }
 
   private Plan item(Item item, Choices.Method method, Bound bound, RowDemand demand) {
@@ -295,8 +340,12 @@ public final class PlanBuilder {
       case Operation.Test(var condition) -> new Plan.Filter(noted(condition));
       case Operation.Assign(int slot, var value) -> new Plan.Bind(slot, noted(value));
       case Operation.Extension(Block right) -> new Plan.LeftJoin(block(right, many, all), slots++);
-      case Operation.Exists(Block pattern, int mark, var keep) ->
-          exists(block(pattern, many, RowDemand.all(Slots.NONE, true)), mark, keep);
+      case Operation.Exists(Block pattern, int mark, var keep) -> {
+        enclosingExists++;
+        Plan tested = block(pattern, many, RowDemand.all(Slots.NONE, true));
+        enclosingExists--;
+        yield exists(tested, mark, keep);
+      }
       case Operation.Minus(Block right, Slots shared) -> {
         Plan rows =
             new Plan.Distinct(

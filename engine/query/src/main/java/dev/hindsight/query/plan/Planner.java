@@ -277,9 +277,7 @@ public final class Planner {
     Flow flow = plan.flow();
     for (int position = 0; position < plan.block().items().size(); position++) {
       Item item = plan.block().items().get(position);
-      if (!plan.placed().has(position)
-          && plan.placed().containsAll(item.after())
-          && flow.certain().containsAll(item.needs())) {
+      if (!plan.placed().has(position) && item.canRun(plan.placed(), flow.certain())) {
         for (Choices.Method method : methods(item, flow.certain(), flow.possible())) {
           options.add(new Option(position, method));
         }

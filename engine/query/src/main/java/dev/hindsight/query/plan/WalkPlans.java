@@ -39,11 +39,15 @@ record WalkPlans(PlanBuilder builder) {
     }
     stages.add(uncounted(new Plan.Bind(start, builder.noted(path.subject()))));
     stages.add(uncounted(new Plan.Bind(end, builder.noted(path.object()))));
-    Plan step =
-        builder.block(
-            walk.step(),
-            new Bound(known.with(path.from()), walk.graph().with(path.from()), false),
-            RowDemand.all(walk.graph().with(path.from()).with(path.to()), true));
+    Plan step = step(walk, path.from(), known);
+    boolean hasTwoEnds =
+        path.transitive()
+            && Walks.isBound(path.object(), bound.certain())
+            && known.equals(walk.graph());
+    Plan stepBack =
+        hasTwoEnds && Walks.canTurn(walk.step())
+            ? builder.unplanned(() -> step(walk, path.to(), known))
+            : null;
     stages.add(
         uncounted(
             new Plan.Closure(
@@ -54,7 +58,8 @@ record WalkPlans(PlanBuilder builder) {
                 path.to(),
                 path.reflexive(),
                 path.transitive(),
-                walk.graph().toArray()),
+                walk.graph().toArray(),
+                stepBack),
             start));
     stages.add(
         uncounted(
@@ -63,6 +68,15 @@ record WalkPlans(PlanBuilder builder) {
                 : new Plan.Sequence(List.of()),
             end));
     return new Plan.Sequence(stages);
+  }
+
+  /** The step for rows that bind one of its ends, and perhaps the graph. */
+  private Plan step(Operation.Walk walk, int given, Slots knownGraph) {
+    Slots ends = walk.graph().with(walk.closure().from()).with(walk.closure().to());
+    return builder.block(
+        walk.step(),
+        new Bound(knownGraph.with(given), walk.graph().with(given), false),
+        RowDemand.all(ends, true));
   }
 
   /** Joins the distinct values that a block gives some slots, when it is given some of them. */

@@ -40,7 +40,38 @@ final class Walks {
         : path;
   }
 
-  private static boolean isBound(Operand end, Slots certain) {
+  /** Whether a step is plain enough to be {@linkplain #reordered taken from its other end}. */
+  static boolean canTurn(Block step) {
+    return step.items().stream()
+        .allMatch(
+            item ->
+                item.operation() instanceof Pattern
+                    || item.isEager()
+                    || (item.operation() instanceof Operation.Union(var branches)
+                        && branches.stream().allMatch(Walks::canTurn)));
+  }
+
+  /** The moves of such a step, each as soon as it can be joined to what is bound. */
+  static List<Choices.Move> reordered(Block step, List<Choices.Move> planned, Bound entry) {
+    List<Choices.Move> waiting = new ArrayList<>(planned);
+    List<Choices.Move> moves = new ArrayList<>();
+    Slots placed = Slots.NONE;
+    Slots bound = entry.certain();
+    while (!waiting.isEmpty()) {
+      int next = 0;
+      for (int at = waiting.size() - 1; at >= 0; at--) {
+        Item item = step.item(waiting.get(at));
+        next = item.canRun(placed, bound) && item.variables().mentioned().meets(bound) ? at : next;
+      }
+      Choices.Move move = waiting.remove(next);
+      moves.add(move.withAllKeys());
+      placed = placed.with(move.position());
+      bound = bound.plus(step.item(move).variables().certain());
+    }
+    return moves;
+  }
+
+  static boolean isBound(Operand end, Slots certain) {
     return !(end instanceof Operand.Variable) || certain.has(end);
   }
 }

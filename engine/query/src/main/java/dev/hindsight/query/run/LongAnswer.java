@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.operators.Batch;
+import dev.hindsight.operators.FirstMatches;
 import dev.hindsight.operators.JoinTable;
 import dev.hindsight.operators.Sink;
 import dev.hindsight.operators.TupleSet;
@@ -53,6 +54,8 @@ final class LongAnswer {
     boolean wanted = true;
 
     long remindedNanos = System.nanoTime();
+    FirstMatches exists = run.firstMatches(keyed);
+    JoinTable table = new JoinTable(remote.tableSlots);
     for (int i = 0; wanted && i < firstPages.size(); i++) {
       Sent sent = calls.get(i);
       long earlierStores = (1L << sent.call().shard().store()) - 1;
@@ -66,14 +69,18 @@ final class LongAnswer {
           sent.call().readAhead(rows);
         }
         int[][] columns = new int[remote.tableSlots.length][page.rows()];
+        StepCounts counts = new StepCounts(run, dispatch);
         page.read(run, sent.keys(), sent.keys().length, columns, 0, run.footprint());
         Batch found = new Batch(columns, page.rows());
         if (sent.overlaps() && (dispatch.stores() & earlierStores) != 0 && found.size() > 0) {
           found = withoutHeld(found, earlierStores);
+          counts.keep((double) found.size() / page.rows());
         }
-        JoinTable table = new JoinTable(remote.tableSlots);
         table.addAll(found.columns(), found.size());
-        wanted = table.join(run, keyed, sink);
+        if (exists == null || table.size() >= exists.partnersWanted(keyed)) {
+          wanted = table.join(run, keyed, sink);
+          table = new JoinTable(remote.tableSlots);
+        }
         if (dispatch.forgets()) {
           run.forgetTermsIfMany();
         }
@@ -87,7 +94,7 @@ final class LongAnswer {
         }
       }
     }
-    return wanted;
+    return wanted && table.join(run, keyed, sink);
   }
 
   /** Takes a row from each later call, since a replica drops a result that nobody reads. */
@@ -113,7 +120,9 @@ final class LongAnswer {
       }
     }
     checker = checker == null ? newChecker() : checker;
+    StepCounts unchecked = new StepCounts(run, dispatch);
     boolean[] held = checker.matched(run, new Batch(columns, found.size()), stores);
+    unchecked.restore();
     return found.where(row -> !held[row]);
   }
 

@@ -304,7 +304,8 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     if (watch == null || resultRows > 0) {
       return;
     }
-    RunStats other = watch.instead(list, this);
+    RunStats other =
+        this.<@Nullable RunStats>seeking(null, () -> requireNonNull(watch).instead(list, this));
     if (other == null) {
       return;
     }

@@ -267,6 +267,7 @@ final class RemoteOperator implements Operator {
         router.wasted(run.query(), run.federation().filters(), sent.call().shard());
       }
     }
+    StepCounts counts = overlaps && answering > 1 ? new StepCounts(run, dispatch) : null;
     int[][] columns = new int[remote.tableSlots.length][total];
     int at = 0;
     for (int i = 0; i < pages.size(); i++) {
@@ -283,9 +284,10 @@ final class RemoteOperator implements Operator {
     run.count(dispatch.firstItem(), memory.unreadKeys, 0);
     memory.unreadKeys = 0;
     Batch rows = new Batch(columns, total);
-    if (overlaps && answering > 1) {
+    if (counts != null) {
       TupleSet seen = new TupleSet(columns.length).expect(total);
       rows = rows.where(row -> seen.addIfNew(columns, row));
+      counts.keep((double) rows.size() / total);
       if (isCoverable && rows.size() < total) {
         noteRepeats(run, memory.pending, pages, rows.size());
       }
@@ -334,17 +336,20 @@ final class RemoteOperator implements Operator {
   boolean[] matched(QueryRun run, Batch rows, long stores) {
     int origin = fragment.slots() - 1;
     boolean[] held = new boolean[rows.size()];
-    join(
-        run,
-        rows.numbered(origin),
-        stores,
-        false,
-        matches -> {
-          for (int row = 0; row < matches.size(); row++) {
-            held[matches.value(origin, row) - 1] = true;
-          }
-          return true;
-        });
+    run.seeking(
+        null,
+        () ->
+            join(
+                run,
+                rows.numbered(origin),
+                stores,
+                false,
+                matches -> {
+                  for (int row = 0; row < matches.size(); row++) {
+                    held[matches.value(origin, row) - 1] = true;
+                  }
+                  return true;
+                }));
     discard(run);
     return held;
   }

@@ -36,7 +36,8 @@ import org.junit.jupiter.api.io.TempDir;
  * and Jena where RDF4J differs; a case in which both differ is a dispute.
  *
  * <p>{@code -Dworlds=N} sets the length of the run, and {@code -DfirstWorld=N} its first seed.
- * Every third seed has a second world, with the negative seed, where stores mirror each other.
+ * {@code -Dcrowded=N} sets the number of crowded worlds. Every third seed has a second world, with
+ * the negative seed, where stores mirror each other.
  */
 class DifferentialTest {
   private static final int QUERIES_PER_WORLD = 100;
@@ -58,6 +59,12 @@ class DifferentialTest {
   /** Every sixth seed has another world, of dates and durations, whose seed is this much higher. */
   private static final int TIMED_SEEDS = 1_000_000_000;
 
+  /** The seeds of crowded worlds, for {@link ProductQuery}, are this much higher. */
+  private static final int CROWDED_SEEDS = 2_000_000_000;
+
+  private static final int CROWDED_WORLDS = Integer.getInteger("crowded", 2);
+  private static final int PRODUCTS_PER_WORLD = 40;
+
   private static final int MAX_REPORTED = 30;
 
   /** Worlds in which a long run once found a wrong answer. Every run includes them. */
@@ -78,11 +85,16 @@ class DifferentialTest {
     int worlds = Integer.getInteger("worlds", 30);
     try (var threads = Executors.newFixedThreadPool(Integer.getInteger("threads", 2))) {
       List<Callable<Object>> tasks =
-          IntStream.concat(IntStream.of(ONCE_WRONG), IntStream.range(first, first + worlds))
-              .flatMap(seed -> seed % 3 == 1 ? IntStream.of(seed, -seed) : IntStream.of(seed))
-              .flatMap(
-                  seed ->
-                      seed % 6 == 2 ? IntStream.of(seed, TIMED_SEEDS + seed) : IntStream.of(seed))
+          IntStream.concat(
+                  IntStream.concat(IntStream.of(ONCE_WRONG), IntStream.range(first, first + worlds))
+                      .flatMap(
+                          seed -> seed % 3 == 1 ? IntStream.of(seed, -seed) : IntStream.of(seed))
+                      .flatMap(
+                          seed ->
+                              seed % 6 == 2
+                                  ? IntStream.of(seed, TIMED_SEEDS + seed)
+                                  : IntStream.of(seed)),
+                  IntStream.range(first, first + CROWDED_WORLDS).map(seed -> CROWDED_SEEDS + seed))
               .mapToObj(seed -> Executors.callable(() -> attempt(seed)))
               .toList();
       threads.invokeAll(tasks);
@@ -123,7 +135,10 @@ class DifferentialTest {
 
   private void world(int seed) {
     Random random = new Random(new SplittableRandom(seed).nextLong());
-    World world = seed >= TIMED_SEEDS ? World.drawTimed(random) : World.draw(random, seed % 3 != 0);
+    World world =
+        seed >= CROWDED_SEEDS
+            ? World.drawCrowded(random)
+            : seed >= TIMED_SEEDS ? World.drawTimed(random) : World.draw(random, seed % 3 != 0);
     int[] shards =
         seed < 0
             ? new int[] {1, 1, 1}
@@ -136,9 +151,24 @@ class DifferentialTest {
         if (!quads.isEmpty()) {
           federation.insert(graph % shards.length, quads);
         }
+        if (world.isCrowded() && graph == 2) {
+          federation.flush();
+        }
       }
       for (int store = 0; seed < 0 && store < shards.length; store++) {
         federation.mirror(store, (store + 1) % shards.length);
+      }
+      if (world.isCrowded()) {
+        for (int i = 0; i < PRODUCTS_PER_WORLD; i++) {
+          RandomQuery.Drawn query = new ProductQuery(random).draw();
+          check(
+              federation,
+              world,
+              query,
+              new SplittableRandom(random.nextLong()),
+              "world " + seed + ": " + query.text());
+        }
+        return;
       }
       int queries =
           QUERIES_PER_WORLD + (world.isPlain() ? 0 : CORRELATED_PER_WORLD + REWRITTEN_PER_WORLD);

@@ -40,6 +40,7 @@ import java.util.stream.Stream;
  */
 final class Specification implements Scope {
   private static final int MAX_ROWS = 3_000;
+  private static final int MAX_CROWDED_ROWS = 40_000;
   private static final int MAX_WAYS = 600;
 
   /** The case is too large to be worth judging. */
@@ -51,6 +52,7 @@ final class Specification implements Scope {
   private final World world;
   private final ParsedQuery query;
   private final Odometer choices;
+  private final int maxRows;
 
   /** The active graph, and the values that EXISTS has substituted for variables. */
   private record Context(List<int[]> triples, int[] substituted) {}
@@ -59,6 +61,7 @@ final class Specification implements Scope {
     this.world = world;
     this.choices = choices;
     this.query = query;
+    maxRows = world.isCrowded() ? MAX_CROWDED_ROWS : MAX_ROWS;
   }
 
   /** The rows, with null for unbound; or empty if there are too many on the way. */
@@ -130,8 +133,8 @@ final class Specification implements Scope {
   }
 
   private List<int[]> evaluate(Algebra algebra, Context in) {
-    List<int[]> rows = solutions(algebra, in).limit(MAX_ROWS).toList();
-    if (rows.size() == MAX_ROWS) {
+    List<int[]> rows = solutions(algebra, in).limit(maxRows).toList();
+    if (rows.size() == maxRows) {
       throw new TooLarge();
     }
     return rows;
@@ -148,8 +151,8 @@ final class Specification implements Scope {
         List<int[]> rows = List.of(in.substituted);
         for (Algebra input : it.inputs()) {
           List<int[]> right = evaluate(input, in);
-          rows = rows.stream().flatMap(left -> merge(left, right)).limit(20 * MAX_ROWS).toList();
-          if (rows.size() == 20 * MAX_ROWS) {
+          rows = rows.stream().flatMap(left -> merge(left, right)).limit(20L * maxRows).toList();
+          if (rows.size() == 20L * maxRows) {
             throw new TooLarge();
           }
         }

@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Random quads in a few graphs that overlap, and the constants that queries draw from. */
@@ -58,6 +59,38 @@ record World(List<Quad> quads, List<Term> literals) {
           Term.language("a_1", "en-gb"),
           Term.language("a_02", "en-gb"));
 
+  /** Many spellings and types of a few values, and values that differ only just. */
+  private static final List<Term> NEARLY_EQUAL =
+      Stream.of(
+              AWKWARD,
+              TIMED,
+              List.of(
+                  xsd("1", "float"),
+                  xsd("1", "byte"),
+                  xsd("0.1", "float"),
+                  xsd("0.1", "decimal"),
+                  xsd("0.1", "double"),
+                  xsd("0.10000000149011612", "double"),
+                  xsd("0", "integer"),
+                  xsd("-0", "double"),
+                  xsd("-0", "float"),
+                  xsd("16777217", "integer"),
+                  xsd("16777216", "integer"),
+                  xsd("16777216", "float"),
+                  xsd("INF", "float"),
+                  xsd("INF", "double"),
+                  xsd("1", "boolean"),
+                  xsd("2020-03-01T04:30:00.000", "dateTime"),
+                  xsd("P1Y", "duration"),
+                  xsd("P12M", "yearMonthDuration"),
+                  Term.string("A1"),
+                  Term.string("en-gb")))
+          .flatMap(List::stream)
+          .toList();
+
+  /** The nodes of a crowded world. */
+  static final int CROWD = 70;
+
   private static Term xsd(String text, String type) {
     return Term.typed(text, TermKind.XSD + type);
   }
@@ -85,6 +118,34 @@ record World(List<Quad> quads, List<Term> literals) {
    */
   static World drawTimed(Random random) {
     return draw(random, TIMED);
+  }
+
+  /**
+   * A larger world with a few hubs, whose lists and paths are long enough for joins to cut short.
+   */
+  static World drawCrowded(Random random) {
+    int hubOdds = 2 + random.nextInt(8);
+    Supplier<Term> resource = () -> node(random.nextInt(random.nextInt(hubOdds) == 0 ? 2 : CROWD));
+    boolean mixed = random.nextBoolean();
+    Set<Quad> quads = new LinkedHashSet<>();
+    for (int i = 200 + random.nextInt(150); i > 0; i--) {
+      int predicate = random.nextInt(PREDICATES);
+      Term object =
+          predicate == 2 && random.nextInt(6) > 0
+              ? NEARLY_EQUAL.get(random.nextInt(NEARLY_EQUAL.size()))
+              : resource.get();
+      quads.add(
+          new Quad(
+              resource.get(),
+              predicate(predicate),
+              object,
+              graph(mixed ? random.nextInt(GRAPHS) : predicate)));
+    }
+    return new World(List.copyOf(quads), NEARLY_EQUAL);
+  }
+
+  boolean isCrowded() {
+    return literals == NEARLY_EQUAL;
   }
 
   private static World draw(Random random, List<Term> literals) {

@@ -1,0 +1,150 @@
+package dev.hindsight.operators;
+
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.Term;
+import dev.hindsight.functions.EqualValues;
+import dev.hindsight.functions.Evaluator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A join by {@code FILTER(a = b)}. A key that equals only itself is looked up, where the plan
+ * allows that. For other keys the right side is hashed by its values. If it is too large to keep,
+ * that is done piece by piece, and again for each batch.
+ */
+final class ValueJoinOperator implements Operator {
+  /** A piece takes no more than this part of the run's memory. */
+  private static final int PIECES_IN_MEMORY = 8;
+
+  private final Plan.ValueJoin plan;
+  private final Operator right;
+  private final @Nullable Operator lookUp;
+  private final List<Evaluator> leftKeys;
+  private final List<Evaluator> rightKeys;
+  private final int[] tableSlots;
+
+  ValueJoinOperator(Plan.ValueJoin plan) {
+    this.plan = plan;
+    right = Operators.compile(plan.right());
+    leftKeys = plan.leftKeys().stream().map(Evaluator::compile).toList();
+    rightKeys = plan.rightKeys().stream().map(Evaluator::compile).toList();
+    tableSlots = IntStream.concat(IntStream.of(plan.spare()), IntStream.of(plan.slots())).toArray();
+    lookUp =
+        plan.lookUp() != null && plan.rightKeys().getFirst() instanceof Operand.Variable(int slot)
+            ? new SequenceOperator(
+                List.of(
+                    Plan.Stage.uncounted(new Plan.Bind(slot, plan.leftKeys().getFirst())),
+                    Plan.Stage.uncounted(plan.lookUp())))
+            : null;
+  }
+
+  @Override
+  public boolean run(Run run, Batch input, Sink sink) {
+    if (lookUp == null) {
+      return joinByHash(run, input, sink);
+    }
+    boolean[] isPlain = new boolean[input.size()];
+    for (int row = 0; row < isPlain.length; row++) {
+      Term key = leftKeys.getFirst().term(run, input.columns(), row);
+      isPlain[row] = key != null && EqualValues.equalsOnlyItself(key);
+      run.passed(1);
+    }
+    return input.where(row -> isPlain[row]).pushTo(rows -> lookUp.run(run, rows, sink))
+        && input.where(row -> !isPlain[row]).pushTo(rows -> joinByHash(run, rows, sink));
+  }
+
+  private boolean joinByHash(Run run, Batch input, Sink sink) {
+    Batch sought = hashed(run, input, leftKeys, EqualValues::soughtUnder);
+    Sink unhashed = pairs -> sink.accept(pairs.without(plan.spare()));
+    if (sought.size() == 0) {
+      return true;
+    }
+    if (run.existing(this) instanceof JoinTable whole) {
+      return whole.join(run, sought, unhashed);
+    }
+    Pieces pieces = new Pieces(run, sought, unhashed);
+    TupleSet seen = new TupleSet(plan.shared().length);
+    int[][] shared = input.columns(plan.shared());
+    Batch seeds = input.only(plan.shared()).where(row -> seen.addIfNew(shared, row));
+    return right.run(run, seeds, pieces) && pieces.finish();
+  }
+
+  /** Gathers the right side, and joins one batch to each piece of it. */
+  private final class Pieces implements Sink {
+    private final Run run;
+    private final Batch sought;
+    private final Sink sink;
+    private JoinTable table = new JoinTable(tableSlots);
+    private boolean isWhole = plan.shared().length == 0;
+
+    Pieces(Run run, Batch sought, Sink sink) {
+      this.run = run;
+      this.sought = sought;
+      this.sink = sink;
+    }
+
+    @Override
+    public boolean accept(Batch batch) {
+      Batch filed = hashed(run, batch, rightKeys, EqualValues::filedUnder);
+      table.addAll(filed.columns(tableSlots), filed.size());
+      run.reserve(JoinTable.bytes(tableSlots.length, filed.size()));
+      return bytes() < run.memoryLimitBytes() / PIECES_IN_MEMORY || joinAndDrop();
+    }
+
+    boolean finish() {
+      return isWhole
+          ? run.local(ValueJoinOperator.this, () -> table).join(run, sought, sink)
+          : joinAndDrop();
+    }
+
+    private boolean joinAndDrop() {
+      JoinTable piece = table;
+      run.release(bytes());
+      table = new JoinTable(tableSlots);
+      isWhole = false;
+      return piece.join(run, sought, sink);
+    }
+
+    private long bytes() {
+      return JoinTable.bytes(tableSlots.length, table.size());
+    }
+  }
+
+  /** Each row once for each hash of its keys, which is never 0. A key that fails has none. */
+  private Batch hashed(Run run, Batch batch, List<Evaluator> keys, Function<Term, int[]> hashesOf) {
+    IntStream.Builder rows = IntStream.builder();
+    IntStream.Builder column = IntStream.builder();
+    for (int row = 0; row < batch.size(); row++) {
+      int[] hashes = {0};
+      for (Evaluator key : keys) {
+        Term value = key.term(run, batch.columns(), row);
+        hashes = value == null ? new int[0] : combined(hashes, hashesOf.apply(value));
+        run.passed(key.effort());
+      }
+      for (int hash : hashes) {
+        rows.add(row);
+        column.add(hash);
+      }
+    }
+    int[] selected = rows.build().toArray();
+    return batch.select(selected, selected.length).with(plan.spare(), column.build().toArray());
+  }
+
+  /** Each of some hashes with each of the next key's. The lowest bits keep the kinds of all. */
+  private static int[] combined(int[] earlier, int[] next) {
+    int kind = (1 << EqualValues.KIND_BITS) - 1;
+    int kinds = (1 << (EqualValues.KIND_BITS * Plan.ValueJoin.MAX_KEYS)) - 1;
+    int[] all = new int[earlier.length * next.length];
+    int count = 0;
+    for (int first : earlier) {
+      for (int second : next) {
+        int mixed = (Integer.rotateLeft(first, 11) + second) * 0x9E3779B1;
+        all[count++] =
+            (mixed & ~kinds) | ((first << EqualValues.KIND_BITS) & kinds) | (second & kind);
+      }
+    }
+    return all;
+  }
+}

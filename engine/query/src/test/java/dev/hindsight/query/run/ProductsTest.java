@@ -1,0 +1,252 @@
+package dev.hindsight.query.run;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.Counts;
+import dev.hindsight.catalog.Degrees;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import dev.hindsight.query.Endpoints;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.RunStats;
+import dev.hindsight.query.TestFederation;
+import dev.hindsight.query.plan.Coverage;
+import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.Planner;
+import dev.hindsight.query.plan.ShapeClass;
+import dev.hindsight.query.plan.Work;
+import dev.hindsight.sparql.Queries;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Queries whose counted work must follow their inputs and answers, and not a product of them. */
+class ProductsTest {
+  private static final int ITEMS = 3000;
+  private static final int WEB = 60_000;
+
+  private static TestFederation oneShard;
+  private static TestFederation spread;
+
+  @BeforeAll
+  static void load(@TempDir Path folder) {
+    List<Quad> quads = new ArrayList<>();
+    for (int i = 0; i < ITEMS; i++) {
+      quads.add(quad("d" + i, "mass", Term.integer(i)));
+      quads.add(quad("d" + i, "code", Term.string("K" + i)));
+      quads.add(quad("d" + i, "serial", Term.integer(5_000_000_000_000L + i)));
+      quads.add(quad("x" + i, "xref", Term.string("K" + i)));
+      quads.add(quad("x" + i, "weight", Term.of(TermKind.FLOAT, i + ".0")));
+      quads.add(
+          quad("x" + i, "number", Term.of(TermKind.DECIMAL, (5_000_000_000_000L + i) + ".0")));
+      quads.add(quad("x" + i, "kind", iri("Entry")));
+      quads.add(quad("u" + i % 3, "member", iri("d" + i)));
+      quads.add(quad("hub", "link", iri("d" + i)));
+      quads.add(quad("d" + i, "link", iri("hub")));
+    }
+    quads.add(quad("d1", "link", iri("d2")));
+    quads.add(quad("single", "member", iri("d1")));
+    for (int i = 0; i < WEB; i++) {
+      quads.add(quad("n" + i, "to", iri("n" + (2 * i + 1) % WEB)));
+      quads.add(quad("n" + i, "to", iri("n" + (7919 * i + 2) % WEB)));
+    }
+    quads.add(quad("island", "to", iri("beach")));
+    oneShard = new TestFederation(folder.resolve("one"), 1);
+    oneShard.insert(0, quads);
+    oneShard.flush();
+    spread = new TestFederation(folder.resolve("spread"), 2, 1);
+    spread.insert(0, quads.stream().filter(quad -> !isInSecondStore(quad)).toList());
+    spread.insert(
+        1,
+        quads.stream()
+            .filter(ProductsTest::isInSecondStore)
+            .map(
+                it -> new Quad(it.subject(), it.predicate(), it.object(), Term.iri("urn:store:s1")))
+            .toList());
+    spread.flush();
+    Degrees star = new Degrees(ITEMS + 1, (double) ITEMS * ITEMS + ITEMS, Map.of());
+    spread.count(0, iri("link"), new Counts(2 * ITEMS, star, star));
+  }
+
+  @AfterAll
+  static void close() {
+    oneShard.close();
+    spread.close();
+  }
+
+  private static boolean isInSecondStore(Quad quad) {
+    return quad.subject().text().startsWith("urn:x:x1");
+  }
+
+  private static Term iri(String name) {
+    return Term.iri("urn:x:" + name);
+  }
+
+  private static Quad quad(String subject, String predicate, Term object) {
+    return new Quad(iri(subject), iri(predicate), object, Term.iri("urn:store:s0"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+      ?s :mass ?m FILTER NOT EXISTS { ?t :mass ?n FILTER(?n > ?m) } => 1
+      ?s :mass ?m FILTER NOT EXISTS { ?t :code ?c ; :mass ?n FILTER(?n < ?m) } => 1
+      ?s :code ?m FILTER(EXISTS { ?t :xref ?n FILTER(?n > ?m) } || ?s = :none) => 2999
+      ?u :member ?x FILTER EXISTS { ?u :member ?y FILTER(?x != ?y) } => 3000
+      ?u :member ?x FILTER EXISTS { ?u :member ?y . ?y :mass ?m FILTER(?x != ?y && ?m > 5) } => 3000
+      ?s :mass ?m FILTER NOT EXISTS { { ?t :mass ?n } UNION { ?t :weight ?n } FILTER(?n > ?m) } => 1
+      ?s :mass ?m FILTER NOT EXISTS { { ?t :mass ?n FILTER(?n > ?m) } UNION { ?s :kind ?k } } => 1
+      ?s :mass ?m FILTER NOT EXISTS { GRAPH ?g { ?t :mass ?n } FILTER(?n > ?m) } => 1
+      """)
+  void existsStopsAtEachRowsFirstMatch(String pattern, int rows) {
+    assertWork("SELECT * { " + pattern + " }", rows, 500 * ITEMS);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+      ASK { :n0 (!(a|^a))+ :n1 } => 1
+      ASK { :n0 :to+ :n32767 } => 1
+      ASK { :n0 :to* :beach } => 0
+      ASK { :island :to* :n0 } => 0
+      ASK { :n0 (:to/:to)+ :beach } => 0
+      ASK { :n0 (:to|^:to)+ :beach } => 0
+      SELECT * { VALUES (?a ?b) { (:n0 :n5) (:n7 :beach) (:island :n9) } ?a :to+ ?b } => 1
+      ASK { GRAPH ?g { :n0 :to+ :n5 } } => 1
+      SELECT * { :n0 :to+ ?b } LIMIT 10 => 10
+      SELECT * { VALUES ?a { :n0 :beach } FILTER EXISTS { ?a :to+ ?b FILTER(?a != ?b) } } => 1
+      """)
+  void aPathStopsOnceItsAnswerIsKnown(String query, int rows) {
+    assertWork(query, rows, WEB);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+      ?d :code ?a . ?x :xref ?b FILTER(?a = ?b) => 3000
+      ?d :code ?a . ?x :xref ?b FILTER(sameTerm(?b, ?a) && ?d != ?x) => 3000
+      ?d :code ?a . ?x :xref ?b FILTER(LCASE(?a) = LCASE(STR(?b))) => 3000
+      ?d :code ?a BIND(LCASE(?a) AS ?k) ?x :xref ?b BIND(LCASE(?b) AS ?l) FILTER(?k = ?l) => 3000
+      ?d :mass ?a . ?x :weight ?b FILTER(?a = ?b) => 3000
+      ?d :serial ?a . ?x :number ?b FILTER(?a = ?b) => 3000
+      ?d :mass ?a . ?e :mass ?b FILTER(?a + 1 = ?b) => 2999
+      ?d :link :hub ; :code ?a ; :mass ?m . ?x :kind :Entry ; :xref ?b ; :weight ?w FILTER(?a = ?b && ?m = ?w) => 3000
+      ?d :code ?a . ?x :xref ?b ; :weight ?w . ?e :mass ?m FILTER(?a = ?b && ?m = ?w) => 3000
+      ?d :code ?a ; :mass ?m OPTIONAL { ?x :kind :Entry ; :xref ?b FILTER(?a = ?b) } => 3000
+      ?d :mass ?a FILTER NOT EXISTS { ?x :weight ?b FILTER(?b = ?a * 1000) } => 2997
+      ?d :code ?a { SELECT ?b (COUNT(*) AS ?n) { ?x :xref ?b } GROUP BY ?b } FILTER(?a = ?b) => 3000
+      GRAPH ?g { ?d :code ?a } GRAPH ?h { ?x :xref ?b } FILTER(?a = ?b) => 3000
+      GRAPH ?g { ?d :code ?a . ?e :code ?b FILTER(?a = ?b) } => 3000
+      """)
+  void aFilterOnEqualityIsAJoin(String pattern, int rows) {
+    assertWork("SELECT * { " + pattern + " }", rows, 100 * ITEMS);
+  }
+
+  @Test
+  void aFilterOnEqualityLooksUpAString() {
+    assertWork("SELECT * { :d7 :code ?a . ?x :xref ?b FILTER(?a = ?b) }", 1, 100);
+  }
+
+  @Test
+  void aJoinByValueTakesASideThatDoesNotFitInPieces() {
+    QueryEngine small =
+        new QueryEngine(
+            oneShard,
+            Endpoints.NONE,
+            new QueryEngine.Limits(256, 256, 100_000, 1L << 30, Long.MAX_VALUE));
+    Query query =
+        query(oneShard, "SELECT * { ?d :serial ?a . ?x :number ?b FILTER(?a = ?b) }")
+            .on(oneShard.copy(Coverage.ALL));
+    List<RunStats> stats = new ArrayList<>();
+    assertEquals(ITEMS, oneShard.select(small, query, stats).size());
+    assertEquals(0, stats.getFirst().work().requests());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+      ROWS ?d :code ?k => 3000
+      { SELECT ?d ?k { ?d :code ?k } LIMIT 5000 } ROWS => 3000
+      ROWS { SELECT ?d ?k { ?d :code ?k } LIMIT 5000 } => 3000
+      ?d :code ?k OPTIONAL { ROWS } => 3000
+      ?d :code ?k MINUS { ROWS } => 0
+      """)
+  void rowsThatBindDifferentVariablesAreHashedToo(String pattern, int rows) {
+    String table =
+        IntStream.range(0, ITEMS)
+            .mapToObj(i -> i % 2 == 0 ? "(:d" + i + " UNDEF)" : "(UNDEF 'K" + i + "')")
+            .collect(Collectors.joining(" ", "VALUES (?d ?k) {", "}"));
+    assertWork("SELECT * { " + pattern.replace("ROWS", table) + " }", rows, 100 * ITEMS);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+      ?a :link ?b . ?b :link ?c . ?c :link ?a => 3
+      ?a :link ?b . ?a :link ?c . ?b :link ?c => 3
+      ?a :link ?b . ?b :link ?c . ?c :link ?a FILTER(STR(?a) < STR(?b) && STR(?a) < STR(?c)) => 1
+      ?a :link/:link/:link ?a => 3
+      GRAPH ?g { ?a :link ?b . ?b :link ?c . ?c :link ?a } => 3
+      ?a :link ?b, ?c, ?d . ?b :link ?c, ?d . ?c :link ?d => 0
+      ?a :link ?b FILTER EXISTS { ?b :link ?c . ?c :link ?a } => 3
+      """)
+  void aCycleThroughAHubIsClosedFromItsShortSide(String pattern, int rows) {
+    assertWork("SELECT * { " + pattern + " }", rows, 100 * ITEMS);
+  }
+
+  private static void assertWork(String text, int rows, long most) {
+    Map<String, Long> work = new TreeMap<>();
+    work.put("in one shard", work(oneShard, query(oneShard, text), 0, rows));
+    work.put("across shards", work(spread, query(spread, text), 0, rows));
+    work.put(
+        "on a copy",
+        work(spread, query(spread, text).on(spread.copy(Coverage.ALL)), ShapeClass.ON_COPY, rows));
+    assertTrue(work.values().stream().allMatch(each -> each <= most), work + " passes " + most);
+  }
+
+  private static Query query(TestFederation federation, String text) {
+    return federation.query(Queries.parse("PREFIX : <urn:x:> " + text, null));
+  }
+
+  private static long work(TestFederation federation, Query query, long shapeClass, int rows) {
+    Outline outline = Outline.of(query.shape());
+    PreparedPlan plan =
+        new PreparedPlan(
+            outline, Planner.choose(outline, federation.catalog(), shapeClass, Estimates.CATALOG));
+    TestFederation.Rows answer = new TestFederation.Rows();
+    Work work =
+        federation
+            .run(
+                new QueryEngine(federation, Endpoints.NONE),
+                query,
+                plan,
+                Double.POSITIVE_INFINITY,
+                answer)
+            .work();
+    assertEquals(rows, answer.all.size());
+    return work.probes() + work.entries() + work.rows();
+  }
+}
