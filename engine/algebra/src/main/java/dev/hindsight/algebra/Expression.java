@@ -2,12 +2,22 @@ package dev.hindsight.algebra;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A SPARQL expression. */
 public sealed interface Expression permits Operand, Expression.Call, Expression.Exists {
   default boolean hasExists() {
     return this instanceof Exists
         || (this instanceof Call call && call.arguments.stream().anyMatch(Expression::hasExists));
+  }
+
+  /** The patterns of its EXISTS tests. */
+  default Stream<Algebra> patterns() {
+    return switch (this) {
+      case Exists(Algebra pattern) -> Stream.of(pattern);
+      case Call call when call.hasExists() -> call.arguments.stream().flatMap(Expression::patterns);
+      default -> Stream.empty();
+    };
   }
 
   /** The variables that it reads outside any EXISTS, with repeats. */

@@ -29,4 +29,10 @@ public final class PackedRows {
       reader.accept(in.slice(cell));
     }
   }
+
+  public static int cells(Term packed) {
+    int[] count = {0};
+    forEachCell(packed, _ -> count[0]++);
+    return count[0];
+  }
 }

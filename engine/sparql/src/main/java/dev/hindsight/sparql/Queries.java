@@ -1,9 +1,14 @@
 package dev.hindsight.sparql;
 
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.PackedRows;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.functions.KnownCall;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -11,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.jena.query.Query;
 import org.apache.jena.sparql.syntax.Element;
 import org.apache.jena.update.UpdateRequest;
@@ -76,10 +82,27 @@ public final class Queries {
     Map<String, String> names = new TreeMap<>();
     translation.slotNames().forEach((slot, name) -> names.put("?v" + slot, "?" + name));
     Term[] parameters = translation.query().parameters();
+    Map<Operand, Algebra.Table> tables = new HashMap<>();
+    collectTables(translation.query().shape().root(), tables);
     for (int index = 0; index < Math.min(parameters.length, MAX_NAMED_PARAMETERS); index++) {
-      names.put("$" + (index + 1), parameters[index].toString());
+      Algebra.Table table = tables.get(new Operand.Parameter(index));
+      names.put(
+          "$" + (index + 1),
+          table == null
+              ? parameters[index].toString()
+              : PackedRows.cells(parameters[index]) / table.slots().size() + " rows of VALUES");
     }
     return names;
+  }
+
+  private static void collectTables(Algebra pattern, Map<Operand, Algebra.Table> tables) {
+    if (pattern instanceof Algebra.Table table) {
+      tables.put(table.rows(), table);
+    }
+    Stream.concat(
+            pattern.operands().stream(),
+            pattern.expressions().stream().flatMap(Expression::patterns))
+        .forEach(inner -> collectTables(inner, tables));
   }
 
   /** Parses an update, with the same errors and limits as {@link #parse}. */

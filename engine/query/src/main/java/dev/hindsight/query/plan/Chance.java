@@ -49,8 +49,7 @@ final class Chance {
   boolean drawsForEachRow(Algebra operator) {
     return operator.expressions().stream()
         .anyMatch(
-            each ->
-                !Evaluator.isDeterministic(each) || patterns(each).stream().anyMatch(this::draws));
+            each -> !Evaluator.isDeterministic(each) || each.patterns().anyMatch(this::draws));
   }
 
   boolean draws(Algebra algebra) {
@@ -76,7 +75,7 @@ final class Chance {
         chooses |= of(operand).chooses;
       }
       for (Expression expression : algebra.expressions()) {
-        chooses |= patterns(expression).stream().anyMatch(pattern -> of(pattern).chooses);
+        chooses |= expression.patterns().anyMatch(pattern -> of(pattern).chooses);
       }
       if (drawsForEachRow(algebra)) {
         draws.add(analysis.of(algebra.operands().getFirst()).certain());
@@ -85,14 +84,5 @@ final class Chance {
       known.put(algebra, findings);
     }
     return findings;
-  }
-
-  private static List<Algebra> patterns(Expression expression) {
-    return switch (expression) {
-      case Expression.Exists(Algebra pattern) -> List.of(pattern);
-      case Expression.Call call when call.hasExists() ->
-          call.arguments().stream().flatMap(each -> patterns(each).stream()).toList();
-      default -> List.of();
-    };
   }
 }

@@ -243,7 +243,7 @@ public final class ShardRouter {
     }
   }
 
-  private static long homes(Catalog catalog, @Nullable List<Term> graphs) {
+  static long homes(Catalog catalog, @Nullable List<Term> graphs) {
     return graphs == null
         ? -1L
         : graphs.stream()

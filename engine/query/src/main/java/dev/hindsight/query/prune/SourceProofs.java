@@ -1,5 +1,6 @@
 package dev.hindsight.query.prune;
 
+import dev.hindsight.algebra.Dataset;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.Summary;
@@ -57,6 +58,15 @@ public final class SourceProofs {
 
   private static @Nullable String proof(Query query, Pattern pattern, Store store, long sources) {
     Summary summary = query.catalog().summary();
+    Dataset dataset = query.dataset();
+    List<Term> graphs = pattern.graph() == null ? dataset.defaultGraphs() : dataset.namedGraphs();
+    if ((ShardRouter.homes(query.catalog(), graphs) & store.mask()) == 0) {
+      return "holds no graph of the dataset";
+    }
+    Term graph = termOf(query, pattern.graph());
+    if (graph != null && query.catalog().home(graph) != store.id()) {
+      return "does not hold the graph";
+    }
     Term predicate = pattern.fixedPredicate();
     if (predicate == null) {
       return null;
@@ -80,10 +90,17 @@ public final class SourceProofs {
   }
 
   private static boolean excludes(Query query, Operand place, NamespaceProof proof) {
+    Term term = termOf(query, place);
+    return term != null && proof.stores(term.namespace()) == 0;
+  }
+
+  /** Null if it varies, as does a parameter that the plan sets for each graph. */
+  private static @Nullable Term termOf(Query query, @Nullable Operand place) {
     return switch (place) {
-      case Operand.Constant(Term term) -> proof.stores(term.namespace()) == 0;
-      case Operand.Parameter(int index) -> proof.stores(query.parameters()[index].namespace()) == 0;
-      case Operand.Variable _ -> false;
+      case Operand.Constant(Term term) -> term;
+      case Operand.Parameter(int index) when index < query.parameters().length ->
+          query.parameters()[index];
+      case null, default -> null;
     };
   }
 }
