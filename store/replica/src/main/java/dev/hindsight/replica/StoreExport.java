@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +100,7 @@ record StoreExport(Path folder, List<Lineage> logs, List<String> segments, Graph
                     .withNewGraphStore(store.name())
                     .withIdempotencyKey(key)));
     try {
+      claimsFor(store, catalog).forEach(load::keep);
       try (BulkLoad.Feed feed = load.inserter()) {
         for (String segment : segments) {
           SegmentQuads.read(
@@ -118,14 +120,15 @@ record StoreExport(Path folder, List<Lineage> logs, List<String> segments, Graph
     }
   }
 
+  private Stream<GraphHomes.Claim> claimsFor(Store store, Catalog catalog) {
+    return homes.claims().stream()
+        .map(old -> new GraphHomes.Claim(old.prefix(), store.id()))
+        .filter(catalog.homes()::allows);
+  }
+
   /** The load gives homes only to the graphs that have quads. */
   private void restoreHomes(Writer writer, Store store, Catalog catalog) {
-    for (GraphHomes.Claim old : homes.claims()) {
-      GraphHomes.Claim claim = new GraphHomes.Claim(old.prefix(), store.id());
-      if (catalog.homes().allows(claim)) {
-        Fiber.await(writer.claim(claim));
-      }
-    }
+    claimsFor(store, catalog).forEach(claim -> Fiber.await(writer.claim(claim)));
     List<Term> homeless =
         homes.listed().keySet().stream()
             .filter(graph -> catalog.home(graph) == GraphHomes.NONE)

@@ -2,6 +2,7 @@ package dev.hindsight.writer;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecordBuilder;
+import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Strays;
@@ -86,6 +87,7 @@ public final class BulkLoad {
   private final Uploads uploads;
   private final Semaphore runSlots;
   private final Map<LaneKey, Lane> lanes = new ConcurrentHashMap<>();
+  private final Set<GraphHomes.Claim> kept = ConcurrentHashMap.newKeySet();
   private final Set<Term> homeless = ConcurrentHashMap.newKeySet();
   private final Set<CompletableFuture<Void>> building = ConcurrentHashMap.newKeySet();
   private final AtomicInteger runs = new AtomicInteger();
@@ -424,9 +426,15 @@ public final class BulkLoad {
       lanes.values().forEach(lane -> split.addSegments(lane.shard.id(), lane.deleting, lane.files));
       graphs.place(split);
       split.describe(contents::describe);
+      split.describe((_, record) -> kept.forEach(record::claim));
       homeless.forEach(split::requireHomeless);
       split.loaded(quads);
     };
+  }
+
+  /** Has a store that the load empties keep a prefix, even if no quad's graph is under it. */
+  public void keep(GraphHomes.Claim claim) {
+    kept.add(claim);
   }
 
   private void declare(LoadContents contents) {
