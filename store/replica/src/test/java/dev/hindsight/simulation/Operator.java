@@ -37,6 +37,7 @@ final class Operator {
   private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final Chronicle chronicle;
+private int choices;
 
   Operator(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -96,11 +97,7 @@ final class Operator {
       return chronicle.newest().outline().ancestry().name();
     }
 
-    return simulator.pick(
-        chronicle.branches.values().stream()
-            .map(branch -> branch.outline().ancestry().name())
-            .distinct()
-            .toList());
+    return simulator.pick(histories());
   }
 
   /** Looks at the logs that the running nodes have set aside for a store, and ends its fence. */
@@ -198,7 +195,7 @@ final class Operator {
         .anyMatch(
             status -> status.state().contains("an operator") || (lost && status.awaitsStores()))) {
       chronicle.count("choice of a history");
-      cluster.await(insist(Set.of(), List.of(), anyHistory(), 8));
+      cluster.await(insist(Set.of(), List.of(), lost ? nextHistory() : anyHistory(), 8));
     }
     if (cluster.costs.mayHaveForked()) {
       // A gateway refuses a history that has not skipped past all that it has seen.
@@ -207,7 +204,17 @@ final class Operator {
     fenced().forEach(store -> cluster.await(salvage(store, true)));
   }
 
-  private String trouble() {
+  /** Each in turn, the newest first. */
+private long nextHistory() {
+List<Long> all = histories().reversed();
+return all.get(choices++ % all.size());
+}
+
+private List<Long> histories() {
+return chronicle.branches.values().stream().map(branch -> branch.outline().ancestry().name()).distinct().toList();
+}
+
+private String trouble() {
     Branch branch = chronicle.newest();
     if (!cluster.statuses().stream()
         .allMatch(status -> status.serves() && status.era() == branch.outline().last().era())) {
