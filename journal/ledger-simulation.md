@@ -25,7 +25,7 @@ Each era's log is replayed from the cluster's first entry, beside the members, a
 - Once the faults end, everything serves within two minutes. The operator helps only after a forced start, or to mend a stale `cluster.json`.
 - Nothing throws but the project's own failures. The flight recorder shows also what a future swallows.
 
-`Costs` has the excuses. `RandomFaultsTest` runs 40 storms on twelve layouts; `-Dseeds=N -Dseed=FIRST` runs others. The 133 scenes are the models' traces, and the losses of the earlier design.
+`Costs` has the excuses. `RandomFaultsTest` runs 40 storms on twelve layouts; `-Dseeds=N -Dseed=FIRST` runs others. The 134 scenes are the models' traces, and the losses of the earlier design.
 
 ## What it found
 
@@ -40,6 +40,7 @@ Each era's log is replayed from the cluster's first entry, beside the members, a
 | Such a start then needed an operator, long after | Seeds 1897, 2014, 2245 | It is forgotten once a later era has passed it | `aForcedStartThatOnlyOneMemberTook…` |
 | With a stale `cluster.json`, an empty ledger beside retired keepers served an empty cluster | Reading, after seed 155 | A cluster with a retired keeper is not new | `anEmptyLedgerDoesNotStartAnew…` |
 | A node deleted a dropped store before its keeper had the drop | Reading | It waits for its keeper | `aStoreThatWasDroppedInALostBranch…` |
+| A store that a new cluster waived before it had ever run was fenced for its empty keepers | Seed 11169 | Its first keepers may be empty | `aStoreThatANewClusterWaived…` |
 
 Each scene failed before its fix. The first 1,600 storms met none of these bugs, each of which needs three or more faults in one order. Storms now also aim at interrupted starts and at old tails.
 
@@ -95,3 +96,4 @@ Each of 87 edits took one rule out of the real code. With the first 122 scenes, 
 - The check for swallowed exceptions first used a `RecordingStream`, which delivered no event, and so passed. A planted `NullPointerException` showed that. It now reads a dump, and fails if that is empty.
 - A scene's "long tail" of 100 writes was four entries, since a gateway has four bunches open. The scene passed, and proved nothing until its rule was taken out.
 - The simulated operator at first salvaged with no keeper running, and discarded writes that every replica had flushed. Three seeds failed for that. The command does neither unasked.
+- Two more seeds failed for faults of the simulation. In 11079 the operator picked among eight histories at random, and never the right one. In 12980 the check of one history kept a branch that had since been renamed.

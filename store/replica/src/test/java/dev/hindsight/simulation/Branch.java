@@ -136,10 +136,6 @@ final class Branch implements KeptLog.Observer {
     return log.outline();
   }
 
-  Position lastExecuted() {
-    return outline().lineage().at(outline().settled());
-  }
-
   Catalog catalog() {
     return log.state().catalog();
   }

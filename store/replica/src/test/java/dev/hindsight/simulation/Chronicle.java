@@ -31,7 +31,6 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** Knows all that any member has committed, and checks each step that members and replicas take. */
 final class Chronicle implements SimulatedRaft.Observer, SimulatedNode.Observer {
@@ -51,7 +50,7 @@ final class Chronicle implements SimulatedRaft.Observer, SimulatedNode.Observer 
 
   private final SimulatedCluster cluster;
   private final Map<Position, Entry> entries = new HashMap<>();
-  private final Map<Long, Branch> furthestByHistory = new HashMap<>();
+  private final Map<Long, Outline> furthestByHistory = new HashMap<>();
   private final Map<String, Set<Written>> byName = new HashMap<>();
   private final Map<WriteId, Set<Written>> byId = new HashMap<>();
   private final Map<String, List<Lineage>> everHeld = new HashMap<>();
@@ -129,17 +128,16 @@ final class Chronicle implements SimulatedRaft.Observer, SimulatedNode.Observer 
   private void checkOneHistory(Branch branch) {
     long history = cluster.costs.isLedgerIntact() ? -1 : branch.catalog().history().name();
     for (long name : List.of(history, branch.catalog().history().name())) {
-      Branch other = furthestByHistory.getOrDefault(name, branch);
-      Branch longer = other.outline().settled() > branch.outline().settled() ? other : branch;
-      furthestByHistory.put(name, longer);
-      if (!Stream.of(other, branch)
-          .map(Branch::lastExecuted)
-          .allMatch(longer.outline().lineage()::contains)) {
+      Outline own = branch.outline();
+      Outline other = furthestByHistory.getOrDefault(name, own);
+      furthestByHistory.put(name, other.settled() > own.settled() ? other : own);
+      long both = Math.min(own.settled(), other.settled());
+      if (!own.lineage().at(both).equals(other.lineage().at(both))) {
         failed(
             "two histories were executed: "
-                + other.lastExecuted()
+                + other.lineage().at(both)
                 + " and "
-                + branch.lastExecuted());
+                + own.lineage().at(both));
       }
     }
   }

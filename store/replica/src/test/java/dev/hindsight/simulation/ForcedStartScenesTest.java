@@ -514,6 +514,16 @@ class ForcedStartScenesTest extends Scene {
   }
 
   @Test
+  void aStoreThatANewClusterWaivedBeforeItEverRanRejoinsUnfenced() {
+    cluster = new SimulatedCluster(simulator, Plan.of("a b"));
+    kill("a");
+    waive("A");
+    start("a");
+
+    assertFenced("");
+  }
+
+  @Test
   void aStoreThatHasLostAllItsDisksRejoinsFenced() {
     begin("a b");
     kill("a");

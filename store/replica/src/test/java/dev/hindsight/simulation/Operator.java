@@ -37,7 +37,7 @@ final class Operator {
   private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final Chronicle chronicle;
-private int choices;
+  private int choices;
 
   Operator(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -205,16 +205,19 @@ private int choices;
   }
 
   /** Each in turn, the newest first. */
-private long nextHistory() {
-List<Long> all = histories().reversed();
-return all.get(choices++ % all.size());
-}
+  private long nextHistory() {
+    List<Long> all = histories().reversed();
+    return all.get(choices++ % all.size());
+  }
 
-private List<Long> histories() {
-return chronicle.branches.values().stream().map(branch -> branch.outline().ancestry().name()).distinct().toList();
-}
+  private List<Long> histories() {
+    return chronicle.branches.values().stream()
+        .map(branch -> branch.outline().ancestry().name())
+        .distinct()
+        .toList();
+  }
 
-private String trouble() {
+  private String trouble() {
     Branch branch = chronicle.newest();
     if (!cluster.statuses().stream()
         .allMatch(status -> status.serves() && status.era() == branch.outline().last().era())) {

@@ -167,6 +167,7 @@ final class KeeperChanges {
     // Where all answer and are not heard, most have lost their logs, and nobody can tell what with.
     sets.stream()
         .filter(keepers -> !witnesses.hears(keepers))
+        .filter(keepers -> !(isNew(store, view) && witnesses.areAllPresent(keepers)))
         .flatMap(List::stream)
         .forEach(keeper -> lost.put(keeper, Position.NONE));
     reports.forEach(
@@ -180,6 +181,14 @@ final class KeeperChanges {
       fence(store, lost, view);
     }
     propose(new Command.Rejoin(store.id()));
+  }
+
+  /**
+   * Whether its first keepers have yet to get the log. After an upgrade it may have data even so.
+   */
+  private static boolean isNew(Store store, View view) {
+    Keeping.Handover open = view.keeping().handovers().get(store.id());
+    return open != null && open.index() == 1;
   }
 
   private void propose(Command command) {
