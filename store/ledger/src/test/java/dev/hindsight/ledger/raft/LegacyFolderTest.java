@@ -41,7 +41,8 @@ final class LegacyFolderTest {
 
   private void unzip(String sample) throws IOException {
     try (FileSystem zip =
-            FileSystems.newFileSystem(Path.of("src/test/old-ledgers", sample + ".zip"));
+            FileSystems.newFileSystem(
+                Path.of("../../store/ledger/src/test/old-ledgers", sample + ".zip"));
         Stream<Path> files = Files.walk(zip.getPath(""))) {
       for (Path file : files.skip(1).toList()) {
         Files.copy(file, root.resolve(file.toString()));
