@@ -27,7 +27,7 @@ From the sums, 32 cores should need about seven minutes, and two about 75. Neith
 On two cores the build with its static checks took 228 s, and 421 s of CPU time. With only the JVM's first compiler and the parallel collector, Maven takes 194 and 314 s.
 
 The aim was every test that needs no real time and no other program. Those took over 800 s of CPU time, too much for ten minutes with the build. So the tests with the most data or cases moved to the full tier, with their sizes unchanged.
-A fresh clone then took 8 min 10 s on two free cores, and 11 min 9 s on two that a cluster was also using.
+A fresh clone then took 8 min 10 s on two free cores, and twice about 11 minutes on two that a cluster was also using.
 
 Tiers are in one list, `verify/suite/full.txt`, and not in tags, since the list also gives the order and shows at a glance what `./check` leaves out.
 
