@@ -34,7 +34,12 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Spilling](spilling.md) | Sorts, groups and `DISTINCT` all move to disk through one external sort. |
 | [Values](values.md) | Where Jena and Oxigraph give an answer, so do we, and a call that must fail is refused. |
 | [EXISTS](exists-substitution.md) | It runs as a join where that equals substitution, and row by row elsewhere. |
+| [First matches](first-matches.md) | Inside `EXISTS`, joins give each row a few partners at a time, and drop the rows that have matched. |
+| [Path search](path-search.md) | A path with two known ends is explored from both, with equal effort after a head start. |
+| [Joins by value](value-joins.md) | A product before a filter on equality becomes a look-up or a hash join, and rows with unbound keys are hashed in groups. |
+| [Cycles](cycles.md) | Each row closes a cycle from its shorter list, in a shard and across stores. |
 | [SERVICE](service.md) | Bound keys are sent along, and an answer of a round size is checked for a cut. |
+| [Bindings and versions](read-parameters.md) | A binding enters during translation, and an earlier version is read with today's catalog. |
 | [Text in and out](text-in-and-out.md) | N-Triples, N-Quads and results have our own byte-level code, and other syntaxes stay with Jena. |
 
 ## Learning
@@ -67,6 +72,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Formats](formats.md) | Renaming the ledger's folder makes the first release stop, where a new label would have made it start empty. |
 | [Backup](backup.md) | A backup is one streamed export, not copies of files. |
 | [Rollback](rollback.md) | Replicas keep hard links to earlier states, and a rollback loads one as a finished segment. |
+| [Keeping states](keeping-states.md) | A small clear's count is an ordinary read, and nodes that share a disk agree on a reserve without knowing of each other. |
 
 ## The ledger
 
@@ -75,7 +81,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Snapshot reads](snapshot-reads.md) | A snapshot is the highest version of a majority, read without the leader. |
 | [Suspect starts](suspect-starts.md) | A member that starts neither votes nor answers until it has heard from the others. |
 | [Roll call](roll-call.md) | After a cold start, members ask the replicas whether the ledger is old. |
-| [Simulating lost ledgers](ledger-simulation.md) | Seeded losses, waivers and rebuilds break a promise once any of nine rules is taken out. |
+| [Simulating the kept log](ledger-simulation.md) | The real members, keepers and replicas run from a seed. It showed ten bugs, and a test fails with any of 87 rules taken out. |
 | [Rebuild](rebuild.md) | A write is acknowledged only once its replicas have synced its commit, and a rebuild ends every token. |
 | [The ledger under load](ledger-under-load.md) | Commands are repeated only to a new leader, and members serve relays, not nodes. |
 | [Its leader](ledger-leader.md) | A slow leader hands over, and one that is still starting is given time. |

@@ -8,10 +8,12 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.keeper.AsideLogs;
 import dev.hindsight.ledger.log.Lineage;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.protocol.LogPage;
+import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.ledger.state.Keeping;
 import dev.hindsight.replica.Remains.ShardCopy;
 import dev.hindsight.wire.Fiber;
@@ -36,6 +38,11 @@ import org.jspecify.annotations.Nullable;
  */
 record FencedStore(String name, Branch present, Map<String, Remains> remains) {
   private static final long LISTING_MILLIS = 20_000;
+
+  /** A member makes only a few images a second, and keepers may want those. */
+  static final long REST_NANOS = 600_000_000;
+
+  private static final int TRIES = 20;
 
   /** Asks the ledger's members, and then these nodes and all in the layout. It blocks. */
   static FencedStore survey(
@@ -62,22 +69,50 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
 
   private static Branch readPresent(
       Network network, List<String> members, String name, Catalog seen) {
-    for (String member : members) {
-      Branch log = new Branch(name);
-      boolean fetched =
-          LogPage.fetch(
-                  network,
-                  LogOwner.member(member),
-                  new LogPage.Request(LogPage.COMMITTED, 0, 0),
-                  records -> CompletableFuture.runAsync(() -> records.forEach(log::add)))
-              .handle((_, failure) -> failure == null)
-              .join();
-      if (fetched && log.finish() && log.includes(seen.version())) {
-        return log;
+    for (int tries = 0; tries < TRIES; tries++) {
+      for (MemberStatus member : new LedgerAdmin(network, members).statuses()) {
+        Branch log = read(network, LogOwner.member(member.name()), member.index(), name);
+        if (log != null && log.includes(seen.version())) {
+          return log;
+        }
       }
+      Fiber.sleepNanos(REST_NANOS);
     }
     throw new HindsightException(
         ErrorCode.LEDGER_UNREACHABLE, "no member of the ledger gives its log");
+  }
+
+  private static @Nullable Branch read(
+      Network network, LogOwner owner, long leastIndex, String name) {
+    Branch log = new Branch(name);
+    boolean fetched =
+        LogPage.fetch(
+                network,
+                owner,
+                new LogPage.Request(LogPage.COMMITTED, 0, leastIndex),
+                records -> CompletableFuture.runAsync(() -> records.forEach(log::add)))
+            .handle((_, failure) -> failure == null)
+            .join();
+    return fetched && log.finish() ? log : null;
+  }
+
+  /**
+   * Describes its writes in the present history after a version. A member gives only an image, so
+   * keepers are asked for the entries. It blocks.
+   */
+  List<String> writesAfter(long version, Network network) {
+    List<String> summary = present.writesAfter(version, false);
+    for (String keeper : summary.isEmpty() ? List.<String>of() : keepersIn(present)) {
+      Branch log = read(network, LogOwner.keeper(keeper), 0, name);
+      if (log != null
+          && log.hasEachWriteAfter(version)
+          && present.shards().stream()
+              .allMatch(shard -> present.lastCommit(shard.id()) <= log.partsFrom(present))) {
+        List<String> each = log.writesAfter(version, false);
+        return each.isEmpty() ? summary : each;
+      }
+    }
+    return summary;
   }
 
   @Nullable Store store() {
@@ -177,11 +212,12 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
    * Whether its shards could serve the present history as they are. Commits that were left behind
    * can be taken out of a folder only while they are in its log alone.
    */
-  boolean canGoOn() {
-    return unfinished() == null && present.shards().stream().allMatch(this::canGoOn);
+  boolean canGoOn(long lastShared) {
+    return unfinished() == null
+        && present.shards().stream().allMatch(shard -> canGoOn(shard, lastShared));
   }
 
-  private boolean canGoOn(Shard shard) {
+  private boolean canGoOn(Shard shard, long lastShared) {
     long forgotten = present.commits(shard.id(), 0).truncatedThrough();
     return present.lastCommit(shard.id()) == 0
         || copies().stream()
@@ -190,7 +226,7 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
                     copy.isOf(present.layout(), shard.id())
                         && !copy.setAside()
                         && shard.nodes().contains(copy.files().node())
-                        && present.includes(copy.flushedVersion())
+                        && copy.agreesWith(present, copy.flushedVersion(), lastShared)
                         && copy.lastCommit()
                             >= Math.max(forgotten, present.commits(shard.id(), 0).held()));
   }

@@ -55,26 +55,29 @@ final class ShardReplay {
   /** Whether a folder's commits count even if the branch lacks them, since their log is gone. */
   private final boolean trustsFolders;
 
+  private final long lastShared;
+
+  /** Whether no node has a commit or a lost log of any shard of the store. */
+  private final boolean storeIsGone;
+
   private final Map<Long, Link> links = new HashMap<>();
   private final Map<WriteId, WritePart> batches = new HashMap<>();
 
-  ShardReplay(
-      Network network,
-      Branch branch,
-      Shard shard,
-      List<ShardCopy> found,
-      boolean trustsFolders,
-      Path scratch) {
+  ShardReplay(Network network, Branch branch, Shard shard, FencedStore found, Path scratch) {
     this.network = network;
     this.branch = branch;
     this.shard = shard;
-    this.trustsFolders = trustsFolders;
+    trustsFolders = branch == found.present();
+    storeIsGone =
+        trustsFolders
+            && found.copies().stream().allMatch(copy -> copy.setAside() || copy.lastCommit() == 0);
+    lastShared = branch.partsFrom(found.present());
     this.scratch = scratch;
     for (int id = shard.id(); id != Shard.NO_PARENT; id = ancestors.getLast().parent()) {
       ancestors.add(branch.layout().shard(id));
     }
     copies =
-        found.stream()
+        found.copies().stream()
             .filter(copy -> !(trustsFolders && copy.setAside()))
             .filter(
                 copy -> ancestors.stream().anyMatch(each -> copy.isOf(branch.layout(), each.id())))
@@ -83,6 +86,10 @@ final class ShardReplay {
   }
 
   Result exportTo(Path folder) throws IOException {
+    if (storeIsGone) {
+      // The ledger may still have the writes of some shards, which would be parts of larger ones.
+      return new Result(0, Optional.empty());
+    }
     try {
       for (Shard each : ancestors) {
         branch
@@ -124,7 +131,9 @@ final class ShardReplay {
   }
 
   private boolean counts(ShardCopy copy, long commit) {
-    return trustsFolders || (branch.includes(commit) && commit <= branch.lastCommit(copy.shard()));
+    return trustsFolders
+        || (copy.agreesWith(branch, commit, lastShared)
+            && commit <= branch.lastCommit(copy.shard()));
   }
 
   private void learn(Link link, @Nullable WritePart batch) {

@@ -74,6 +74,7 @@ class LostLedgerTest {
       cluster.command("ledger-rebuild", "--waive=a");
       assertTrue(succeeds("cluster", "up", "--dir", local.folder()).contains("cluster salvage a"));
       cluster.command("restart", "a-s0-r1");
+      failsWith("--accept-loss", "cluster", "salvage", "a", "--dir", local.folder());
       cluster.command("salvage", "a", "--accept-loss");
 
       cluster.command("up");
