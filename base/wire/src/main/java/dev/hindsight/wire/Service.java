@@ -16,5 +16,6 @@ public enum Service {
   PLACEMENT,
   FORWARD,
   ACCESS_NEWS,
-  KEEPER
+  KEEPER,
+  RUNNING
 }

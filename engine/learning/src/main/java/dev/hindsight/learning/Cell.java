@@ -79,6 +79,14 @@ final class Cell {
     return ShapeClass.describe(key >>> 1) + ((key & 1) != 0 ? ", heavy when it last ran" : "");
   }
 
+  /** What its name stands for. */
+  String meaning() {
+    return ShapeClass.meaning(shape.outline, shapeClass())
+        + ((key & 1) != 0
+            ? "; with these constants, the last run took far more work than usual"
+            : "");
+  }
+
   Selection selected() {
     return requireNonNull(selection.get());
   }

@@ -74,6 +74,10 @@ final class Contest {
     return challenger / pairs.size();
   }
 
+  double incumbentMeanMicros() {
+    return incumbent / pairs.size();
+  }
+
   double upperBound() {
     int count = pairs.size();
     double ratio = ratio();

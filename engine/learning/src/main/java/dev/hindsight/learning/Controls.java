@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What an operator can do to a shape's plans. Each is a decision, and travels like any other. */
 final class Controls {
@@ -21,21 +22,49 @@ final class Controls {
     this.guard = guard;
   }
 
-  void pin(KnownShape shape, String plan) {
+  /** A pin of the whole shape takes the place of its classes' pins. */
+  void pin(KnownShape shape, String plan, @Nullable String only) {
     String reason = "pinned by an operator";
-    decide(
-        decisions.next(shape.id, Decisions.WHOLE_SHAPE, plan, choicesOf(shape, plan), 0, reason));
+    decide(decisions.next(shape.id, pinOf(shape, only), plan, choicesOf(shape, plan), 0, reason));
+    if (only == null) {
+      unpinClasses(shape, "the whole shape was pinned");
+    }
   }
 
-  void unpin(KnownShape shape) {
-    decide(decisions.next(shape.id, Decisions.WHOLE_SHAPE, null, 0, "unpinned by an operator"));
+  void unpin(KnownShape shape, @Nullable String only) {
+    String reason = "unpinned by an operator";
+    if (only == null) {
+      unpinClasses(shape, reason);
+    }
+    decide(decisions.next(shape.id, pinOf(shape, only), null, 0, reason));
+  }
+
+  private void unpinClasses(KnownShape shape, String reason) {
+    decisions
+        .pinnedClasses(shape.id)
+        .forEach(key -> decide(decisions.next(shape.id, Decisions.pinOf(key), null, 0, reason)));
+  }
+
+  private long pinOf(KnownShape shape, @Nullable String only) {
+    if (only == null) {
+      return Decisions.WHOLE_SHAPE;
+    }
+    return Stream.concat(shape.cells.keySet().stream(), decisions.pinnedClasses(shape.id).stream())
+        .filter(key -> Cell.describe(key).equals(only))
+        .map(Decisions::pinOf)
+        .findAny()
+        .orElseThrow(
+            () ->
+                new HindsightException(
+                    ErrorCode.NOT_FOUND,
+                    "this gateway has not run class " + only + " of shape " + shape.id));
   }
 
   void forget(KnownShape shape) {
     String reason = "forgotten by an operator";
     Set<Long> classes = new TreeSet<>(shape.cells.keySet());
     decisions.all(shape.id).forEach(decision -> classes.add(decision.shapeClass()));
-    classes.remove(Decisions.WHOLE_SHAPE);
+    classes.removeIf(Decisions::isPin);
     classes.forEach(key -> decide(decisions.next(shape.id, key, null, 0, reason)));
     for (Cell cell : shape.cells.values()) {
       cell.study.history = new ClassHistory();
@@ -46,6 +75,7 @@ final class Controls {
       cell.fanOuts = Map.of();
       cell.forgetHeavy();
     }
+    unpinClasses(shape, reason);
     decide(decisions.next(shape.id, Decisions.WHOLE_SHAPE, null, 0, reason));
   }
 

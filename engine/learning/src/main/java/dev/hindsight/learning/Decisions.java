@@ -7,6 +7,7 @@ import dev.hindsight.learning.history.Changes;
 import dev.hindsight.learning.history.Decision;
 import dev.hindsight.query.run.PreparedPlan;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The decisions that this gateway has made or heard of, for any shape. Any thread may ask. */
@@ -21,6 +22,21 @@ final class Decisions {
   private final Cache<String, Changes> shapes =
       Caffeine.newBuilder().maximumSize(MAX_SHAPES).executor(Runnable::run).build();
 
+  /** The class of the decisions that pin or unpin one cell, apart from those that it learns. */
+  static long pinOf(long key) {
+    return WHOLE_SHAPE - 1 - key;
+  }
+
+  static boolean isPin(long shapeClass) {
+    return shapeClass <= WHOLE_SHAPE;
+  }
+
+  /** The key of the cell that a decision is about, or {@link #WHOLE_SHAPE}. */
+  static long subjectOf(Decision decision) {
+    long shapeClass = decision.shapeClass();
+    return shapeClass < WHOLE_SHAPE ? WHOLE_SHAPE - 1 - shapeClass : shapeClass;
+  }
+
   /** Returns whether the decision is news, and now holds. */
   synchronized boolean add(Decision decision) {
     Changes changes = shapes.get(decision.shape(), _ -> new Changes());
@@ -30,6 +46,23 @@ final class Decisions {
   synchronized @Nullable Decision current(String shape, long key) {
     Changes changes = shapes.getIfPresent(shape);
     return changes == null ? null : changes.current(key);
+  }
+
+  /** The pin that holds a cell: its own, or else its shape's. */
+  @Nullable Decision pin(String shape, long key) {
+    return Stream.of(current(shape, pinOf(key)), current(shape, WHOLE_SHAPE))
+        .filter(pin -> pin != null && !pin.isBaseline())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The keys of the cells that have pins of their own. */
+  List<Long> pinnedClasses(String shape) {
+    return all(shape).stream()
+        .filter(each -> each.shapeClass() < WHOLE_SHAPE && !each.isBaseline())
+        .filter(each -> each.equals(current(shape, each.shapeClass())))
+        .map(Decisions::subjectOf)
+        .toList();
   }
 
   /** Whether any gateway has decided anything about a shape. */

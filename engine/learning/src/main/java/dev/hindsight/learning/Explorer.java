@@ -242,12 +242,15 @@ final class Explorer {
     String evidence =
         String.format(
             Locale.ROOT,
-            "%.2g of the work of plan %s in %d trials",
+            "%.2g of the work of plan %s in %d trials, %.3f ms against %.3f ms a query",
             contest.ratio(),
             tried.plan().id(),
-            contest.pairs());
+            contest.pairs(),
+            contest.meanMicros() / 1000,
+            contest.incumbentMeanMicros() / 1000);
     if (contest.isWon() && !result.slow()) {
-      String bound = String.format(Locale.ROOT, " (95%% bound %.2g)", contest.upperBound());
+      String bound =
+          String.format(Locale.ROOT, " (95%% bound on the share: %.2g)", contest.upperBound());
       guard.adopt(cell, challenger, contest.meanMicros(), "needed " + evidence + bound);
       if (!cell.selected().plan().id().equals(challenger.id())) {
         // Decisions no longer reach a cell whose shape was evicted. It would win again for ever.

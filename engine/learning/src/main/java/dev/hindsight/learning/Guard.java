@@ -186,9 +186,9 @@ final class Guard {
     if (shape == null || !holds(decision)) {
       return;
     }
+    long subject = Decisions.subjectOf(decision);
     for (Cell cell : shape.cells.values()) {
-      boolean concerned =
-          cell.key == decision.shapeClass() || decision.shapeClass() == Decisions.WHOLE_SHAPE;
+      boolean concerned = cell.key == subject || subject == Decisions.WHOLE_SHAPE;
       Selection selection = cell.selection.get();
       if (concerned && selection != null) {
         follow(

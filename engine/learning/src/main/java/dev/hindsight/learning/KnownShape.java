@@ -6,6 +6,7 @@ import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.ShapeClass;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 
 /** A shape that this gateway has seen, with a cell for each class of its constants. */
 final class KnownShape {
@@ -36,6 +37,9 @@ final class KnownShape {
 
   /** Owned by the learning thread. */
   final ShapeTraffic traffic = new ShapeTraffic();
+
+  /** Its queries that the result cache answered. They are no part of its traffic. */
+  final LongAdder cached = new LongAdder();
 
   private volatile int weighedCells;
 

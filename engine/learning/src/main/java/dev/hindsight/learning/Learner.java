@@ -37,6 +37,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -145,6 +146,14 @@ public final class Learner implements QueryRunner, AutoCloseable {
     }
   }
 
+  /** Counts a query that needed no run, so that its shape ranks by all that is asked of it. */
+  public void countCached(Query query) {
+    KnownShape shape = shapes.find(query.shape().id());
+    if (shape != null) {
+      shape.cached.increment();
+    }
+  }
+
   /** About how much CPU time the query will take, on all nodes. It plans a shape that is new. */
   public double predictedMicros(Query query) {
     KnownShape shape = shapes.find(query.shape().id());
@@ -236,14 +245,16 @@ public final class Learner implements QueryRunner, AutoCloseable {
 
   /**
    * Holds a shape to one of its plans, or to {@code baseline}, on all gateways, until forgotten.
+   *
+   * @param only the name of the one class to hold, or null for all
    */
-  public Map<String, Object> pin(String id, String plan) {
-    return steer(id, shape -> controls.pin(shape, plan));
+  public Map<String, Object> pin(String id, String plan, @Nullable String only) {
+    return steer(id, shape -> controls.pin(shape, plan, only));
   }
 
-  /** Drops a shape's pin on all gateways, and keeps what has been learned. */
-  public Map<String, Object> unpin(String id) {
-    return steer(id, controls::unpin);
+  /** Drops a shape's pins, or one class's, on all gateways, and keeps what has been learned. */
+  public Map<String, Object> unpin(String id, @Nullable String only) {
+    return steer(id, shape -> controls.unpin(shape, only));
   }
 
   /** Drops a shape's pin and learned plans on all gateways. Learning starts again. */

@@ -112,16 +112,21 @@ final class Reports {
   }
 
   static List<Map<String, Object>> shapes(Collection<KnownShape> shapes, Decisions decisions) {
+    // The counts go on growing, so each is read once.
     return shapes.stream()
-        .sorted(Comparator.comparingLong(shape -> -shape.traffic.queries()))
+        .map(shape -> Map.entry(shape, shape.traffic.queries() + shape.cached.sum()))
+        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
         .limit(MAX_LISTED_SHAPES)
-        .map(shape -> summary(shape, decisions))
+        .map(ranked -> summary(ranked.getKey(), decisions))
         .toList();
   }
 
   static Map<String, Object> shape(KnownShape shape, Decisions decisions, long nowNanos) {
     Map<String, Object> report = summary(shape, decisions);
-    report.put("classes", planned(shape).map(cell -> shapeClass(cell, nowNanos)).toList());
+    List<Long> pinned = decisions.pinnedClasses(shape.id);
+    report.put(
+        "classes",
+        planned(shape).map(cell -> shapeClass(cell, pinned.contains(cell.key), nowNanos)).toList());
     report.put(
         "changes",
         Stream.concat(
@@ -148,6 +153,7 @@ final class Reports {
         "patterns",
             IntStream.range(0, shape.outline.items()).mapToObj(shape.outline::describe).toList(),
         "queries", traffic.queries(),
+        "cached", shape.cached.sum(),
         "meanWorkMicros", rounded(traffic.micros() / Math.max(1, traffic.queries())),
         "latencyMillis", periods.isEmpty() ? 0 : millis(periods.getLast().logLatency()),
         "source",
@@ -156,12 +162,15 @@ final class Reports {
         "planChanges", decisions.all(shape.id).size());
   }
 
-  private static Map<String, Object> shapeClass(Cell cell, long nowNanos) {
+  private static Map<String, Object> shapeClass(Cell cell, boolean ownPin, long nowNanos) {
     Selection selection = cell.selected();
     Study study = cell.study;
     return object(
         "class", Cell.describe(cell.key),
+        "meaning", cell.meaning(),
         "queries", study.queries,
+        "pinned", selection.pinned(),
+        "ownPin", ownPin,
         "plan", selection.plan().id(),
         "source", name(selection.source()),
         "why", selection.reason(),
@@ -195,7 +204,7 @@ final class Reports {
         "class",
             decision.shapeClass() == Decisions.WHOLE_SHAPE
                 ? "all"
-                : Cell.describe(decision.shapeClass()),
+                : Cell.describe(Decisions.subjectOf(decision)),
         "number", decision.number(),
         "plan", planOf(decision),
         "reason", decision.reason());
@@ -206,7 +215,7 @@ final class Reports {
     if (!decision.isBaseline()) {
       return decision.plan();
     }
-    return decision.shapeClass() == Decisions.WHOLE_SHAPE ? "unpinned" : Decisions.BASELINE;
+    return Decisions.isPin(decision.shapeClass()) ? "unpinned" : Decisions.BASELINE;
   }
 
   private static Map<String, Object> period(ShapeTraffic.Period period) {

@@ -104,8 +104,8 @@ final class Selector {
 
   /** What the decisions that hold now make of a selection. */
   Selection decided(Cell cell, Selection selection) {
-    Decision pin = decisions.current(cell.shape.id, Decisions.WHOLE_SHAPE);
-    boolean pinned = pin != null && !pin.isBaseline();
+    Decision pin = decisions.pin(cell.shape.id, cell.key);
+    boolean pinned = pin != null;
     Decision decision = pinned ? pin : decisions.current(cell.shape.id, cell.key);
     if (decision == null) {
       return selection.toBaseline("no better plan is known");

@@ -47,6 +47,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -309,16 +311,16 @@ class LearnerTest {
     planner();
     Query query = query(text(misjudged, 0), false);
     learner.explain(query, false);
-    learner.pin(shapeId(), "baseline");
+    learner.pin(shapeId(), "baseline", null);
     learner.close();
     networks.stop("p0");
     planners.removeFirst().close();
     Learner restarted = gateway("g0");
     restarted.explain(query, false);
 
-    assertThrows(HindsightException.class, () -> restarted.unpin(shapeId()));
+    assertThrows(HindsightException.class, () -> restarted.unpin(shapeId(), null));
     planner();
-    restarted.unpin(shapeId());
+    restarted.unpin(shapeId(), null);
 
     Learner other = gateway("g1");
     other.explain(query, false);
@@ -330,13 +332,49 @@ class LearnerTest {
   }
 
   @Test
+  void aClassesPinIsStoredAndOutranksItsShapesUntilThatIsSetAgain() {
+    planner();
+    String learned = learn(learner);
+    Query query = query(text(misjudged, 0), false);
+    String own = (String) learner.explain(query, false).get("class");
+
+    learner.pin(shapeId(), "baseline", null);
+    learner.pin(shapeId(), learned, own);
+    assertEquals(learned, learner.explain(query, false).get("plan"));
+    Learner other = gateway("g1");
+    until(
+        () ->
+            "pinned by an operator".equals(other.explain(query, false).get("why"))
+                && learned.equals(other.explain(query, false).get("plan")));
+
+    learner.pin(shapeId(), "baseline", null);
+    assertEquals("baseline", learner.explain(query, false).get("source"));
+    learner.pin(shapeId(), learned, own);
+    assertEquals(false, learner.unpin(shapeId(), null).get("pinned"));
+    learner.pin(shapeId(), learned, own);
+    assertEquals(false, learner.forget(shapeId()).get("pinned"));
+    assertThrows(HindsightException.class, () -> learner.pin(shapeId(), learned, "nonsense"));
+  }
+
+  @Test
+  void aTrialsShareOfTheWorkComesWithTheFiguresThatGiveIt() {
+    learn(learner);
+    Matcher reason =
+        Pattern.compile("needed (\\S+) of the work .*? trials, (\\S+) ms against (\\S+) ms")
+            .matcher(learner.shape(shapeId()).toString());
+    assertTrue(reason.find());
+    double share = Double.parseDouble(reason.group(2)) / Double.parseDouble(reason.group(3));
+    assertEquals(share, Double.parseDouble(reason.group(1)), share / 10);
+  }
+
+  @Test
   void aPinHoldsUntilTheShapeIsForgotten() {
     planner();
     String learned = learn(learner);
 
-    learner.pin(shapeId(), "baseline");
+    learner.pin(shapeId(), "baseline", null);
     assertEquals(PlanSource.BASELINE, run(learner, text(misjudged, 0), false).source());
-    learner.pin(shapeId(), learned);
+    learner.pin(shapeId(), learned, null);
     assertEquals(learned, run(learner, text(misjudged, 0), false).plan());
     learner.forget(shapeId());
 
@@ -344,7 +382,8 @@ class LearnerTest {
         "baseline", learner.explain(query(text(misjudged, 0), false), false).get("source"));
     assertEquals(
         ErrorCode.NOT_FOUND,
-        assertThrows(HindsightException.class, () -> learner.pin(shapeId(), "nonsense")).code());
+        assertThrows(HindsightException.class, () -> learner.pin(shapeId(), "nonsense", null))
+            .code());
     assertEquals(
         ErrorCode.NOT_FOUND,
         assertThrows(HindsightException.class, () -> learner.shape("nonsense")).code());
@@ -354,9 +393,9 @@ class LearnerTest {
   void withNoPlannerAPinFailsAndYetHoldsOnItsGateway() {
     String learned = learn(learner);
 
-    assertUnstored(() -> learner.pin(shapeId(), "baseline"));
+    assertUnstored(() -> learner.pin(shapeId(), "baseline", null));
     assertEquals(PlanSource.BASELINE, run(learner, text(misjudged, 0), false).source());
-    assertUnstored(() -> learner.pin(shapeId(), learned));
+    assertUnstored(() -> learner.pin(shapeId(), learned, null));
     assertEquals(learned, run(learner, text(misjudged, 0), false).plan());
     assertEquals(true, learner.shape(shapeId()).get("pinned"));
     assertUnstored(() -> learner.forget(shapeId()));
@@ -365,7 +404,8 @@ class LearnerTest {
         "baseline", learner.explain(query(text(misjudged, 0), false), false).get("source"));
     assertEquals(
         ErrorCode.NOT_FOUND,
-        assertThrows(HindsightException.class, () -> learner.pin(shapeId(), "nonsense")).code());
+        assertThrows(HindsightException.class, () -> learner.pin(shapeId(), "nonsense", null))
+            .code());
   }
 
   private static void assertUnstored(Executable steering) {

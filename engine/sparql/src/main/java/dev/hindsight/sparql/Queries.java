@@ -78,7 +78,15 @@ public final class Queries {
 
   /** From what plans call the query's variables and constants, ?v0 and $1, to its own words. */
   public static Map<String, String> namesIn(QueryText query) {
-    Translation translation = translate(query.text(), query.base(), new Bindings(query.bindings()));
+    return namesIn(translate(query.text(), query.base(), new Bindings(query.bindings())));
+  }
+
+  /** The same for what {@link #select} makes. */
+  public static Map<String, String> namesIn(Element where, List<String> variables) {
+    return namesIn(selection(where, variables, new Names()));
+  }
+
+  private static Map<String, String> namesIn(Translation translation) {
     Map<String, String> names = new TreeMap<>();
     translation.slotNames().forEach((slot, name) -> names.put("?v" + slot, "?" + name));
     Term[] parameters = translation.query().parameters();

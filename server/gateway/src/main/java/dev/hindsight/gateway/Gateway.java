@@ -37,6 +37,7 @@ import dev.hindsight.gateway.routes.Metrics;
 import dev.hindsight.gateway.routes.Probes;
 import dev.hindsight.gateway.routes.Readiness;
 import dev.hindsight.gateway.routes.Router;
+import dev.hindsight.gateway.routes.RunningRoutes;
 import dev.hindsight.gateway.write.StrayGraphs;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.ledger.CommitListener;
@@ -137,6 +138,7 @@ public final class Gateway implements AutoCloseable {
     // A kept result has passed the gate, and ends when any store goes out of service.
     ResultCache results =
         new ResultCache(new OutageGate(learner), settings.copies()::uncopiedStores);
+    results.reportHitsTo(learner::countCached);
     keepCurrent(engine.keyFilters(), results, admission.writes(), ledger);
     Callers callers =
         new Callers(
@@ -203,6 +205,7 @@ public final class Gateway implements AutoCloseable {
             learner,
             forwarder,
             new CopyRoutes(network, gateways, settings.copies(), copies, membership, demands),
+            new RunningRoutes(network, gateways, running),
             policies,
             readiness,
             probes,

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * A gateway's view of the cluster. Replica nodes come from the layout, since its configuration may
@@ -59,6 +60,7 @@ record KnownNodes(ClusterConfig config, String self, Network network, LedgerClie
     return new Member(
         name,
         roles.stream().map(Role::toString).toList(),
+        report.state().answers(),
         report.state().isReady(),
         roles.contains(Role.LEDGER)
             && report.state().answers()
@@ -71,5 +73,21 @@ record KnownNodes(ClusterConfig config, String self, Network network, LedgerClie
   @Override
   public List<String> gateways() {
     return config.gateways().stream().map(URI::toString).toList();
+  }
+
+  @Override
+  public CompletableFuture<List<String>> answeringGateways() {
+    List<String> addresses = gateways();
+    List<CompletableFuture<NodeReport>> asked =
+        config.namesWith(Role.GATEWAY).stream()
+            .map(name -> NodeReport.ask(network, name, TIMEOUT_MILLIS))
+            .toList();
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ ->
+                IntStream.range(0, asked.size())
+                    .filter(at -> asked.get(at).join().state().answers())
+                    .mapToObj(addresses::get)
+                    .toList());
   }
 }

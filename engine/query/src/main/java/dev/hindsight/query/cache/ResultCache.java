@@ -33,6 +33,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -166,6 +167,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
   private final LongAdder tooLarge = new LongAdder();
   private @Nullable Catalog heard;
   private volatile long bytes;
+  private volatile Consumer<Query> hitListener = _ -> {};
 
   /** {@code barred} gives the mask of the stores from which nothing may be kept. */
   public ResultCache(QueryRunner next, ToLongFunction<Layout> barred) {
@@ -175,6 +177,11 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
       misses.put(miss, new LongAdder());
     }
     MemoryAccount.PROCESS.include(this);
+  }
+
+  /** The listener hears of each query that is answered from here, on that query's thread. */
+  public void reportHitsTo(Consumer<Query> listener) {
+    hitListener = listener;
   }
 
   @Override
@@ -254,6 +261,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
             version <= entry.version ? NO_REGIONS : entry.regions, entry.version)) {
       entry.version = Math.max(entry.version, version);
       hits.increment();
+      hitListener.accept(query);
       if (!entry.used) {
         entry.used = true;
         refills.used(key.hashCode());

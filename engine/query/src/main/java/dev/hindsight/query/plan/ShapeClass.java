@@ -73,6 +73,26 @@ public final class ShapeClass {
     return text + (isOnCopy(shapeClass) ? " on a copy" : "");
   }
 
+  /** What {@link #describe} stands for, in words. Parameters show as $n. */
+  public static String meaning(Outline outline, long shapeClass) {
+    StringJoiner text = new StringJoiner("; ").setEmptyValue("no constant has many triples");
+    for (Place place : outline.classPlaces()) {
+      int weight = weight(outline, shapeClass, place.item, place.subject);
+      long least = 1L << (3 * weight);
+      if (weight > 0) {
+        text.add(
+            "$%d is the %s of %d %s triples of %s"
+                .formatted(
+                    place.parameter + 1,
+                    place.subject ? "subject" : "object",
+                    least,
+                    weight == MAX_WEIGHT ? "or more" : "to " + (8 * least - 1),
+                    place.predicate));
+      }
+    }
+    return text + (isOnCopy(shapeClass) ? "; a serving copy holds all that is read" : "");
+  }
+
   public static boolean isOnCopy(long shapeClass) {
     return (shapeClass & ON_COPY) != 0;
   }

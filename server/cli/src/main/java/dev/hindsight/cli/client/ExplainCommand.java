@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 /** {@code hindsight explain}. */
 @Command(
     name = "explain",
-    description = "Show a query's plan, its stores, and why they were chosen.")
+    description = "Show a query's or an update's plan, its stores, and why they were chosen.")
 public final class ExplainCommand implements Callable<Integer> {
   @Mixin QueryOptions query = new QueryOptions();
   @Mixin JsonPrinter outline = new JsonPrinter();

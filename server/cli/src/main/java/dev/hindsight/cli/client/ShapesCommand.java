@@ -2,8 +2,10 @@ package dev.hindsight.cli.client;
 
 import java.io.IOException;
 import java.net.http.HttpRequest;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code hindsight shapes}. */
@@ -27,15 +29,27 @@ public final class ShapesCommand {
   void pin(
       @Mixin GatewayOptions gateway,
       @Parameters(paramLabel = "ID") String id,
-      @Parameters(paramLabel = "PLAN", description = "A plan's id, or 'baseline'.") String plan)
+      @Parameters(paramLabel = "PLAN", description = "A plan's id, or 'baseline'.") String plan,
+      @Option(
+              names = "--class",
+              paramLabel = "CLASS",
+              description = "Only this class of the shape.")
+          @Nullable String only)
       throws IOException {
-    gateway.ask(client -> post(client.request(path(id) + "/pin", "plan", plan)));
+    gateway.ask(client -> post(client.request(path(id) + "/pin", "plan", plan, "class", only)));
   }
 
   @Command(name = "unpin", description = "Let a shape's plan change again.")
-  void unpin(@Mixin GatewayOptions gateway, @Parameters(paramLabel = "ID") String id)
+  void unpin(
+      @Mixin GatewayOptions gateway,
+      @Parameters(paramLabel = "ID") String id,
+      @Option(
+              names = "--class",
+              paramLabel = "CLASS",
+              description = "Only this class of the shape.")
+          @Nullable String only)
       throws IOException {
-    gateway.ask(client -> post(client.request(path(id) + "/unpin")));
+    gateway.ask(client -> post(client.request(path(id) + "/unpin", "class", only)));
   }
 
   @Command(name = "forget", description = "Forget a shape's history and its pin.")

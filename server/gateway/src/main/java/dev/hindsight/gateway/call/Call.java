@@ -67,6 +67,7 @@ public final class Call implements AutoCloseable {
   private @Nullable UploadWatch watch;
   private volatile String text = "";
   private volatile String shape = "";
+  private volatile boolean cancelled;
   private volatile @Nullable Catalog queried;
 
   /** Refuses a caller with no valid token. */
@@ -271,10 +272,15 @@ public final class Call implements AutoCloseable {
 
   /** Runs a query that is one step of the call, as a heavy one if it belongs with those. */
   void run(Query query, ResultSink sink) {
+    asStep(query, () -> backend.runner().run(query, sink));
+  }
+
+  /** The same for other work that runs the query. */
+  public void asStep(Query query, Runnable work) {
     boolean finished = false;
     try {
       position.weigh(backend.weigh(query, client));
-      backend.runner().run(query, sink);
+      work.run();
       finished = true;
     } finally {
       position.ran(finished);
@@ -373,6 +379,7 @@ public final class Call implements AutoCloseable {
 
   /** Stops the call. Any thread may ask. */
   public void cancel() {
+    cancelled = true;
     deadline().cancel();
     exchange
         .loop()
@@ -398,7 +405,7 @@ public final class Call implements AutoCloseable {
         "seconds",
         TimeUnit.NANOSECONDS.toMillis(position.ageNanos()) / 1000.0,
         "state",
-        position.isWaiting() ? "waiting" : "running",
+        cancelled ? "cancelled" : position.isWaiting() ? "waiting" : "running",
         "caller",
         caller.name(),
         "client",

@@ -2,7 +2,6 @@ package dev.hindsight.gateway.call;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Clock;
-import dev.hindsight.gateway.access.Rights;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The queries, updates and loads that one gateway is working on. */
 public final class RunningCalls {
@@ -37,12 +37,11 @@ public final class RunningCalls {
         .toList();
   }
 
-  /** By id, oldest first: all for an administrator, and otherwise those of the same token. */
-  public Map<String, Call> visibleTo(Call viewer) {
-    boolean all = viewer.rights().admin() == Rights.ALL;
+  /** By id, oldest first: those of the caller with this identity, or with null, everyone's. */
+  public Map<String, Call> of(@Nullable String owner) {
     Map<String, Call> visible = new LinkedHashMap<>();
     calls.stream()
-        .filter(call -> all || call.caller().identity().equals(viewer.caller().identity()))
+        .filter(call -> owner == null || call.caller().identity().equals(owner))
         .sorted(Comparator.comparingLong(call -> call.exchange().arrivalNanos()))
         .forEach(call -> visible.put(call.id(), call));
     return visible;

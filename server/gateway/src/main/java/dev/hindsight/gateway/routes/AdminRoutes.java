@@ -16,11 +16,12 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * Shapes and their plans, running queries, predicates and tokens.
+ * Shapes and their plans, predicates and tokens.
  *
  * @param tellGateways returns once they have heard of a revocation
  */
@@ -53,37 +54,26 @@ record AdminRoutes(Learner learner, Runnable tellGateways) {
   }
 
   private Object steer(Call call, String shape, String order) {
+    String only = call.parameters().one("class");
     Supplier<Object> change =
         switch (order) {
-          case "pin" -> () -> learner.pin(shape, call.parameters().required("plan"));
-          case "unpin" -> () -> learner.unpin(shape);
+          case "pin" -> () -> learner.pin(shape, call.parameters().required("plan"), only);
+          case "unpin" -> () -> learner.unpin(shape, only);
           case "forget" -> () -> learner.forget(shape);
           default -> throw Route.notFound(call.exchange());
         };
     List<Object> answers = new ArrayList<>();
-    new Commits(call, () -> order + " " + shape + " " + call.parameters().all("plan"))
+    new Commits(
+            call,
+            () ->
+                order
+                    + " "
+                    + shape
+                    + " "
+                    + call.parameters().all("plan")
+                    + Objects.toString(only, ""))
         .once(() -> answers.add(change.get()));
     return answers.isEmpty() ? Map.of("id", shape) : answers.getFirst();
-  }
-
-  static void queries(Call call) {
-    Exchange exchange = call.exchange();
-    List<String> path = Route.segments(exchange, 1);
-    Map<String, Call> visible = call.backend().running().visibleTo(call);
-    if (path.isEmpty()) {
-      exchange.allow("GET", "HEAD");
-      List<?> listed = visible.values().stream().map(Call::describe).toList();
-      exchange.response().json(200, Map.of("queries", listed));
-      return;
-    }
-    exchange.allow("DELETE");
-    Call victim = visible.get(path.getFirst());
-    if (victim == null) {
-      throw Route.notFound(exchange);
-    }
-    exchange.notes().put("cancelled", victim.caller().name());
-    victim.cancel();
-    exchange.response().json(200, Map.of("cancelled", path.getFirst()));
   }
 
   /** The busiest predicates of each store that the caller may read, with the catalog's counts. */

@@ -207,6 +207,9 @@ public record CopyRoutes(
   }
 
   private String whyStores(Query query) {
+    if (query.transaction() != null) {
+      return "an update reads the stores";
+    }
     if (query.copy() == ServingCopy.NONE) {
       return "the request asked for the stores";
     }

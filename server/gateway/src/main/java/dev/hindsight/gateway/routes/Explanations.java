@@ -5,16 +5,24 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.call.OutageGate;
+import dev.hindsight.gateway.write.UpdatePlans;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.query.Query;
 import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.sparql.Queries;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A shape's plan, with what only the query itself can tell. */
 final class Explanations {
+  private static final Pattern UPDATE_START =
+      Pattern.compile(
+          "(?i)(?:\\s++|#.*+|(?:PREFIX[^<]*+|BASE\\s*+)<[^>]*+>)*+"
+              + "(?:INSERT|DELETE|WITH|LOAD|CLEAR|DROP|CREATE|ADD|MOVE|COPY)\\b");
+
   private Explanations() {}
 
   static Map<String, Object> of(
@@ -38,6 +46,34 @@ final class Explanations {
       report.put("actual", actual);
     }
     return report;
+  }
+
+  /** With {@code analyze}, each WHERE runs. */
+  static Map<String, Object> ofUpdate(Call call, Learner learner, CopyRoutes copies, String text) {
+    boolean runs = call.parameters().flag("analyze");
+    // That refuses a revoked token, even if no operation reads anything.
+    var _ = call.rights();
+    List<?> operations =
+        UpdatePlans.explain(
+            call,
+            call.parse(text, () -> Queries.parseUpdate(text)).getOperations(),
+            where -> {
+              Map<String, Object> report = new LinkedHashMap<>();
+              if (runs) {
+                call.asStep(where, () -> report.putAll(learner.explain(where, true)));
+              } else {
+                report.putAll(learner.explain(where, false));
+              }
+              report.put("served", copies.explain(where, null));
+              return report;
+            });
+    call.exchange().response().header(Call.VERSION, call.catalog().version());
+    return Map.of("operations", operations);
+  }
+
+  /** Whether a text that came as a query is an update. Those who only pass it on cannot tell. */
+  static boolean isUpdate(String text) {
+    return UPDATE_START.matcher(text).lookingAt();
   }
 
   private static Map<?, ?> actualOf(Map<String, Object> report) {

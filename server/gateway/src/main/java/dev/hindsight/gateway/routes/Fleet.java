@@ -16,6 +16,7 @@ public interface Fleet {
   record Member(
       String name,
       List<String> roles,
+      boolean answers,
       boolean ready,
       boolean votesInLedger,
       long diskFreeBytes,
@@ -27,4 +28,7 @@ public interface Fleet {
 
   /** The base addresses of all gateways. */
   List<String> gateways();
+
+  /** Those of them whose nodes are up. It does not fail. */
+  CompletableFuture<List<String>> answeringGateways();
 }

@@ -137,8 +137,14 @@ public final class Probes {
     Route.segments(call.exchange(), 0);
     call.exchange().allow("GET", "HEAD");
     CompletableFuture<List<Fleet.Member>> members = members();
+    CompletableFuture<List<String>> answering = fleet.answeringGateways();
     boolean all = rightsDuring(Fiber.await(readiness.survey()), call).read() == Rights.ALL;
     List<Fleet.Member> nodes = all ? Fiber.await(members) : List.of();
-    call.exchange().response().json(200, Json.object("gateways", fleet.gateways(), "nodes", nodes));
+    call.exchange()
+        .response()
+        .json(
+            200,
+            Json.object(
+                "gateways", fleet.gateways(), "answering", Fiber.await(answering), "nodes", nodes));
   }
 }

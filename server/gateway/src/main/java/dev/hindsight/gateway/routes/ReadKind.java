@@ -13,6 +13,7 @@ import java.util.Set;
  */
 enum ReadKind {
   QUERY("query default-graph-uri named-graph-uri store version base baseURI $NAME"),
+  PLAN_OF_UPDATE("query using-graph-uri using-named-graph-uri"),
   GRAPH("graph default store only-store version"),
   LISTING("");
 

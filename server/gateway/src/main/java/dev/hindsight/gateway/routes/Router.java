@@ -28,6 +28,7 @@ public final class Router implements Consumer<Exchange> {
   private final AuditLog audit;
   private final StrayGraphs strays;
   private final CopyRoutes copies;
+  private final RunningRoutes running;
   private final SparqlRoutes sparql;
   private final GraphRoutes graphs;
   private final AdminRoutes admin;
@@ -38,6 +39,7 @@ public final class Router implements Consumer<Exchange> {
       Learner learner,
       Forwarder forwarder,
       CopyRoutes copies,
+      RunningRoutes running,
       Policies policies,
       Readiness readiness,
       Probes probes,
@@ -55,6 +57,7 @@ public final class Router implements Consumer<Exchange> {
     this.strays = strays;
 
     this.copies = copies;
+    this.running = running;
     sparql = new SparqlRoutes(learner, forwarder, copies);
     graphs = new GraphRoutes(graphBase, readiness);
     admin = new AdminRoutes(learner, tellGateways);
@@ -143,7 +146,7 @@ public final class Router implements Consumer<Exchange> {
       case CLAIM -> graphs.claim(call);
       case KEYS -> KeyRoutes.serve(call);
       case SHAPES -> admin.shapes(call);
-      case QUERIES -> AdminRoutes.queries(call);
+      case QUERIES -> running.serve(call);
       case TOKENS -> admin.tokens(call);
       case STORES -> readiness.serveStores(call);
       case PREDICATES -> AdminRoutes.predicates(call);

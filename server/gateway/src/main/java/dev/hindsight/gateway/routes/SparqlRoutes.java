@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The SPARQL 1.1 Protocol, and {@code /explain}, which takes a query in the same ways. */
+/** The SPARQL 1.1 Protocol, and {@code /explain}, which takes its texts in the same ways. */
 record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
   private static final String QUERY_TYPE = "application/sparql-query";
   static final String UPDATE_TYPE = "application/sparql-update";
@@ -84,10 +84,14 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
     }
     String query = text(exchange, "query", type.equals(QUERY_TYPE) ? body : null);
     String update = text(exchange, "update", type.equals(UPDATE_TYPE) ? body : null);
-    if (query != null && update == null && route != Route.UPDATE) {
+    if (query != null && update == null && route == Route.EXPLAIN && Explanations.isUpdate(query)) {
+      explainUpdate(call, query);
+    } else if (query != null && update == null && route != Route.UPDATE) {
       query(call, asked(call, query), route == Route.EXPLAIN);
     } else if (update != null && query == null && route != Route.EXPLAIN) {
       update(call, update);
+    } else if (update != null && query == null) {
+      explainUpdate(call, update);
     } else if (query == null && update == null && route == Route.SPARQL && !posted) {
       ServiceDescription.serve(call);
     } else {
@@ -120,6 +124,13 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
     }
     Map<String, Object> answer = Updates.run(call, text);
     exchange.response().json(200, answer);
+  }
+
+  private void explainUpdate(Call call, String text) {
+    ReadKind.PLAN_OF_UPDATE.check(call.parameters());
+    call.enter(Admission.Kind.LIGHT, text, Call.USUAL_TIMEOUT_MILLIS);
+    Object report = call.carryThrough(() -> Explanations.ofUpdate(call, learner, copies, text));
+    call.exchange().response().json(200, report);
   }
 
   /** Heeds or refuses each parameter that bears on a query's answer. */

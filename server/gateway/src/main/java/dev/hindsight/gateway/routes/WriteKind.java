@@ -21,7 +21,8 @@ enum WriteKind {
   CLAIM("store prefix"),
   REPLACE_GRAPH("graph store default format name base skip-bad keep-labels"),
   DELETE_GRAPH("graph store default"),
-  PIN("plan"),
+  PIN("plan class"),
+  UNPIN("class"),
   SEARCH_FOR_REGRET("seconds"),
   REVOKE("keep-made"),
   KEYS("store"),
@@ -47,6 +48,9 @@ enum WriteKind {
     List<String> path = Route.segments(exchange, Integer.MAX_VALUE);
     if (route == Route.SHAPES && path.size() == 2 && path.getLast().equals("pin")) {
       return PIN;
+    }
+    if (route == Route.SHAPES && path.size() == 2 && path.getLast().equals("unpin")) {
+      return UNPIN;
     }
     if (route == Route.SHAPES && path.equals(List.of("regret"))) {
       return SEARCH_FOR_REGRET;

@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.write;
 
-import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
@@ -19,7 +18,6 @@ import dev.hindsight.rdf.QuadSink;
 import dev.hindsight.rdf.Syntax;
 import dev.hindsight.rdf.TermRules;
 import dev.hindsight.sparql.DataUpdates;
-import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
@@ -28,28 +26,21 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.modify.request.Target;
 import org.apache.jena.sparql.modify.request.UpdateAdd;
 import org.apache.jena.sparql.modify.request.UpdateBinaryOp;
 import org.apache.jena.sparql.modify.request.UpdateCreate;
 import org.apache.jena.sparql.modify.request.UpdateData;
 import org.apache.jena.sparql.modify.request.UpdateDataInsert;
-import org.apache.jena.sparql.modify.request.UpdateDeleteWhere;
 import org.apache.jena.sparql.modify.request.UpdateDropClear;
 import org.apache.jena.sparql.modify.request.UpdateLoad;
 import org.apache.jena.sparql.modify.request.UpdateModify;
 import org.apache.jena.sparql.modify.request.UpdateMove;
-import org.apache.jena.sparql.syntax.Element;
-import org.apache.jena.sparql.syntax.ElementGroup;
-import org.apache.jena.sparql.syntax.ElementNamedGraph;
-import org.apache.jena.sparql.syntax.ElementPathBlock;
 import org.apache.jena.update.Update;
 
 /** One attempt at an update: applies its operations, in order, to its pending changes. */
@@ -103,7 +94,7 @@ final class UpdateRun {
     last = isLast;
     Fiber.breathe();
     call.exchange().check();
-    switch (operation) {
+    switch (Modification.spelledOut(operation)) {
       case UpdateData data -> {
         List<Quad> quads = new ArrayList<>();
         new Template(data.getQuads(), Template.NO_GRAPH, new ArrayList<>())
@@ -114,12 +105,6 @@ final class UpdateRun {
         apply(new DataUpdates.Operation(data instanceof UpdateDataInsert, quads));
       }
       case UpdateModify modify -> modify(modify);
-      case UpdateDeleteWhere delete -> {
-        UpdateModify modify = new UpdateModify();
-        delete.getQuads().forEach(modify.getDeleteAcc()::addQuad);
-        modify.setElement(patternOf(delete));
-        modify(modify);
-      }
       case UpdateDropClear clear -> clear(clear.getTarget());
       case UpdateCreate create -> create(create);
       case UpdateBinaryOp transfer -> transfer(transfer);
@@ -202,27 +187,25 @@ final class UpdateRun {
   }
 
   private void modify(UpdateModify modify) {
-    Term usualGraph =
-        modify.getWithIRI() == null ? Template.NO_GRAPH : Nodes.term(modify.getWithIRI());
-    List<String> variables = new ArrayList<>();
-    Template deleted = new Template(modify.getDeleteQuads(), usualGraph, variables);
-    Template inserted = new Template(modify.getInsertQuads(), usualGraph, variables);
+    Modification parts = Modification.of(call, modify);
     Found found = new Found(!modify.hasInsertClause());
-    Set<Term> named = deleted.fixedGraphs();
+    Set<Term> named = parts.deleted().fixedGraphs();
     reads.select(
-        modify.hasDeleteClause() && modify.hasInsertClause()
-            ? Queries.selectReplacements(modify.getWherePattern(), variables)
-            : Queries.select(modify.getWherePattern(), variables),
-        datasetOf(modify),
+        parts.where(),
+        parts.dataset(),
         solution -> {
-          deleted.fill(
-              solution,
-              quad -> {
-                if (!found.onlyRemoves || named.contains(quad.graph()) || !isSpared(quad.graph())) {
-                  found.delete(quad);
-                }
-              });
-          inserted.fill(solution, found::insert);
+          parts
+              .deleted()
+              .fill(
+                  solution,
+                  quad -> {
+                    if (!found.onlyRemoves
+                        || named.contains(quad.graph())
+                        || !isSpared(quad.graph())) {
+                      found.delete(quad);
+                    }
+                  });
+          parts.inserted().fill(solution, found::insert);
         });
     found.apply();
   }
@@ -276,45 +259,6 @@ final class UpdateRun {
         placed(inserts, pending::insert);
       }
     }
-  }
-
-  private Dataset datasetOf(UpdateModify modify) {
-    Dataset given = call.dataset("using-graph-uri", "using-named-graph-uri");
-    boolean using = !modify.getUsing().isEmpty() || !modify.getUsingNamed().isEmpty();
-    if (given != null && (using || modify.getWithIRI() != null)) {
-      throw new HindsightException(
-          ErrorCode.BAD_REQUEST, "USING and WITH cannot be combined with using-graph-uri");
-    }
-    if (using) {
-      return new Dataset(terms(modify.getUsing()), terms(modify.getUsingNamed()));
-    }
-    if (modify.getWithIRI() != null) {
-      return new Dataset(terms(List.of(modify.getWithIRI())), null);
-    }
-    return given != null ? given : Dataset.EVERYTHING;
-  }
-
-  private static List<Term> terms(List<Node> nodes) {
-    return nodes.stream().map(Nodes::term).distinct().toList();
-  }
-
-  private static Element patternOf(UpdateDeleteWhere delete) {
-    Map<Optional<Node>, ElementPathBlock> blocks = new LinkedHashMap<>();
-    for (var quad : delete.getQuads()) {
-      blocks
-          .computeIfAbsent(
-              Optional.of(quad.getGraph()).filter(_ -> Template.namesGraph(quad)),
-              _ -> new ElementPathBlock())
-          .addTriple(quad.asTriple());
-    }
-    ElementGroup pattern = new ElementGroup();
-    blocks.forEach(
-        (graph, block) -> {
-          ElementGroup group = new ElementGroup();
-          group.addElement(block);
-          pattern.addElement(graph.isEmpty() ? group : new ElementNamedGraph(graph.get(), group));
-        });
-    return pattern;
   }
 
   private void clear(Target target) {

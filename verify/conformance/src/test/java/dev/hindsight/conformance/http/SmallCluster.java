@@ -280,12 +280,24 @@ final class SmallCluster implements AutoCloseable {
       return CompletableFuture.completedFuture(
           List.of(
               new Member(
-                  hubName, List.of("ledger"), hubIsReady, hubIsReady, 1, 2, Integer.MAX_VALUE)));
+                  hubName,
+                  List.of("ledger"),
+                  hubIsReady,
+                  hubIsReady,
+                  hubIsReady,
+                  1,
+                  2,
+                  Integer.MAX_VALUE)));
     }
 
     @Override
     public List<String> gateways() {
-      return List.of("http://127.0.0.1:1");
+      return List.of("http://127.0.0.1:1", "http://127.0.0.1:2");
+    }
+
+    @Override
+    public CompletableFuture<List<String>> answeringGateways() {
+      return CompletableFuture.completedFuture(gateways().subList(0, 1));
     }
   }
 

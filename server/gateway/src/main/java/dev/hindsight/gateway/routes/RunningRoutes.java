@@ -1,0 +1,144 @@
+package dev.hindsight.gateway.routes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.call.RunningCalls;
+import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.http.Json;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Lists and cancels the requests that are running, on this gateway and on the others. */
+public final class RunningRoutes {
+  private static final long ASK_MILLIS = 1000;
+
+  /** Of all gateways' requests, so many of the oldest are listed. */
+  private static final int MAX_LISTED = 200;
+
+  /**
+   * What one gateway asks of another.
+   *
+   * @param owner the identity whose requests are meant, or null for everyone's
+   * @param cancel the id of the request to cancel, or null to list them
+   */
+  record Question(@Nullable String owner, @Nullable String cancel) {}
+
+  record Found(List<Map<String, Object>> queries, int total) {}
+
+  private final Network network;
+  private final List<String> gateways;
+  private final RunningCalls running;
+
+  /** Begins to answer the other gateways. */
+  public RunningRoutes(Network network, List<String> gateways, RunningCalls running) {
+    this.network = network;
+    this.gateways = gateways;
+    this.running = running;
+    network.serve(
+        Service.RUNNING,
+        request ->
+            CompletableFuture.completedFuture(Json.write(answer(read(request, Question.class)))));
+  }
+
+  void serve(Call call) {
+    Exchange exchange = call.exchange();
+    List<String> path = Route.segments(exchange, 1);
+    String owner = call.rights().admin() == Rights.ALL ? null : call.caller().identity();
+    if (path.isEmpty()) {
+      exchange.allow("GET", "HEAD");
+      List<?> own = running.of(owner).values().stream().map(this::describe).toList();
+      exchange.response().json(200, Map.of("queries", own));
+    } else if (path.getFirst().equals("all")) {
+      exchange.allow("GET", "HEAD");
+      exchange.response().json(200, listAll(owner));
+    } else {
+      exchange.allow("DELETE");
+      Map<String, Object> victim =
+          cancel(new Question(owner, path.getFirst())).orElseThrow(() -> Route.notFound(exchange));
+      exchange.notes().put("cancelled", requireNonNull(victim.get("caller")));
+      exchange.response().json(200, Map.of("cancelled", path.getFirst()));
+    }
+  }
+
+  private Map<String, Object> listAll(@Nullable String owner) {
+    Map<String, Found> answers = askAll(new Question(owner, null));
+    List<?> oldest =
+        answers.values().stream()
+            .flatMap(found -> found.queries().stream())
+            .sorted(
+                Comparator.comparingDouble(each -> -(Double) requireNonNull(each.get("seconds"))))
+            .limit(MAX_LISTED)
+            .toList();
+    return Json.object(
+        "queries",
+        oldest,
+        "unlisted",
+        answers.values().stream().mapToInt(Found::total).sum() - oldest.size(),
+        "silent",
+        gateways.stream().filter(name -> !answers.containsKey(name)).toList());
+  }
+
+  private Optional<Map<String, Object>> cancel(Question order) {
+    return answer(order).queries().stream()
+        .findAny()
+        .or(
+            () ->
+                askAll(order).values().stream()
+                    .flatMap(found -> found.queries().stream())
+                    .findAny());
+  }
+
+  /** By name, the answers of the gateways that give one. */
+  private Map<String, Found> askAll(Question question) {
+    byte[] request = Json.write(question);
+    Map<String, CompletableFuture<byte[]>> asked = new LinkedHashMap<>();
+    for (String name : gateways) {
+      if (!name.equals(network.self())) {
+        asked.put(name, network.call(name, Service.RUNNING, request, ASK_MILLIS));
+      }
+    }
+    Map<String, Found> answers = new LinkedHashMap<>(Map.of(network.self(), answer(question)));
+    asked.forEach(
+        (name, reply) -> {
+          byte[] bytes = Fiber.await(reply.exceptionally(_ -> new byte[0]));
+          if (bytes.length > 0) {
+            answers.put(name, read(bytes, Found.class));
+          }
+          Fiber.breathe();
+        });
+    return answers;
+  }
+
+  private Found answer(Question question) {
+    Map<String, Call> visible = running.of(question.owner());
+    Collection<Call> meant = visible.values();
+    if (question.cancel() != null) {
+      Call victim = visible.get(question.cancel());
+      meant = victim == null ? List.of() : List.of(victim);
+      meant.forEach(Call::cancel);
+    }
+    return new Found(meant.stream().limit(MAX_LISTED).map(this::describe).toList(), meant.size());
+  }
+
+  private Map<String, Object> describe(Call call) {
+    Map<String, Object> entry = call.describe();
+    entry.put("gateway", network.self());
+    return entry;
+  }
+
+  private static <T> T read(byte[] message, Class<T> type) {
+    return Json.readStored(new String(message, UTF_8), type);
+  }
+}

@@ -1,0 +1,98 @@
+package dev.hindsight.gateway.write;
+
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.rdf.Nodes;
+import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.sparql.Queries;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.modify.request.UpdateDeleteWhere;
+import org.apache.jena.sparql.modify.request.UpdateModify;
+import org.apache.jena.sparql.syntax.Element;
+import org.apache.jena.sparql.syntax.ElementGroup;
+import org.apache.jena.sparql.syntax.ElementNamedGraph;
+import org.apache.jena.sparql.syntax.ElementPathBlock;
+import org.apache.jena.update.Update;
+
+/**
+ * The parts of a DELETE/INSERT operation.
+ *
+ * @param variables those that the templates take from each solution of {@code where}, in order
+ */
+record Modification(
+    Template deleted,
+    Template inserted,
+    List<String> variables,
+    ParsedQuery where,
+    Dataset dataset) {
+  static Modification of(Call call, UpdateModify modify) {
+    Term usualGraph =
+        modify.getWithIRI() == null ? Template.NO_GRAPH : Nodes.term(modify.getWithIRI());
+    List<String> variables = new ArrayList<>();
+    Template deleted = new Template(modify.getDeleteQuads(), usualGraph, variables);
+    Template inserted = new Template(modify.getInsertQuads(), usualGraph, variables);
+    ParsedQuery where =
+        modify.hasDeleteClause() && modify.hasInsertClause()
+            ? Queries.selectReplacements(modify.getWherePattern(), variables)
+            : Queries.select(modify.getWherePattern(), variables);
+    return new Modification(deleted, inserted, variables, where, datasetOf(call, modify));
+  }
+
+  /** A DELETE WHERE as the DELETE/INSERT that it is short for, and any other operation as it is. */
+  static Update spelledOut(Update operation) {
+    if (!(operation instanceof UpdateDeleteWhere delete)) {
+      return operation;
+    }
+    UpdateModify modify = new UpdateModify();
+    delete.getQuads().forEach(modify.getDeleteAcc()::addQuad);
+    modify.setElement(patternOf(delete));
+    return modify;
+  }
+
+  private static Dataset datasetOf(Call call, UpdateModify modify) {
+    Dataset given = call.dataset("using-graph-uri", "using-named-graph-uri");
+    boolean using = !modify.getUsing().isEmpty() || !modify.getUsingNamed().isEmpty();
+    if (given != null && (using || modify.getWithIRI() != null)) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, "USING and WITH cannot be combined with using-graph-uri");
+    }
+    if (using) {
+      return new Dataset(terms(modify.getUsing()), terms(modify.getUsingNamed()));
+    }
+    if (modify.getWithIRI() != null) {
+      return new Dataset(terms(List.of(modify.getWithIRI())), null);
+    }
+    return given != null ? given : Dataset.EVERYTHING;
+  }
+
+  private static List<Term> terms(List<Node> nodes) {
+    return nodes.stream().map(Nodes::term).distinct().toList();
+  }
+
+  private static Element patternOf(UpdateDeleteWhere delete) {
+    Map<Optional<Node>, ElementPathBlock> blocks = new LinkedHashMap<>();
+    for (var quad : delete.getQuads()) {
+      blocks
+          .computeIfAbsent(
+              Optional.of(quad.getGraph()).filter(_ -> Template.namesGraph(quad)),
+              _ -> new ElementPathBlock())
+          .addTriple(quad.asTriple());
+    }
+    ElementGroup pattern = new ElementGroup();
+    blocks.forEach(
+        (graph, block) -> {
+          ElementGroup group = new ElementGroup();
+          group.addElement(block);
+          pattern.addElement(graph.isEmpty() ? group : new ElementNamedGraph(graph.get(), group));
+        });
+    return pattern;
+  }
+}
