@@ -6,4 +6,4 @@ Status: fixed
 - **How it showed.** An update that hung on a paused gateway, and was run again through the link two seconds later, applied twice.
 - **Cause.** The link was drawn only at each check of health.
 - **Fix.** It is drawn whenever an update is sent or ends.
-- **Test.** `ConsoleTest.theLinkToAnotherGatewayHasAnUpdatesKeyFromTheMomentItIsSent`
+- **Test.** `ConsoleUpdatesTest.theLinkToAnotherGatewayHasAnUpdatesKeyFromTheMomentItIsSent`

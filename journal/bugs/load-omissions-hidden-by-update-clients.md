@@ -6,4 +6,4 @@ Status: fixed
 - **How it showed.** One triple of a zip's three was stored, and both said only that the update had committed.
 - **Cause.** Neither read the answer, which lists the skipped files and keys.
 - **Fix.** Both show them, as `hindsight load` does.
-- **Test.** `CommandLineTest.anUpdateSaysWhatItsLoadLeftOut`, `ConsoleTest.aLoadSaysWhatItLeftOut`
+- **Test.** `CommandLineTest.anUpdateSaysWhatItsLoadLeftOut`, `ConsoleUpdatesTest.aLoadSaysWhatItLeftOut`

@@ -64,7 +64,7 @@ export function chart(periods, changes) {
   };
   return html(
     "div",
-    { class: "chart" },
+    { class: "chart scroll" },
     svg(
       "svg",
       { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": "Latency over time" },

@@ -1,7 +1,7 @@
 // Serving copies: the groups, what each gateway holds, and where answers came from.
 
 import { json } from "./api.js";
-import { brief, byId, card, chip, count, html, note, roughly, table } from "./dom.js";
+import { bar, brief, byId, card, chip, count, html, note, roughly, table } from "./dom.js";
 import { show } from "./redraw.js";
 
 const STATES = { serving: "good", building: "pinned", outdated: "pinned", silent: "bad" };
@@ -9,8 +9,6 @@ const STATES = { serving: "good", building: "pinned", outdated: "pinned", silent
 const size = (bytes) => (bytes >= 2 ** 30 ? `${roughly(bytes / 2 ** 30)} GiB` : `${roughly(bytes / 2 ** 20)} MiB`);
 
 const groupLink = (number) => (number > 0 ? html("a", { href: `#copies/${number}` }, `group ${number}`) : "none");
-
-const bar = (title, ...rest) => html("div", { class: "bar" }, html("strong", {}, title), rest);
 
 function content(number, { holders, predicates }) {
   return card(

@@ -1,12 +1,12 @@
 // What the stores hold, with a query to start from for each class and predicate.
 
-import { byId, card, count, html, note, table } from "./dom.js";
+import { bar, byId, card, count, failureNote, html, note, table } from "./dom.js";
+import { linkTo } from "./links.js";
 import { classes, MOST_CLASSES, predicates } from "./names.js";
-import { linkTo } from "./query.js";
 
 const example = (iri, query) => html("a", { class: "iri", href: linkTo(query), title: "Opens an example query" }, iri);
 
-const heading = (title, text) => html("div", { class: "bar" }, html("strong", {}, title), html("span", {}, text));
+const heading = (title, text) => bar(title, html("span", {}, text));
 
 function classTable(found) {
   if (found.length === 0) return note("No resource has an rdf:type.");
@@ -43,7 +43,7 @@ export async function dataPage(act, named, asked) {
     );
     classes(true).then(
       (found) => counting.replaceWith(classTable(found)),
-      (failure) => counting.replaceWith(html("p", { class: "failure" }, failure.message)),
+      (failure) => counting.replaceWith(failureNote(failure.message)),
     );
   };
 }

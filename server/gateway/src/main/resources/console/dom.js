@@ -22,6 +22,11 @@ export const card = (...children) => html("div", { class: "card" }, children);
 
 export const note = (...children) => html("p", { class: "note" }, children);
 
+export const failureNote = (text) => html("p", { class: "failure", role: "alert" }, text);
+
+/** A card's first line. */
+export const bar = (title, ...rest) => html("div", { class: "bar" }, html("strong", {}, title), rest);
+
 export const chip = (text, kind = "", title = "") => html("span", { class: `chip ${kind}`, title }, text);
 
 export const button = (text, click) => html("button", { click }, text);

@@ -3,26 +3,25 @@
 import { call, json, token } from "./api.js";
 import { byId, html } from "./dom.js";
 import { show } from "./redraw.js";
-import { carryingUnsettled, updates } from "./updates.js";
+import { carryingUnsettled, unsettled } from "./unsettled.js";
 
 const PAUSE_MILLIS = 2000;
 const SILENCE_MILLIS = 3000;
 const SURVEY_MILLIS = 15_000;
 
-/** They are asked for early, since a gateway that hangs cannot name the others. */
+/** Those that are up. They are asked for all along, since a gateway that hangs cannot name the others. */
 let gateways = [];
-let askedWith;
+let refusedToken;
 let silent = false;
 let reported;
 
 async function learnGateways() {
   const asker = token();
-  if (askedWith === asker) return;
+  if (refusedToken === asker) return;
   try {
-    ({ gateways } = await json("nodes", { signal: AbortSignal.timeout(SURVEY_MILLIS) }));
-    askedWith = asker;
+    ({ answering: gateways } = await json("nodes", { signal: AbortSignal.timeout(SURVEY_MILLIS) }));
   } catch (failure) {
-    if (failure.status === 401 || failure.status === 403) askedWith = asker;
+    if (failure.status === 401 || failure.status === 403) refusedToken = asker;
   }
 }
 
@@ -35,8 +34,8 @@ function report(state, kind, detail) {
   byId("outage").hidden = !detail;
 }
 
-// The links carry the keys of updates.
-updates.addEventListener("change", () => reported && report(...reported));
+// The links carry them.
+unsettled.addEventListener("change", () => reported && report(...reported));
 
 /** Readiness may take seconds in an outage, so liveness is asked on its own. */
 async function checkAlive() {
@@ -45,11 +44,9 @@ async function checkAlive() {
 }
 
 async function checkReady() {
+  const learning = learnGateways();
   try {
-    const [{ degraded, down }] = await Promise.all([
-      json("ready", { signal: AbortSignal.timeout(SURVEY_MILLIS) }),
-      learnGateways(),
-    ]);
+    const { degraded, down } = await json("ready", { signal: AbortSignal.timeout(SURVEY_MILLIS) }).finally(() => learning);
     if (degraded) report("degraded", "pinned", down ? `Not ready: ${down.join(", ")}.` : "A node is not ready.");
     else report("ready", "good", "");
   } catch (failure) {

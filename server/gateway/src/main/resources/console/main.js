@@ -1,14 +1,16 @@
 // Shows the page that the address names, and keeps it current.
 
 import { setToken, token } from "./api.js";
-import { runningPage, storesPage } from "./cluster.js";
 import { copiesPage } from "./copies.js";
 import { dataPage } from "./data.js";
 import { byId } from "./dom.js";
 import "./health.js";
-import { clearOutcome, queryPage } from "./query.js";
+import { clearOutcome } from "./outcome.js";
+import { queryPage } from "./query.js";
 import { redraw } from "./redraw.js";
+import { runningPage } from "./running.js";
 import { shapesPage } from "./shapes.js";
+import { storesPage } from "./stores.js";
 
 const REFRESH_MILLIS = 2000;
 

@@ -1,6 +1,6 @@
 // Draws a plan: steps in the order that they run, with the blocks inside them indented.
 
-import { brief, card, chip, count, html, millis, note, roughly, shapeLink, shortId } from "./dom.js";
+import { brief, chip, count, html, millis, note, roughly } from "./dom.js";
 
 const LISTED_STORES = 4;
 const METHODS = { bind_subject: "by subject", bind_object: "by object", fetch: "fetched, joined here" };
@@ -72,27 +72,5 @@ export function plan(steps, sources = [], names = {}, covered = []) {
     { class: "plan" },
     html("div", { class: "legend" }, key("estimated"), key("actual")),
     outer.map(drawBlock),
-  );
-}
-
-export function explanation(report) {
-  const { actual, predictedWorkMicros: predicted } = report;
-  return card(
-    html(
-      "div",
-      { class: "bar" },
-      html("strong", {}, "Plan ", shortId(report.plan)),
-      chip(report.source, report.source),
-      html("span", {}, "shape ", shapeLink(report.shape)),
-      predicted && html("span", {}, `predicted work ${millis(predicted.mean / 1000)}`),
-    ),
-    note(`Why this plan: ${report.why}.`),
-    note(`Served (${report.served.by}): ${report.served.why}.`),
-    actual &&
-      note(
-        `Ran in ${millis(actual.millis)}. Rows: ${count(actual.rows)}. Work: ${millis(actual.workMicros / 1000)}. `,
-        `Requests: ${count(actual.requests)}. Stores asked: ${actual.stores.join(", ") || "none"}.`,
-      ),
-    plan(report.steps, report.sources.patterns, report.names, report.served.covered),
   );
 }

@@ -58,7 +58,11 @@ export function show(parent, ...children) {
   });
 }
 
+/** Gives an element the text to show if its row is over, and is only held in its place. */
+export const whenGone = (element, goneText) => Object.assign(element, { goneText });
+
 function markGone(element) {
+  for (const part of element.querySelectorAll("*")) if (part.goneText) part.textContent = part.goneText();
   element.classList.add("gone");
   for (const button of element.querySelectorAll("button")) button.disabled = true;
 }
@@ -78,6 +82,7 @@ function patch(old, fresh) {
     else if (old.getAttribute(name) !== value) old.setAttribute(name, value);
   }
   old.onclick = fresh.onclick;
+  old.goneText = fresh.goneText;
   show(old, ...fresh.childNodes);
   return old;
 }

@@ -1,106 +1,44 @@
-// What has been learned: the list of shapes, and one shape's history.
+// What has been learned: the list of shapes, busiest first.
 
 import { json } from "./api.js";
-import { chart } from "./chart.js";
-import { brief, button, byId, chip, clock, count, html, millis, note, queries, shortId, table } from "./dom.js";
-import { plan } from "./plan.js";
+import { brief, byId, count, failureNote, html, millis, note, shortId } from "./dom.js";
 import { show } from "./redraw.js";
+import { history, state } from "./shape.js";
 
 const LISTED_SHAPES = 200;
 
-const state = (shape) => [chip(shape.source, shape.source), shape.pinned && chip("pinned", "pinned")];
+const patterns = (shape) => shape.patterns.map(brief).join(" · ");
+
+/** The latency is that of a run, which says little of a shape that is mostly answered from the cache. */
+const traffic = ({ queries, cached, latencyMillis }) =>
+  `${count(queries + cached)} × ${cached > queries ? "cached" : millis(latencyMillis)}`;
 
 function entry(shape, isChosen) {
   return html(
     "a",
     { class: "entry", "data-key": shape.id, href: `#shapes/${shape.id}`, "aria-current": isChosen },
-    html("div", {}, shortId(shape.id), state(shape), html("span", {}, `${count(shape.queries)} × ${millis(shape.latencyMillis)}`)),
-    html("small", {}, shape.patterns.map(brief).join(" · ")),
+    html("div", {}, shortId(shape.id), state(shape), html("span", {}, traffic(shape))),
+    html("small", {}, patterns(shape)),
   );
 }
 
-function shapeClass(shape, each, pin) {
-  const used = new Set([each.plan, each.baselinePlan, ...shape.changes.map((change) => change.plan)]);
-  const plans = each.plans.toSorted((one, other) => other.runs - one.runs);
-  return html(
-    "div",
-    { class: "card", "data-key": `${shape.id} ${each.class}` },
-    html(
-      "div",
-      { class: "bar" },
-      html("strong", {}, `Class ${each.class}`),
-      chip(each.source, each.source),
-      html("span", {}, queries(each.queries)),
-    ),
-    note(`Why this plan: ${each.why}.`),
-    plan(each.steps),
-    table(
-      ["Plan", "Runs", "Work", "Latency", "Verdict", ""],
-      plans.map((tried) => [
-        [shortId(tried.plan), tried.plan === each.baselinePlan && chip("baseline", "baseline")],
-        count(tried.runs),
-        tried.meanWorkMicros > 0 ? millis(tried.meanWorkMicros / 1000) : "–",
-        tried.latencyMillis > 0 ? millis(tried.latencyMillis) : "–",
-        tried.plan === each.plan ? "in use" : tried.verdict,
-        used.has(tried.plan) && button("Pin", () => pin(tried.plan)),
-      ]),
-      plans.map((tried) => tried.plan),
-    ),
-  );
-}
-
-function history(shape, act) {
-  const post = (action) => act(() => json(`shapes/${shape.id}/${action}`, { method: "POST" }));
-  const pin = (plan) => post(`pin?plan=${plan}`);
-  const forget = () =>
-    confirm("Drop this shape's pin and learned plans on every gateway?") &&
-    post("forget");
-  const changes = shape.changes.map((change, index) => [
-    index + 1,
-    clock(change.time),
-    change.class,
-    shortId(change.plan),
-    change.reason,
-  ]);
-  return [
-    html(
-      "div",
-      { class: "card", "data-key": shape.id },
-      html(
-        "div",
-        { class: "bar" },
-        html("strong", {}, "Shape ", shortId(shape.id)),
-        state(shape),
-        html("span", {}, queries(shape.queries)),
-        html(
-          "span",
-          { class: "actions" },
-          button("Pin to baseline", () => pin("baseline")),
-          Object.assign(button("Unpin", () => post("unpin")), { disabled: !shape.pinned }),
-          button("Forget", forget),
-        ),
-      ),
-      chart(shape.latency, shape.changes),
-      changes.length > 0
-        ? table(["#", "Time", "Class", "Plan", "Reason"], changes.reverse())
-        : note("Its plan has never changed."),
-    ),
-    ...shape.classes.map((each) => shapeClass(shape, each, pin)),
-  ];
+/** By what the list prints, and by the id and the IRIs that it shortens. */
+function matches(shape, words) {
+  const text = `${entry(shape).textContent} ${shape.id} ${shape.patterns}`.toLowerCase();
+  return words.every((word) => text.includes(word));
 }
 
 export async function shapesPage(act, named) {
-  const words = byId("shape-filter").value.trim().toLowerCase();
-  const shapes = (await json("shapes"))
-    .filter((shape) => `${shape.id} ${shape.patterns}`.toLowerCase().includes(words))
-    .slice(0, LISTED_SHAPES);
+  const words = byId("shape-filter").value.toLowerCase().split(/\s+/);
+  const all = await json("shapes");
+  const shapes = all.filter((shape) => matches(shape, words)).slice(0, LISTED_SHAPES);
   const id = named || shapes[0]?.id;
   const details = id
     ? await json(`shapes/${encodeURIComponent(id)}`).then(
         (shape) => history(shape, act),
-        (failure) => [html("p", { class: "failure" }, failure.message)],
+        (failure) => [failureNote(failure.message)],
       )
-    : [note("Shapes appear here as this gateway runs queries.")];
+    : [note(all.length > 0 ? "No shape matches the filter." : "Shapes appear here as this gateway runs queries.")];
   return () => {
     // From now on it is this shape that is shown, even when another becomes the busiest.
     if (id && !named) window.history.replaceState(null, "", `#shapes/${id}`);

@@ -60,7 +60,8 @@ final class Explanations {
             where -> {
               Map<String, Object> report = new LinkedHashMap<>();
               if (runs) {
-                call.asStep(where, () -> report.putAll(learner.explain(where, true)));
+                call.asStep(
+                    where, () -> report.putAll(learner.explain(OutageGate.checked(where), true)));
               } else {
                 report.putAll(learner.explain(where, false));
               }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
@@ -24,6 +25,8 @@ import org.openqa.selenium.remote.RemoteWebDriver;
 
 /** Headless Chromium, which can resolve no name. */
 final class Browser implements AutoCloseable {
+  static final int WIDTH = 1200;
+  private static final int HEIGHT = 900;
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private final ChromeDriverService service;
@@ -46,7 +49,7 @@ final class Browser implements AutoCloseable {
         "--disable-dev-shm-usage",
         "--no-proxy-server",
         "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-        "--window-size=1200,900",
+        "--window-size=" + WIDTH + "," + HEIGHT,
         "--user-data-dir=" + folder.resolve("profile"));
     if (new UnixSystem().getUid() == 0) {
       options.addArguments("--no-sandbox");
@@ -62,6 +65,10 @@ final class Browser implements AutoCloseable {
   void open(String url) {
     driver.get("about:blank");
     driver.get(url);
+  }
+
+  void resize(int width) {
+    driver.manage().window().setSize(new Dimension(width, HEIGHT));
   }
 
   Object script(String code, Object... arguments) {

@@ -5,66 +5,15 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 
-/** Drives the console in a real browser. Screenshots are left in {@code target/screenshots}. */
-class ConsoleTest extends OnSmallCluster {
-  private static final String MARKUP = "<img src=x onerror='document.title=1'><b>bold</b> &amp;";
-  private static final String ENDLESS =
-      "SELECT * { ?a ?p ?b . ?c ?q ?d . ?e ?r ?f . ?g ?s ?h FILTER(CONCAT(?b, ?d, ?f, ?h) = \"%s\") }"
-          .formatted(MARKUP);
-
-  private Browser browser;
-
-  @BeforeAll
-  void startBrowser(@TempDir Path folder) throws IOException {
-    browser = new Browser(folder);
-  }
-
-  @BeforeEach
-  void openConsole() {
-    browser.open(client.url());
-    browser.script("sessionStorage.clear(); localStorage.clear()");
-    browser.open(client.url());
-  }
-
-  @AfterEach
-  void nothingWasRunBlockedOrFetchedFromElsewhere() {
-    assertEquals(List.of(), browser.complaints());
-    assertEquals(List.of(), browser.texts("main img, main b"));
-    assertEquals(
-        List.of(),
-        browser.script(
-            "return performance.getEntriesByType('resource').map(each => each.name)"
-                + ".filter(name => !name.startsWith(location.origin))"));
-  }
-
-  @AfterAll
-  void stopBrowser() {
-    if (browser != null) {
-      browser.close();
-    }
-  }
-
-  private void write(String text) {
-    browser.awaitText(".CodeMirror", "");
-    browser.script("document.querySelector('.CodeMirror').CodeMirror.setValue(arguments[0])", text);
-  }
-
-  private void submit(String button, String text, String expected) {
-    write(text);
-    browser.click(button);
-    browser.awaitText("#outcome", expected);
-  }
+/** The console's editor, answers and plans. */
+class ConsoleTest extends InBrowser {
+  private static final int PHONE_WIDTH = 375;
 
   @Test
   void markupAndFormulasStayText() throws IOException {
@@ -90,123 +39,9 @@ class ConsoleTest extends OnSmallCluster {
   }
 
   @Test
-  void aLoadSaysWhatItLeftOut() {
-    intercept(
-        "update",
-        "async () => Response.json({ignoredFiles: ['part2.txt'], ignoredKeys: ['nmae']})");
-    submit("Run", "LOAD <http://lab.example/a.zip>", "part2.txt");
-    browser.awaitText("#outcome", "nmae");
-  }
-
-  @Test
   void aGraphIsShownThoughItsIrisHoldOddSpaces() {
     client.update("INSERT DATA { <urn:folic\u00a0acid> <urn:is\u3000a> 'vitamin' }").ok();
     submit("Run", "CONSTRUCT WHERE { ?s ?p ?o }", "vitamin");
-  }
-
-  @Test
-  void aDoubleClickRunsAnUpdateOnce() {
-    write("INSERT DATA { [] <urn:p> 1 }");
-    // The second click comes after the first has committed.
-    browser.script(
-        """
-        const run = document.getElementById('run');
-        new MutationObserver((_, watch) => {
-          if (document.getElementById('outcome').textContent.includes('Committed')) {
-            watch.disconnect();
-            run.click();
-            document.title = 'clicked';
-          }
-        }).observe(document.getElementById('outcome'), {childList: true});
-        run.click();
-        run.click();
-        """);
-    SmallCluster.await(() -> browser.script("return document.title").equals("clicked"));
-    browser.awaitText("#outcome", "Committed as version");
-    assertEquals(1, client.quads().size());
-  }
-
-  /** Has the page's next call to a path pass through {@code step}, a function of the real call. */
-  private void intercept(String path, String step) {
-    browser.script(
-        """
-        const [real, path] = [window.fetch, arguments[0]];
-        window.fetch = (target, options) => {
-          if (target !== path) return real(target, options);
-          window.fetch = real;
-          return (%s)(() => real(target, options));
-        };
-        """
-            .formatted(step),
-        path);
-  }
-
-  @Test
-  void anUpdateGoesOnAndIsReportedThoughSomethingElseIsRun() {
-    intercept("update", "(send) => new Promise((go) => window.go = go).then(send)");
-    submit("Run", "INSERT DATA { <urn:s> <urn:p> 1 }", "Running");
-    submit("Run", "ASK {}", "true");
-    browser.script("window.go()");
-    browser.awaitText("main", "Committed as version");
-    assertEquals(1, client.quads().size());
-    assertFalse(browser.texts("#outcome").toString().contains("Committed"));
-  }
-
-  @Test
-  void anUpdateWhoseReplyWasLostAppliesOnceAfterAReload() {
-    intercept("update", "(send) => send().then(() => { throw new TypeError('Failed to fetch') })");
-    submit("Run", "INSERT DATA { [] <urn:p> 1 }", "may have been applied");
-    browser.open(client.url());
-    browser.awaitText("#notices", "may have been applied");
-    browser.click("Run");
-    browser.awaitText("#outcome", "Committed as version");
-    assertEquals(1, client.quads().size());
-  }
-
-  @Test
-  void anUpdateAppliesOnceThoughAProxyRefusedTheBrowsersOwnRepeat() {
-    String update = "INSERT DATA { [] <urn:p> 1 }";
-    intercept("update", "(send) => send().then(() => new Response('', { status: 429 }))");
-    submit("Run", update, "may have been applied");
-    browser.open(client.url());
-    submit("Run", update, "Committed as version");
-    assertEquals(1, client.quads().size());
-  }
-
-  @Test
-  void anUnsettledUpdateIsNotRepeatedUnaskedUnderAnotherToken() {
-    intercept("update", "(send) => send().then(() => { throw new TypeError('Failed to fetch') })");
-    submit("Run", "INSERT DATA { [] <urn:p> 1 }", "may have been applied");
-    browser.script("sessionStorage.setItem('token', 'another')");
-    browser.open(client.url());
-    browser.script("window.confirm = () => false");
-    submit("Run", "INSERT DATA { [] <urn:p> 1 }", "was not sent");
-  }
-
-  @Test
-  void anUnsettledUpdateFollowsTheLinkToAnotherGateway() {
-    String update = "INSERT DATA { [] <urn:p> 1 }";
-    intercept("update", "(send) => send().then(() => { throw new TypeError('Failed to fetch') })");
-    submit("Run", update, "may have been applied");
-    browser.awaitText("#health", "ready");
-    browser.script("window.fetch = () => Promise.reject(new TypeError('Failed to fetch'))");
-    browser.awaitText("#outage a", "127.0.0.1:1");
-    Object rest = browser.script("return document.querySelector('#outage a').hash");
-    browser.open(cluster.gateway().url() + "/" + rest);
-    submit("Run", update, "Committed as version");
-    assertEquals(1, client.quads().size());
-  }
-
-  @Test
-  void theLinkToAnotherGatewayHasAnUpdatesKeyFromTheMomentItIsSent() {
-    browser.awaitText("#health", "ready");
-    browser.script("window.fetch = () => Promise.reject(new TypeError('Failed to fetch'))");
-    browser.awaitText("#outage a", "127.0.0.1:1");
-    browser.script("window.fetch = () => new Promise(() => {})");
-    write("INSERT DATA { [] <urn:p> 1 }");
-    browser.click("Run");
-    browser.awaitText("#outage a[href*=unsettled]", "127.0.0.1:1");
-    browser.script("localStorage.clear()");
   }
 
   @Test
@@ -284,132 +119,6 @@ class ConsoleTest extends OnSmallCluster {
   }
 
   @Test
-  void theCopiesPageListsWhatAGroupHolds() throws IOException {
-    load("a", numbered(40));
-    submit("Run", "SELECT ?s { ?s <urn:p> ?n }", "40 rows");
-    browser.click("Copies");
-    browser.awaitText("#copies", "everything fits");
-    browser.click("group 1");
-    browser.awaitText("#copies code", ":p");
-    browser.screenshot("copies");
-  }
-
-  @Test
-  void aShapeIsChartedPinnedAndForgotten() throws IOException {
-    load("a", numbered(40));
-    submit("Run", "SELECT ?s { ?s <urn:p> ?n ; <urn:p> ?m }", "40 rows");
-    browser.click(browser.texts("#outcome .bar a").getFirst());
-    browser.awaitText(".series.baseline", "1 query");
-
-    browser.click("Pin to baseline");
-    browser.awaitText("#shape tbody", "pinned by an operator");
-    browser.awaitText(".change", "pinned by an operator");
-    assertTrue(client.get("/shapes").body().contains("\"pinned\":true"));
-    browser.screenshot("shape");
-
-    browser.click("Unpin");
-    browser.awaitText("#shape tbody", "unpinned by an operator");
-    assertFalse(client.get("/shapes").body().contains("\"pinned\":true"));
-    browser.click("Pin to baseline");
-    browser.awaitText("#shape .chip", "pinned");
-    browser.click("Forget");
-    browser.confirm();
-    browser.awaitText("#shape tbody", "forgotten by an operator");
-    assertFalse(client.get("/shapes").body().contains("\"pinned\":true"));
-  }
-
-  @Test
-  void aRunningQueryIsListedAndCancelled() throws IOException {
-    load("a", numbered(3000));
-    CompletableFuture<Client.Reply> endless =
-        CompletableFuture.supplyAsync(() -> client.query(ENDLESS));
-    browser.click("Running");
-    browser.awaitText("#running pre", ENDLESS);
-    assertEquals(List.of(), browser.texts("main img, main b"));
-    browser.screenshot("running");
-    browser.click("Cancel");
-    assertEquals("499 CANCELLED", endless.join().problem());
-    browser.awaitText("#running", "Nothing is running");
-
-    browser.click("Query");
-    submit("Run", ENDLESS, "Running");
-    SmallCluster.await(() -> !client.get("/queries").json().get("queries").isEmpty());
-    browser.click("Stop");
-    SmallCluster.await(() -> client.get("/queries").json().get("queries").isEmpty());
-  }
-
-  private CompletableFuture<Client.Reply> beginEndless(String mark) {
-    var reply =
-        CompletableFuture.supplyAsync(
-            () -> client.query(ENDLESS + "#" + mark), Thread::startVirtualThread);
-    browser.awaitText("#running pre", "#" + mark);
-    return reply;
-  }
-
-  @Test
-  void aRedrawMovesNoButtonAndKeepsASelectionAndItsScrolling() {
-    load("a", numbered(3000));
-    browser.hurryClock();
-    browser.click("Running");
-    String mark = "first" + "\n#".repeat(50);
-    var first = beginEndless(mark);
-    browser.script("document.querySelector('#running pre').scrollTop = 40");
-    browser.pointAt("#running button");
-    browser.script("getSelection().selectAllChildren(document.querySelector('#running pre'))");
-    var second = beginEndless("second");
-    assertEquals(ENDLESS + "#" + mark, browser.script("return String(getSelection())"));
-    assertEquals(40L, browser.script("return document.querySelector('#running pre').scrollTop"));
-
-    cancelOldest();
-    first.join();
-    browser.awaitText("#running .gone", "#first");
-    browser.clickWherePointing();
-    assertEquals(1, client.get("/queries").json().get("queries").size());
-    cancelOldest();
-    second.join();
-  }
-
-  @Test
-  void pinIsForTheShapeThatWasShownThoughAnotherBecomesTheBusiest() {
-    client.query("ASK { ?s <urn:shown> ?o }").ok();
-    browser.hurryClock();
-    browser.click("Shapes");
-    browser.awaitText("#shape button", "Pin to baseline");
-    Object shown = browser.script("return document.querySelector('#shape .card').dataset.key");
-    browser.pointAt("#shape button");
-    SmallCluster.await(
-        () -> {
-          client.get("/sparql?cache=off&query=" + Client.encode("ASK { ?s <urn:rival> ?o }")).ok();
-          return client.get("/shapes").json().path(0).toString().contains("urn:rival");
-        });
-    browser.awaitText("#shape-list", "rival");
-
-    browser.clickWherePointing();
-
-    browser.awaitText("#shape tbody", "pinned by an operator");
-    assertTrue(client.get("/shapes/" + shown).json().get("pinned").asBoolean());
-    client.send("POST", "/shapes/" + shown + "/forget").ok();
-  }
-
-  private void cancelOldest() {
-    client.send("DELETE", "/queries/" + client.get("/queries").json().at("/queries/0/id").asText());
-  }
-
-  @Test
-  void aLostNodeIsNamedAndASilentGatewayNamesTheOthers() {
-    browser.awaitText("#health", "ready");
-    browser.hurryClock();
-    cluster.hubIsReady = false;
-    browser.awaitText("#outage", "Not ready: hub");
-    cluster.hubIsReady = true;
-    browser.script(
-        "window.fetch = (_, { signal }) =>"
-            + " new Promise((_, fail) => signal?.addEventListener('abort', fail))");
-    browser.awaitText("#health", "no answer");
-    assertEquals(List.of("http://127.0.0.1:1"), browser.texts("#outage a"));
-  }
-
-  @Test
   void theDatasNamesAreShownCompletedAndShared() throws IOException {
     client.update("INSERT DATA { <urn:aspirin> a <urn:Drug> ; <urn:dose> 5, 10 }").ok();
     browser.click("Data");
@@ -448,23 +157,93 @@ class ConsoleTest extends OnSmallCluster {
   }
 
   @Test
-  void aTokenShowsOnlyItsOwnStores() throws IOException {
-    Client guarded = cluster.gateway("the-root-token", List.of(), List.of());
-    String token =
-        guarded
-            .token("the-root-token")
-            .send("POST", "/tokens", "application/json", "{\"name\": \"ann\", \"read\": [\"b\"]}")
-            .json()
-            .get("token")
-            .asText();
-    browser.open(guarded.url() + "/#stores");
-    browser.awaitText("#problem", "Enter a token");
+  void aCancelledDownloadSaysThatItBrokeOff() {
+    load("a", numbered(3000));
+    submit("Run", "SELECT * { ?a ?p ?b . ?c ?q ?d . ?e ?r ?f }", "The first 1,000 rows");
+    SmallCluster.await(() -> client.get("/queries").json().get("queries").isEmpty());
+    intercept("sparql", "(send) => send().finally(() => document.title = 'begun')");
+    browser.click("CSV");
+    SmallCluster.await(() -> browser.script("return document.title").equals("begun"));
+    cancelOldest();
+    browser.awaitText("#outcome", "broke off, since the query was cancelled");
+    // The browser reports the broken connection too.
+    browser
+        .complaints()
+        .forEach(complaint -> assertTrue(complaint.contains("net::ERR_"), complaint));
+  }
 
-    browser.type("#token", token, Keys.ENTER);
-    browser.awaitText("#stores", "serving");
-    assertEquals(List.of("b"), browser.texts("#stores td strong"));
-    browser.screenshot("stores");
-    browser.click("Shapes");
-    browser.awaitText("#problem", "FORBIDDEN");
+  @Test
+  void everyTextThatALinkReplacesIsKept() {
+    write("ASK { ?mine ?p ?o }");
+    browser.script("location.hash = '#query/ASK { ?first ?p ?o }'");
+    browser.awaitText(".CodeMirror", "?first");
+    write("ASK { ?edited ?p ?o }");
+    browser.script("location.hash = '#query/ASK { ?second ?p ?o }'");
+    browser.awaitText(".CodeMirror", "?second");
+    browser.open(client.url() + "/#stores");
+    assertEquals(
+        List.of("ASK { ?mine ?p ?o }", "ASK { ?edited ?p ?o }"), browser.texts("#notices code"));
+    browser.click("Bring it back");
+    browser.awaitText(".CodeMirror", "?mine");
+    assertEquals(List.of("ASK { ?edited ?p ?o }"), browser.texts("#notices code"));
+  }
+
+  @Test
+  void anEditTakesTheSharedLinkAway() {
+    write("ASK {}");
+    browser.click("Share");
+    assertEquals(1, browser.texts("#shared input").size());
+    browser.type(".CodeMirror textarea", " ");
+    assertEquals(List.of(), browser.texts("#shared input"));
+  }
+
+  @Test
+  void aSyntaxErrorsTooltipShowsWhole() throws IOException {
+    write("SELECT * {" + "\n".repeat(8) + "?s ?p ?o FILTER( }");
+    browser.awaitText(".parseErrorIcon", "");
+    browser.pointAt(".parseErrorIcon");
+    browser.awaitText(".yasqe_tooltip", "Expected");
+    browser.screenshot("tooltip");
+    String cornersShow =
+        """
+        const tip = document.querySelector('.yasqe_tooltip');
+        const { left, top, right, bottom } = tip.getBoundingClientRect();
+        return [[left + 5, top + 5], [right - 5, bottom - 5]]
+          .every((corner) => tip.contains(document.elementFromPoint(...corner)));
+        """;
+    assertEquals(true, browser.script(cornersShow));
+    // The editor underlines words in it with inline styles, which the content policy drops.
+    browser
+        .complaints()
+        .forEach(complaint -> assertTrue(complaint.contains("inline style"), complaint));
+  }
+
+  @Test
+  void everyPageFitsAPhone() throws IOException {
+    load("a", numbered(3000).replace("urn:", "http://lab.example/vocabulary/of/some/length/"));
+    var endless =
+        CompletableFuture.supplyAsync(() -> client.query(ENDLESS), Thread::startVirtualThread);
+    browser.resize(PHONE_WIDTH);
+    try {
+      submit("Run", "SELECT * { ?s ?p ?o } LIMIT 20", "20 rows");
+      assertFits("results");
+      submit("Analyze", "SELECT * { ?s ?p ?o OPTIONAL { ?o ?q ?r } } LIMIT 20", "Rows: 20");
+      assertFits("plan");
+      for (String page : List.of("Data", "Shapes", "Stores", "Copies", "Running")) {
+        browser.click(page);
+        browser.awaitText("#" + page.toLowerCase(Locale.ROOT) + " .card", "");
+        assertFits(page);
+      }
+    } finally {
+      browser.resize(Browser.WIDTH);
+      cancelOldest();
+      endless.join();
+    }
+  }
+
+  private void assertFits(String page) throws IOException {
+    browser.screenshot("phone-" + page);
+    long width = (Long) browser.script("return document.documentElement.scrollWidth");
+    assertTrue(width <= PHONE_WIDTH, page + " is " + width + " wide");
   }
 }

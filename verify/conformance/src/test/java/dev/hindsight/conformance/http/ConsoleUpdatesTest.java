@@ -1,0 +1,216 @@
+package dev.hindsight.conformance.http;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the console does and says about an update, above all when its answer is lost. */
+class ConsoleUpdatesTest extends InBrowser {
+  /** Each time that it is applied adds a triple. */
+  private static final String UPDATE =
+      """
+      PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#> # labels
+      PREFIX skos: <http://www.w3.org/2004/02/skos/core#>
+      INSERT DATA { [] rdfs:label '50% <b>é</b>, a text that goes on for longer than its gist' }\
+      """;
+
+  private static final String OPEN = "may have been applied";
+
+  @Test
+  void aLoadSaysWhatItLeftOut() {
+    intercept(
+        "update",
+        "async () => Response.json({ignoredFiles: ['part2.txt'], ignoredKeys: ['nmae']})");
+    submit("Run", "LOAD <http://lab.example/a.zip>", "part2.txt");
+    browser.awaitText("#outcome", "nmae");
+  }
+
+  @Test
+  void aDoubleClickRunsAnUpdateOnce() {
+    write("INSERT DATA { [] <urn:p> 1 }");
+    // The second click comes after the first has committed.
+    browser.script(
+        """
+        const run = document.getElementById('run');
+        new MutationObserver((_, watch) => {
+          if (document.getElementById('outcome').textContent.includes('Committed')) {
+            watch.disconnect();
+            run.click();
+            document.title = 'clicked';
+          }
+        }).observe(document.getElementById('outcome'), {childList: true});
+        run.click();
+        run.click();
+        """);
+    SmallCluster.await(() -> browser.script("return document.title").equals("clicked"));
+    browser.awaitText("#outcome", "Committed as version");
+    assertEquals(1, client.quads().size());
+  }
+
+  @Test
+  void anUpdateGoesOnAndIsReportedThoughSomethingElseIsRun() {
+    intercept("update", "(send) => new Promise((go) => window.go = go).then(send)");
+    submit("Run", "INSERT DATA { <urn:s> <urn:p> 1 }", "Running");
+    submit("Run", "ASK {}", "true");
+    browser.script("window.go()");
+    browser.awaitText("main", "Committed as version");
+    assertEquals(1, client.quads().size());
+    assertFalse(browser.texts("#outcome").toString().contains("Committed"));
+  }
+
+  @Test
+  void theLinkToAnotherGatewayHasAnUpdatesKeyFromTheMomentItIsSent() {
+    browser.awaitText("#health", "ready");
+    browser.script("window.fetch = () => Promise.reject(new TypeError('Failed to fetch'))");
+    browser.awaitText("#outage a", "127.0.0.1:1");
+    browser.script("window.fetch = () => new Promise(() => {})");
+    write("INSERT DATA { [] <urn:p> 1 }");
+    browser.click("Run");
+    browser.awaitText("#outage a[href*=unsettled]", "127.0.0.1:1");
+    browser.script("localStorage.clear()");
+  }
+
+  /** No answer comes to this update, nor to the page's attempt to settle it. */
+  private void runInOutage(String update, boolean arrives) {
+    intercept("update", "() => Promise.reject(new TypeError())");
+    browser.script(
+        """
+        const [failing, arrives] = [window.fetch, arguments[0]];
+        window.fetch = async (target, options) => {
+          if (target !== 'update') return failing(target, options);
+          window.fetch = failing;
+          window.deliver = () => failing('/update', { ...options, signal: null }).then((reply) => reply.status);
+          if (arrives) await deliver();
+          throw new TypeError();
+        };
+        """,
+        arrives);
+    write(update);
+    browser.click("Run");
+    browser.awaitText("#notices", OPEN);
+  }
+
+  private void assertSettled(int triples) {
+    assertFalse(browser.texts("main").toString().contains(OPEN));
+    assertEquals(triples, client.quads().size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Promise.reject(new TypeError())", "new Response('', { status: 429 })"})
+  void aLostAnswerOrAProxysRefusalOfARepeatIsSettledAtOnce(String answer) {
+    intercept("update", "(send) => send().then(() => " + answer + ")");
+    submit("Run", UPDATE, "The update was applied");
+    assertSettled(1);
+  }
+
+  @Test
+  void runningTheSameTextAfterAReloadAppliesItOnceAndEndsTheNotice() {
+    runInOutage(UPDATE, true);
+    browser.open(client.url());
+    browser.awaitText("#notices", OPEN);
+    browser.click("Run");
+    browser.awaitText("#outcome", "its earlier try was applied");
+    assertSettled(1);
+  }
+
+  @Test
+  void aTryThatArrivesAfterItWasSettledIsNotApplied() {
+    runInOutage(UPDATE, false);
+    submit("Run", "CLEAR ALL", "Committed");
+    submit("Run", UPDATE, "Committed");
+    assertEquals(400L, browser.script("return deliver()"));
+    assertSettled(1);
+  }
+
+  @Test
+  void aNewUpdateWithAnOldOnesTextIsNotCalledCommittedUnlessItIs() {
+    String insert = "INSERT DATA { <urn:s> <urn:p> 1 }";
+    runInOutage(insert, true);
+    submit("Run", "ASK {}", "true");
+    submit("Run", "DELETE DATA { <urn:s> <urn:p> 1 }", "Committed");
+    browser.awaitText("#notices", OPEN);
+    submit("Run", insert, "was not sent");
+    assertSettled(0);
+    browser.open(client.url());
+    submit("Run", insert, "Committed");
+    assertSettled(1);
+  }
+
+  @Test
+  void anUnsettledUpdateIsNotRepeatedUnaskedUnderAnotherToken() {
+    runInOutage(UPDATE, true);
+    browser.script("sessionStorage.setItem('token', 'another')");
+    browser.open(client.url());
+    browser.script("window.confirm = () => false");
+    submit("Run", UPDATE, "needs the token that the update was sent with");
+    browser.awaitText("#notices", OPEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUnsettledUpdateFollowsTheLinkToAnotherGatewayWithItsText(boolean arrives)
+      throws IOException {
+    runInOutage(UPDATE, arrives);
+    write("ASK {}");
+    browser.awaitText("#health", "ready");
+    browser.script("window.fetch = () => Promise.reject(new TypeError())");
+    browser.awaitText("#outage a", "127.0.0.1:1");
+    Object rest = browser.script("return document.querySelector('#outage a').hash");
+    browser.open(cluster.gateway().url() + "/" + rest);
+    browser.awaitText("#notices summary", "INSERT DATA { [] rdfs:label");
+    browser.screenshot("unsettled");
+    browser.click("Find out");
+    browser.awaitText("#notices", arrives ? "was applied" : "was not applied");
+    if (!arrives) {
+      browser.click("Bring it back");
+      assertEquals(UPDATE, written());
+    }
+    assertSettled(arrives ? 1 : 0);
+  }
+
+  @Test
+  void anUpdateThatTheBrowserHasNoRoomToKeepIsStillSettled() {
+    browser.script("localStorage.setItem('other', 'x'.repeat(5_200_000))");
+    String update = UPDATE + "\n# a comment".repeat(5000);
+    runInOutage(update, true);
+    browser.open(client.url());
+    browser.awaitText("#notices summary", "INSERT DATA");
+    submit("Run", update, "its earlier try was applied");
+    assertSettled(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCancelledUpdateIsKnownNotToBeApplied(boolean byItsSender) {
+    load("a", numbered(3000));
+    submit("Run", ENDLESS.replace("SELECT *", "DELETE { ?a ?p ?b } WHERE"), "Running");
+    SmallCluster.await(() -> client.get("/queries").body().contains("DELETE"));
+    if (byItsSender) {
+      browser.click("Stop");
+    } else {
+      cancelOldest();
+    }
+    browser.awaitText("#outcome", "The update was not applied: it was cancelled");
+    assertSettled(3000);
+  }
+
+  @Test
+  void anUpdateIsExplainedAndAnalyzedWithoutBeingApplied() throws IOException {
+    load("a", numbered(40));
+    String update =
+        "CLEAR ALL; DELETE { ?drug <urn:p> ?n } INSERT { ?drug <urn:q> ?n } WHERE { ?drug <urn:p> ?n }";
+    submit("Explain", update, "?drug :p ?n");
+    submit("Analyze", update, "Rows: 40.");
+    assertEquals("CLEAR", browser.texts("#outcome strong").getFirst());
+    browser.screenshot("update-plan");
+    submit("Explain", UPDATE, "INSERT DATA");
+    submit("Explain", "DELETE WHERE {\n?s ?p }", "line 2");
+    String asQuery = "/explain?analyze=true&query=" + Client.encode("DELETE WHERE { ?s ?p ?o }");
+    assertEquals(40, client.get(asQuery).json().at("/operations/0/where/actual/rows").asInt());
+    assertEquals(40, client.rows("SELECT * { ?s <urn:p> ?o }").size());
+  }
+}
