@@ -9,6 +9,13 @@ import java.util.List;
  *     runs, and compared afterwards.
  */
 record Block(int id, List<Item> items, Slots hidden) {
+  private static final int MOST_SEARCHED_ITEMS = 256;
+
+  /** Whether it is too long for a search among pairs of its items, which would hold up planning. */
+  boolean isHuge() {
+    return items.size() > MOST_SEARCHED_ITEMS;
+  }
+
   boolean repeatable() {
     return items.stream().allMatch(Item::repeatable);
   }

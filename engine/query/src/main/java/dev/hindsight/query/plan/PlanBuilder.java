@@ -120,7 +120,7 @@ public final class PlanBuilder {
     Part.checkLegal(block, moves, entry);
     return valueJoins(block)
         .gather(
-            shipped == null && mode == Mode.FRAGMENTS
+            shipped == null && mode == Mode.FRAGMENTS && !block.isHuge()
                 ? new Cycles(this, block, sources, leaves, keySlot, choices.blindRows())
                     .cut(moves, entry)
                 : Part.cut(block, moves, entry, sources, shipped == null ? mode : null));

@@ -29,7 +29,8 @@ record ValueJoins(PlanBuilder builder, Block block, int blindRows) {
   static boolean follows(Partial plan, Item pattern) {
     Slots before = plan.flow().possible();
     Slots own = pattern.variables().mentioned();
-    return !before.isEmpty()
+    return !plan.block().isHuge()
+        && !before.isEmpty()
         && !own.meets(before)
         && plan.block().items().stream()
             .flatMap(item -> Stream.ofNullable(Equality.of(item, before)))
@@ -37,6 +38,9 @@ record ValueJoins(PlanBuilder builder, Block block, int blindRows) {
   }
 
   List<Part> gather(List<Part> parts) {
+    if (block.isHuge()) {
+      return parts;
+    }
     List<Part> gathered = new ArrayList<>();
     for (int at = 0; at < parts.size(); ) {
       List<Part> filters =
