@@ -101,8 +101,12 @@ final class Machines implements AutoCloseable {
   }
 
   void await(Predicate<NodeReport> wanted) throws IOException {
+    await(List.copyOf(nodes.keySet()), wanted);
+  }
+
+  void await(List<String> names, Predicate<NodeReport> wanted) throws IOException {
     LocalCluster cluster = LocalCluster.open(out);
-    List<String> started = cluster.names().stream().filter(nodes::containsKey).toList();
+    List<String> started = cluster.names().stream().filter(names::contains).toList();
     try (AdminClient operator = cluster.connect()) {
       assertTrue(
           Polling.await(

@@ -207,7 +207,7 @@ public final class FaultsCommand implements Callable<Integer> {
       if ((loopDisks || !kind.needsLoopDisks())
           && (faketime != null || kind != Fault.CLOCK)
           && (relays >= Nemesis.RELAYS_OF_A_NODE || kind != Fault.RELAYS_DOWN)
-          && (nodes == 0 || !kind.needsOwnPlanners())) {
+          && (nodes == 0 || !(kind.needsOwnPlanners() || kind == Fault.FENCE))) {
         possible.put(kind.label(), kind);
       }
     }

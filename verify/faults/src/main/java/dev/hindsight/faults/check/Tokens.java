@@ -44,13 +44,13 @@ record Tokens(History history, Verdict verdict) {
     }
   }
 
-  /** The manual says that a rebuild of the ledger may forget the tokens made before it. */
+  /** The manual says that a forced start ends the tokens made before it. */
   private boolean mayHaveEnded(TokenRequest earlier, Exchange later) {
     return switch (earlier.verb()) {
       case REVOKE -> !earlier.exchange().refused() && earlier.exchange().start() <= later.end();
       case MAKE ->
           history.episodes().stream()
-              .filter(Episode::rebuildsLedger)
+              .filter(Episode::forcesAStart)
               .anyMatch(episode -> episode.overlaps(earlier.exchange().start(), later.end()));
       case QUERY, UPDATE -> false;
     };

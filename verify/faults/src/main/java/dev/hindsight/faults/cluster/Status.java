@@ -53,8 +53,14 @@ public record Status(List<URI> gateways, List<Node> nodes) {
     return stores().stream().allMatch(store -> canSpare(store, failed));
   }
 
-  public List<String> storesLostWith(Collection<String> failed) {
-    return stores().stream().filter(store -> !canSpare(store, failed)).sorted().toList();
+  /** The voters of its first shard, which keep the ledger's log. */
+  public List<String> keepers(String store) {
+    return voters(new Shard(store, 0));
+  }
+
+  /** Those that have no majority of keepers without these nodes. */
+  public List<String> storesSilencedBy(Collection<String> failed) {
+    return stores().stream().filter(store -> !outlasts(keepers(store), failed)).sorted().toList();
   }
 
   /** Whether the ledger and the shards of one store keep a majority without these nodes. */
@@ -62,6 +68,10 @@ public record Status(List<URI> gateways, List<Node> nodes) {
     return Stream.concat(
             Stream.of(withRole("ledger")),
             shards().stream().filter(shard -> shard.store().equals(store)).map(this::voters))
-        .allMatch(group -> 2 * group.stream().filter(failed::contains).count() < group.size());
+        .allMatch(group -> outlasts(group, failed));
+  }
+
+  private static boolean outlasts(List<String> group, Collection<String> failed) {
+    return 2 * group.stream().filter(failed::contains).count() < group.size();
   }
 }

@@ -56,8 +56,11 @@ public record Episode(
     return faults.stream().anyMatch(fault -> fault.startsWith("cluster split "));
   }
 
-  public boolean rebuildsLedger() {
-    return faults.stream().anyMatch(fault -> fault.startsWith("cluster ledger-rebuild"));
+  /** Whether the operator both asked for a forced start, and was told that there had been one. */
+  public boolean forcesAStart() {
+    return faults.stream()
+            .anyMatch(fault -> fault.matches("cluster ledger-(waive|rebuild --(without|waive)).*"))
+        && faults.stream().anyMatch(fault -> fault.contains("resumed, by a forced start"));
   }
 
   public String describe() {

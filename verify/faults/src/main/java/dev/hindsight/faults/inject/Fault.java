@@ -67,7 +67,8 @@ public enum Fault {
   LEDGER_MISHAP,
   RELAYS_DOWN,
   UNSYNCED_AND_LOST_LEDGER,
-  MOVED_AND_LOST_LEDGER;
+  MOVED_AND_LOST_LEDGER,
+  FENCE;
 
   /** They spoil the planners' links, which must carry nothing else. */
   public boolean needsOwnPlanners() {

@@ -77,7 +77,8 @@ final class Injection {
       case OLD_LEDGER_UNDER_GATEWAYS -> ledger().rollBackAlone(copies());
       case TWO_REBUILDS -> ledger().loseTwice();
       case OVERRIDE -> ledger().override();
-      case WAIVE -> ledger().waive();
+      case WAIVE -> new Waivers(ledger()).waive();
+      case FENCE -> new Waivers(ledger()).fence();
       case OLD_LEDGER_AND_EMPTY_VOTER -> ledger().rollBackWithAnEmptyVoter();
       case UNSYNCED_AND_LOST_LEDGER -> new AimedLedgerLosses(ledger()).loseASeenCommit();
       case MOVED_AND_LOST_LEDGER -> new AimedLedgerLosses(ledger()).loseTheFirstNodes();

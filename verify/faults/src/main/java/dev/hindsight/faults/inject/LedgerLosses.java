@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 
 /**
  * Faults in which most of the ledger loses data while the replicas keep theirs. Each ends in an
@@ -165,41 +164,13 @@ record LedgerLosses(Operator operator, Workload workload, Status status, Splitta
     cluster().start(absent);
   }
 
-  /** The stores return once the ledger has gone on without them. */
-  void waive() throws IOException, InterruptedException {
-    List<String> members = status.withRole("ledger");
-    List<String> gone =
-        status.names(node -> node.roles().contains("replica") && !node.roles().contains("ledger"));
-    List<String> waived =
-        status.stores().stream()
-            .filter(
-                store ->
-                    status
-                        .names(
-                            node ->
-                                !gone.contains(node.name())
-                                    && node.shards().stream()
-                                        .anyMatch(shard -> shard.store().equals(store)))
-                        .isEmpty())
-            .toList();
-    kill(Fault.WAIVE, Stream.concat(members.stream(), gone.stream()).toList());
-    start(members, gone);
-    if (!waived.isEmpty()) {
-      run(
-          Stream.concat(Stream.of("ledger-waive"), status.stores().stream())
-              .toArray(String[]::new));
-    }
-    Thread.sleep(random.nextInt(5000));
-    cluster().start(gone);
-  }
-
   /**
    * Rebuilds without the nodes that are late, and waives the stores that cannot do without them.
    */
   void rebuildWithout(List<String> late) throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of("ledger-rebuild"));
     late.forEach(node -> command.add("--without=" + node));
-    status.storesLostWith(late).forEach(store -> command.add("--waive=" + store));
+    status.storesSilencedBy(late).forEach(store -> command.add("--waive=" + store));
     run(command.toArray(String[]::new));
   }
 

@@ -99,7 +99,7 @@ final class LedgerMishap {
       resume();
     } else {
       if (draw.overrides) {
-        resumeInVain();
+        tryToResume();
       }
       rebuild();
     }
@@ -115,7 +115,7 @@ final class LedgerMishap {
     Thread.sleep(random.nextInt(5000));
     cluster.start(late);
     if (!goneStores().isEmpty() && (draw.loss != Loss.NOTHING || draw.twice)) {
-      rebuildIfAsked();
+      new Waivers(ledger).salvageIfFenced(goneStores());
     }
     if (draw.late == Late.MEMBER && !late.isEmpty()) {
       dependOnTheLateMember();
@@ -184,28 +184,25 @@ final class LedgerMishap {
   }
 
   private List<String> goneStores() {
-    return status.storesLostWith(late);
+    return status.storesSilencedBy(late);
   }
 
   /** For a ledger that has lost nothing. Four of five members start by themselves. */
   private void resume() throws IOException, InterruptedException {
-    if (!goneStores().isEmpty() || (members.size() == 3 && without(members, late).size() == 2)) {
-      ledger.run(resumption());
+    if (!goneStores().isEmpty()) {
+      new Waivers(ledger).goOnWithout(late);
+    } else if (members.size() == 3 && without(members, late).size() == 2) {
+      ledger.run("ledger-override");
     }
   }
 
-  private String[] resumption() {
-    return goneStores().isEmpty()
-        ? new String[] {"ledger-override"}
-        : Stream.concat(Stream.of("ledger-waive"), goneStores().stream()).toArray(String[]::new);
-  }
-
-  private void resumeInVain() throws InterruptedException {
+  /** A command that may not be enough. It must do no harm. */
+  private void tryToResume() throws InterruptedException {
     try {
-      ledger.run(resumption());
+      ledger.run(
+          goneStores().isEmpty() ? new String[] {"ledger-override"} : Waivers.of(goneStores()));
       workload.memos().readEverywhere();
     } catch (IOException refused) {
-      // As it should be. Had the ledger resumed, the rebuild would now fail.
       operator.log().accept(String.valueOf(refused.getMessage()));
     }
   }
@@ -213,17 +210,5 @@ final class LedgerMishap {
   private void rebuild() throws IOException, InterruptedException {
     ledger.rebuildWithout(late);
     workload.memos().readEverywhere();
-  }
-
-  /** The manual says that a waived store which knows more than the ledger needs another rebuild. */
-  private void rebuildIfAsked() throws IOException, InterruptedException {
-    long giveUp = System.nanoTime() + Nemesis.RECOVERY_LIMIT.toNanos();
-    while (workload.probe().isPresent() && System.nanoTime() < giveUp) {
-      if (cluster.command("ledger-status").contains("a rebuild")) {
-        ledger.start(List.of(), List.of());
-        ledger.run("ledger-rebuild");
-        return;
-      }
-    }
   }
 }

@@ -50,7 +50,7 @@ final class RightsClient {
     this.requests = requests;
   }
 
-  /** Makes the tokens that it lacks: all at first, and again after a rebuild of the ledger. */
+  /** Makes the tokens that it lacks: all at first, and again after a forced start. */
   synchronized boolean makeTokens(boolean writes) throws IOException, InterruptedException {
     List<Integer> masks = requests.homes().hiddenMasks();
     for (int hidden : masks.subList(1, masks.size())) {

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 
 /** Made-up histories. Times are in seconds, and each exchange takes one. */
 class VerdictTest {
+  private static final String FORCED = "The ledger has resumed, by a forced start.";
   private static final Change ADD_ONE = new Change.Swap(new Range(1, 1), Range.EMPTY);
   private static final Change ADD_TWO = new Change.Swap(new Range(2, 1), Range.EMPTY);
   private static final Change INCREMENT = new Change.Increment(Entries.ACCOUNTS);
@@ -636,10 +637,10 @@ class VerdictTest {
   }
 
   @Test
-  void aRebuildExcusesOnlyTheTokensThatWereMadeBeforeItsEnd() {
+  void aForcedStartExcusesOnlyTheTokensThatWereMadeBeforeItsEnd() {
     episodes.add(
         new Episode(
-            List.of("cluster ledger-rebuild"),
+            List.of("cluster ledger-waive b", FORCED),
             at(3),
             at(4),
             at(4),
@@ -655,6 +656,21 @@ class VerdictTest {
     tokenRequests.add(new TokenRequest(2, Verb.MAKE, ok(7, 0)));
     tokenRequests.add(new TokenRequest(2, Verb.QUERY, denied(9)));
     read(limited, denied(9));
+    assertBroken(Promise.TOKEN_KEPT);
+  }
+
+  @Test
+  void noOtherStartExcusesALostToken() {
+    for (List<String> steps :
+        List.of(
+            List.of("cluster ledger-rebuild", FORCED),
+            List.of("cluster ledger-override", FORCED),
+            List.of("cluster ledger-rebuild --without=ledger-1", "The ledger serves."),
+            List.of("cluster ledger-waive a b", "not every store can be waived"))) {
+      episodes.add(new Episode(steps, at(3), at(4), at(4), true, Set.of(), Set.of(), List.of()));
+    }
+    token(Verb.MAKE, ok(1, 0));
+    token(Verb.QUERY, denied(6));
     assertBroken(Promise.TOKEN_KEPT);
   }
 

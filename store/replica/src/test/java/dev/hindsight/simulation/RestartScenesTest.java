@@ -1,0 +1,85 @@
+package dev.hindsight.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.LayoutChange.AddStore;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Whom a restart must wait for, and whom it must not. */
+class RestartScenesTest extends Scene {
+  private static final AddStore ADD_STORE = new AddStore("X", List.of(List.of("p")));
+
+  @Test
+  void oneOtherMemberOfThreeIsNotEnoughEvenIfItLeads() {
+    begin("a");
+    String leader = cluster.leader().orElseThrow();
+    List<String> followers = Plan.letters("123".replace(leader, ""));
+    kill(followers.getFirst());
+    start(followers.getLast());
+
+    assertFalse(
+        simulator.runUntil(
+            () ->
+                cluster.statuses().stream()
+                    .anyMatch(member -> !member.name().equals(leader) && member.serves()),
+            30_000));
+    assertFalse(answers(GATEWAY, 0, "a"));
+  }
+
+  private void beginToAddAStore() {
+    cluster.clients.amend(OPERATOR, ADD_STORE);
+    await(() -> cluster.chronicle.newest().keeping().candidates().containsKey("p"));
+    start(OPERATOR);
+    write("A");
+    assertNull(store("X"));
+  }
+
+  @Test
+  void anAdditionThatWasBrokenOffDoesNotNeedItsNode() {
+    begin("abc d,p");
+    beginToAddAStore();
+    kill("p");
+    cutPower();
+
+    assertServes();
+    write("A");
+  }
+
+  @Test
+  void aLedgerThatIsPutBackToAnAdditionKnowsOfTheSilentStore() {
+    begin("a");
+    beginToAddAStore();
+    Map<String, SimulatedRaft.Disk> old = cluster.copyOfLedger();
+    amend(ADD_STORE);
+    simulator.run(3_000);
+    starve("a");
+    Request request = write("X");
+    kill("p");
+    putBack(old);
+    starve("");
+
+    assertWaitsFor("store X");
+    start("p");
+    assertServes();
+    assertTrue(isExecuted(request));
+  }
+
+  @Test
+  void aShardThatKeepsNoLogIsNotWaitedForAndNoneOfItsVersionsIsGivenAgain() {
+    begin("a,b");
+    Map<String, SimulatedRaft.Disk> old = cluster.copyOfLedger();
+    Request request =
+        answered(cluster.clients.write(STAGING, List.of(cluster.layout().shard(1)), each -> each));
+    long version = repeat(request);
+    kill("b");
+    putBack(old);
+
+    assertServes();
+    assertEquals(version, catalog().lastCommit(1));
+  }
+}
