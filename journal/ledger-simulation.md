@@ -25,7 +25,7 @@ Each era's log is replayed from the cluster's first entry, beside the members, a
 - Once the faults end, everything serves within two minutes. The operator helps only after a forced start, or to mend a stale `cluster.json`.
 - Nothing throws but the project's own failures. The flight recorder shows also what a future swallows.
 
-`Costs` has the excuses. `RandomFaultsTest` runs 40 storms on twelve layouts; `-Dseeds=N -Dseed=FIRST` runs others. The 134 scenes are the models' traces, and the losses of the earlier design.
+`Costs` has the excuses. `RandomFaultsTest` runs 40 storms on twelve layouts; `-Dseeds=N -Dseed=FIRST` runs others. The 135 scenes are the models' traces, and the losses of the earlier design.
 
 ## What it found
 
@@ -97,3 +97,4 @@ Each of 87 edits took one rule out of the real code. With the first 122 scenes, 
 - A scene's "long tail" of 100 writes was four entries, since a gateway has four bunches open. The scene passed, and proved nothing until its rule was taken out.
 - The simulated operator at first salvaged with no keeper running, and discarded writes that every replica had flushed. Three seeds failed for that. The command does neither unasked.
 - Two more seeds failed for faults of the simulation. In 11079 the operator picked among eight histories at random, and never the right one. In 12980 the check of one history kept a branch that had since been renamed.
+- `CommonPast` at first stopped at the last commit that matched. In seed 22508 a write that was sent again had one version and one predecessor in both branches, after different writes.

@@ -4,9 +4,11 @@ import dev.hindsight.catalog.History;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.ShardCommits.Link;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -23,36 +25,64 @@ record CommonPast(LedgerClient ledger, int shard, History history, long flushed,
    * Gives the last commit that may stay, or 0. It takes those in the folder's log, oldest first.
    */
   CompletableFuture<Long> end(List<Link> logged) {
-    return check(
-        logged.stream()
-            .filter(link -> link.version() >= flushed && !history.skipped(link.version()))
-            .toList());
+    List<Link> own = logged.stream().filter(link -> !history.skipped(link.version())).toList();
+    long last = own.stream().map(Link::version).reduce(flushed, Math::max);
+    return ask(last)
+        .thenCompose(
+            known ->
+                linksBetween(known.truncatedThrough(), last)
+                    .thenApply(links -> compare(own, last, known.truncatedThrough(), links)));
   }
 
-  private CompletableFuture<Long> check(List<Link> own) {
-    long version = own.isEmpty() ? flushed : own.getLast().version();
-    return ledger
-        .commits(shard, version - 1, Long.MAX_VALUE, 0)
+  /**
+   * Each is compared, since a write that was sent again may have got one version in both branches.
+   */
+  private long compare(List<Link> own, long last, long truncated, Set<Link> known) {
+    long end =
+        own.stream()
+            .filter(link -> link.version() > truncated && !known.contains(link))
+            .map(Link::previous)
+            .reduce(last, Math::min);
+    boolean possible =
+        end >= flushed
+            && (flushed <= truncated || known.stream().anyMatch(link -> link.version() == flushed));
+    boolean proven =
+        end >= truncated
+            && known.stream()
+                .filter(link -> link.version() <= end)
+                .allMatch(Set.copyOf(own)::contains);
+    return possible && (proven || !mirror) ? end : 0;
+  }
+
+  private CompletableFuture<Set<Link>> linksBetween(long after, long through) {
+    return ask(after)
         .thenCompose(
+            page -> {
+              if (page.truncatedThrough() > after) {
+                throw new HindsightException(ErrorCode.NOT_READY, "the ledger has moved on");
+              }
+              List<Link> links = page.links();
+              if (links.isEmpty() || links.getLast().version() >= through) {
+                return CompletableFuture.completedFuture(new HashSet<>(links));
+              }
+              return linksBetween(links.getLast().version(), through)
+                  .thenApply(
+                      later -> {
+                        later.addAll(links);
+                        return later;
+                      });
+            });
+  }
+
+  private CompletableFuture<ShardCommits> ask(long after) {
+    return ledger
+        .commits(shard, after, Long.MAX_VALUE, 0)
+        .thenApply(
             known -> {
               if (known.history() != history.name()) {
                 throw new HindsightException(ErrorCode.NOT_READY, "the ledger has another history");
               }
-              Optional<Link> same =
-                  known.links().stream()
-                      .limit(1)
-                      .filter(link -> link.version() == version)
-                      .findFirst();
-              boolean proven =
-                  version == known.truncatedThrough() || same.filter(own::contains).isPresent();
-              boolean possible =
-                  version < known.truncatedThrough() || (own.isEmpty() && same.isPresent());
-              if (proven || (possible && !mirror)) {
-                return CompletableFuture.completedFuture(version);
-              }
-              return possible || version == flushed
-                  ? CompletableFuture.completedFuture(0L)
-                  : check(own.subList(0, own.size() - 1));
+              return known;
             });
   }
 }

@@ -615,6 +615,32 @@ class ForcedStartScenesTest extends Scene {
   }
 
   @Test
+  void aCommitThatBothBranchesGaveOneVersionProvesNothingOfThoseBefore() {
+    begin("a b c");
+    amend(new LayoutChange.AddMirror("B", "A"));
+    simulator.run(3_000);
+    starve("abc");
+    attempt(OPERATOR, "C");
+    attempt(OPERATOR, "B");
+    Request both = attempt(GATEWAY, "B");
+    Map<String, SimulatedRaft.Disk> withTail = cluster.copyOfLedger();
+    cluster.host(GATEWAY).pause(3_000);
+    start(OPERATOR);
+    cluster.putBack(cluster.emptyLedger());
+    starve("b");
+    await(this::serves);
+    attempt(OPERATOR, "B");
+    await(() -> isExecuted(both));
+    simulator.run(3_000);
+    kill("ac");
+    putBack(withTail);
+    waive("AC");
+    start("ac");
+
+    assertFenced("");
+  }
+
+  @Test
   void aMirrorGivesUpACommitWhoseVersionTheForcedStartGaveToAnother() {
     begin("a b c");
     amend(new LayoutChange.AddMirror("B", "A"));
