@@ -103,6 +103,9 @@ final class SplitWrite {
         layout.shardsOf(store).forEach(shard -> draft(shard).cleared.add(graph));
       }
     }
+    if ((write.emptiedStores() & ~catalog.layout().allStores()) != 0) {
+      throw new HindsightException(ErrorCode.UNKNOWN_STORE, "the store to empty does not exist");
+    }
     for (long rest = clearedStores | write.emptiedStores(); rest != 0; rest &= rest - 1) {
       Store store = layout.store(Long.numberOfTrailingZeros(rest));
       if (layout.shardsOf(store.id()).isEmpty()) {
