@@ -51,6 +51,7 @@ All three need a forced start, and a loss of the ledger's data.
 - A refusal is an entry, and can be left behind like any other. If the ledger is lost, and a later forced start adopts the tail that was lost with it, a write that was answered `WRITE_NOT_APPLIED` may apply, once.
   Five of 700 storms met this, and exactly this is now excused. No disk tells that tail from an acknowledged one.
 - A node that only holds a further shard of a dropped store does not wait for the keepers, who may be gone. If the drop is left behind, that shard stays down until the store is dropped again.
+  Storms do not excuse this: seed 32559 fails, and `soDoesItsShardOnANodeThatKeepsNoLog` is expected to.
 - `CommonPast` has no id for a commit that a folder has only as flushed data. A mirror then refills. A store's own copy is kept, which is wrong only if that version was given twice and the fence ended without a load.
 
 ## With a rule taken out

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts below the quorum, and the meeting of their branches. */
 class ForcedStartScenesTest extends Scene {
@@ -207,6 +208,23 @@ class ForcedStartScenesTest extends Scene {
     waive("A");
 
     assertTrue(answers(GATEWAY, 1, "b"));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void soDoesItsShardOnANodeThatKeepsNoLog() {
+    begin("a b,c");
+    starve("b");
+    amend(new LayoutChange.DropStore("B"));
+    simulator.run(10_000);
+    kill("a");
+    loseLedger();
+    waive("A");
+    boolean answered = answers(GATEWAY, 2, "c");
+    start("a");
+    amend(new LayoutChange.DropStore("B"));
+
+    assertTrue(answered);
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
+import org.opentest4j.TestAbortedException;
 
 /**
  * The steps of which tests play one order of events. A string of letters names machines, or stores
@@ -38,7 +39,9 @@ abstract class Scene {
   @RegisterExtension
   final TestExecutionExceptionHandler storyTeller =
       (_, failure) -> {
-        throw new AssertionError(story() + failure, failure);
+        throw failure instanceof TestAbortedException
+            ? failure
+            : new AssertionError(story() + failure, failure);
       };
 
   SimulatedCluster cluster;
