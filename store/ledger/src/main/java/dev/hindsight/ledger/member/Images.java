@@ -7,16 +7,28 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The images of a member's log that others are copying. For the member's thread. */
 final class Images {
   private static final int MOST_KEPT = 3;
   private static final long IDLE_MICROS = 10_000_000;
 
+  /** An image that nobody is reading gives way after this, which bounds how often one is made. */
+  private static final long REST_MICROS = 500_000;
+
+  /** And one whose readers have not all finished, after this. They sync each page. */
+  private static final long PAGE_MICROS = 3_000_000;
+
+  private static final long POLL_MICROS = 20_000;
+
   private static final class Image {
     final long index;
     final CompletableFuture<List<byte[]>> records;
     long usedMicros;
+
+    /** The copies that have begun, and not reached its end. */
+    int readers;
 
     Image(long index, CompletableFuture<List<byte[]>> records, long usedMicros) {
       this.index = index;
@@ -46,8 +58,35 @@ final class Images {
             image ->
                 lent.size() >= MOST_KEPT
                     && image.records.isDone()
-                    && setup.home().nowMicros() - image.usedMicros > IDLE_MICROS / 20);
+                    && setup.home().nowMicros() - image.usedMicros
+                        > (image.readers > 0 ? PAGE_MICROS : REST_MICROS));
     return lent.size() < MOST_KEPT;
+  }
+
+  /**
+   * Serves a request, once there is an image for it or room for one. So all who have had to wait
+   * share the next image.
+   */
+  CompletableFuture<byte[]> inTurn(
+      LogPage.Request request, Supplier<CompletableFuture<byte[]>> serve) {
+    return inTurn(request, serve, setup.home().nowMicros() + IDLE_MICROS);
+  }
+
+  private CompletableFuture<byte[]> inTurn(
+      LogPage.Request request, Supplier<CompletableFuture<byte[]>> serve, long endMicros) {
+    if (reaches(request.leastIndex())
+        || !isFirst(request)
+        || hasRoom()
+        || setup.home().nowMicros() > endMicros) {
+      return serve.get();
+    }
+    CompletableFuture<Boolean> rested = new CompletableFuture<>();
+    setup.home().after(POLL_MICROS, () -> rested.complete(true));
+    return rested.thenCompose(_ -> inTurn(request, serve, endMicros));
+  }
+
+  private static boolean isFirst(LogPage.Request request) {
+    return request.edition() == LogPage.COMMITTED || request.edition() == LogPage.ANY;
   }
 
   /** Takes one that reaches at least this index. */
@@ -67,8 +106,7 @@ final class Images {
 
   CompletableFuture<byte[]> read(LogPage.Request request) {
     long edition =
-        (request.edition() == LogPage.COMMITTED || request.edition() == LogPage.ANY)
-                && reaches(request.leastIndex())
+        isFirst(request) && reaches(request.leastIndex())
             ? lent.lastEntry().getKey()
             : request.edition();
     Image image = lent.get(edition);
@@ -76,16 +114,20 @@ final class Images {
       throw LogPage.gone();
     }
     image.usedMicros = setup.home().nowMicros();
-    return image.records.thenApply(
-        records -> {
-          int from = (int) request.cursor();
-          int to = from;
-          for (long bytes = 0; to < records.size() && bytes < LogPage.FULL_BYTES; to++) {
-            bytes += records.get(to).length;
-          }
-          return new LogPage(edition, records.subList(from, to), to == records.size() ? 0 : to)
-              .toBytes();
-        });
+    image.readers += request.cursor() == 0 ? 1 : 0;
+    return (image.records.isDone() ? image.records : setup.atHome(image.records))
+        .thenApply(
+            records -> {
+              int from = (int) request.cursor();
+              int to = from;
+              for (long bytes = 0; to < records.size() && bytes < LogPage.FULL_BYTES; to++) {
+                bytes += records.get(to).length;
+              }
+              image.usedMicros = setup.home().nowMicros();
+              image.readers -= to == records.size() ? 1 : 0;
+              return new LogPage(edition, records.subList(from, to), to == records.size() ? 0 : to)
+                  .toBytes();
+            });
   }
 
   void expire() {

@@ -173,7 +173,10 @@ public final class Member implements Network.Handler {
     return switch (kind) {
       case STATUS -> CompletableFuture.completedFuture(status().toBytes());
       case SURVEY -> atHome(() -> survey(Survey.decode(in).era()));
-      case READ_LOG -> atHome(() -> lend(LogPage.Request.decode(in)));
+      case READ_LOG -> {
+        LogPage.Request page = LogPage.Request.decode(in);
+        yield atHome(() -> images.inTurn(page, () -> lend(page)));
+      }
       case FOUND -> atHome(() -> found(in.number(), in.string(), in.number()));
       case START ->
           atHome(
