@@ -120,8 +120,17 @@ public sealed interface Command {
    * @param logs the fenced logs that were looked at. Their entries fence the store no more
    * @param replace true gives the store new, empty shards, and ends the fence with the next write
    *     that replaces all of it. False ends it at once, without the writes that were left behind
+   * @param epoch of the layout that was looked at. It is refused if the store's shards are newer
+   * @param export which of this history's writes the store will still have, if it is replaced
    */
-  record Salvage(WriteId id, int store, List<Lineage> logs, boolean replace) implements Command {}
+  record Salvage(
+      WriteId id, int store, List<Lineage> logs, boolean replace, long epoch, Coverage export)
+      implements Command {
+    /** One that undoes no write, whatever the layout. */
+    public Salvage(WriteId id, int store, List<Lineage> logs, boolean replace) {
+      this(id, store, logs, replace, Long.MAX_VALUE, Coverage.ALL);
+    }
+  }
 
   // The others are the members' own.
 

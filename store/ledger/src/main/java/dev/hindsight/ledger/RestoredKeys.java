@@ -1,5 +1,6 @@
 package dev.hindsight.ledger;
 
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 
 /**
@@ -17,6 +18,27 @@ public final class RestoredKeys {
       out.fixed(~0L);
       out.raw(bare, at + 3 * Long.BYTES, Long.BYTES);
       out.fixed(stores);
+    }
+    return out.toBytes();
+  }
+
+  /**
+   * The keys that come back with a salvaged store, bare.
+   *
+   * @param keys those of the store's own branch, {@linkplain SharedKeys#counted(byte[], long)
+   *     counted}
+   * @param store the store's mask in that branch
+   */
+  public static byte[] salvaged(byte[] keys, long store, Coverage export) {
+    Encoder out = new Encoder();
+    for (int at = 0; at < keys.length; at += KeyTable.KEY_BYTES) {
+      Decoder in = new Decoder(keys, at + 2 * Long.BYTES, 3 * Long.BYTES);
+      long version = in.fixed();
+      long fingerprint = in.fixed();
+      if ((in.fixed() & store) != 0 && version <= export.noneAfter()) {
+        out.raw(keys, at, 2 * Long.BYTES);
+        out.fixed(version).fixed(export.judge(version, fingerprint));
+      }
     }
     return out.toBytes();
   }

@@ -8,6 +8,9 @@ import dev.hindsight.core.Encoder;
  * restored alone. Its fingerprint then has that number in its upper half, and keeps the lower.
  */
 public final class SharedKeys {
+  /** In the place of that number: a store may have lost any part of the write. */
+  public static final int DOUBTFUL = Long.SIZE + 1;
+
   private static final int FINGERPRINT_AT = 3 * Long.BYTES;
 
   private SharedKeys() {}
@@ -33,15 +36,21 @@ public final class SharedKeys {
       Decoder in = new Decoder(keys, at + FINGERPRINT_AT, 2 * Long.BYTES);
       long fingerprint = in.fixed();
       long stores = in.fixed();
-      int count = Long.bitCount(stores & live);
       out.raw(keys, at, FINGERPRINT_AT);
-      out.fixed(
-          count > 1 && storesIn(fingerprint) == 0
-              ? (long) count << Integer.SIZE | Integer.toUnsignedLong((int) fingerprint)
-              : fingerprint);
+      out.fixed(counted(fingerprint, stores & live));
       out.fixed(stores);
     }
     return out.toBytes();
+  }
+
+  /** A fingerprint with the number of these stores, if they are several and it has none yet. */
+  public static long counted(long fingerprint, long stores) {
+    int count = Long.bitCount(stores);
+    return count > 1 && storesIn(fingerprint) == 0 ? withCount(fingerprint, count) : fingerprint;
+  }
+
+  public static long withCount(long fingerprint, int count) {
+    return (long) count << Integer.SIZE | Integer.toUnsignedLong((int) fingerprint);
   }
 
   /** How many stores a restored key's write had, or 0 if the key is not of this request. */
@@ -51,6 +60,6 @@ public final class SharedKeys {
 
   private static int storesIn(long fingerprint) {
     long upper = fingerprint >>> Integer.SIZE;
-    return upper <= Long.SIZE ? (int) upper : 0;
+    return upper <= DOUBTFUL ? (int) upper : 0;
   }
 }

@@ -5,15 +5,19 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Coverage;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.RestoredKeys;
 import dev.hindsight.ledger.Roster;
+import dev.hindsight.ledger.SharedKeys;
 import dev.hindsight.ledger.state.Keeping;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
@@ -66,6 +70,12 @@ public final class Salvage {
   private final Path folder;
   private FencedStore fenced;
   private List<Shard> exportedShards = List.of();
+
+  /** In the versions of the export's branch. */
+  private Coverage coverage = Coverage.ALL;
+
+  /** The last version that this shares with the running history. */
+  private long lastShared = Long.MAX_VALUE;
 
   /**
    * Looks at the store, and fails if it is still waived.
@@ -137,11 +147,14 @@ public final class Salvage {
     List<Branch> branches = lost.isEmpty() ? List.of(present) : lost;
     Branch own = branches.getLast();
     List<String> losses = new ArrayList<>(doubtsAbout(own));
+    List<String> segments = exportShards(own, scratch, losses);
+    lastShared = own.partsFrom(present);
     StoreExport export =
         new StoreExport(
             folder,
             branches.stream().map(Branch::lineage).toList(),
-            exportShards(own, scratch, losses),
+            segments,
+            keysIn(own),
             homesIn(own));
     export.seal();
     Set<String> renamed = new TreeSet<>();
@@ -153,7 +166,7 @@ public final class Salvage {
                 renamed.add(graph + " becomes " + given);
               }
             });
-    List<String> undone = new ArrayList<>(fenced.writesAfter(own.partsFrom(present), network));
+    List<String> undone = new ArrayList<>(fenced.writesAfter(lastShared, network));
     lost.forEach(other -> undone.addAll(other.writesAfter(own.partsFrom(other), false)));
     // Within one history no version is skipped, so a folder cannot tell which commits were lost.
     boolean forked =
@@ -163,10 +176,10 @@ public final class Salvage {
     return new Findings(
         quads,
         losses,
-        own.writesAfter(own.partsFrom(present), true),
+        own.writesAfter(lastShared, true),
         undone,
         List.copyOf(renamed),
-        forked && fenced.canGoOn(own.partsFrom(present)));
+        forked && fenced.canGoOn(lastShared));
   }
 
   private List<String> doubtsAbout(Branch own) {
@@ -205,12 +218,17 @@ public final class Salvage {
       throws IOException {
     List<String> segments = new ArrayList<>();
     exportedShards = own.shards();
+    long wholeThrough = Long.MAX_VALUE;
+    boolean anyCommit = false;
     for (Shard shard : exportedShards) {
       ShardReplay.Result result =
           new ShardReplay(network, own, shard, fenced, scratch).exportTo(folder);
       result.segment().ifPresent(file -> segments.add(String.valueOf(file.getFileName())));
       String which = name + "/" + exportedShards.indexOf(shard);
       long last = own.lastCommit(shard.id());
+      anyCommit |= result.reached() > 0;
+      wholeThrough =
+          result.reached() < last ? Math.min(wholeThrough, result.reached()) : wholeThrough;
       if (!own.includes(result.reached())) {
         losses.add(
             "%s has writes up to version %d that no log describes, and they may be parts of larger ones"
@@ -223,7 +241,18 @@ public final class Salvage {
                 + adviceFor(silentAmong(shard.nodes())));
       }
     }
+    coverage = new Coverage(wholeThrough, anyCommit ? Long.MAX_VALUE : 0);
     return segments;
+  }
+
+  private byte[] keysIn(Branch own) {
+    Store store = own.layout().store(name);
+    return RestoredKeys.salvaged(
+        SharedKeys.counted(
+            own.state().keysToSave(Long.MAX_VALUE),
+            own.layout().liveStores().stream().mapToLong(Store::mask).sum()),
+        store == null ? 0 : store.mask(),
+        coverage);
   }
 
   private GraphHomes homesIn(Branch own) {
@@ -246,6 +275,10 @@ public final class Salvage {
     if (fenced.fencing() != Keeping.Fencing.SALVAGING || fenced.hasOpenFence()) {
       decide(export, true);
     }
+    // The store takes no write until it is loaded, so no repeat can come between.
+    submit(
+        new Command.Remember(
+            RestoredKeys.ofBare(export.keys(), requireNonNull(fenced.store()).mask())));
     long version;
     try (Writer writer = new Writer(network, ledger, folder.resolveSibling("." + name + ".load"))) {
       version = export.load(writer, requireNonNull(fenced.store()), Fiber.await(ledger.snapshot()));
@@ -272,12 +305,18 @@ public final class Salvage {
           ErrorCode.CONFLICT,
           "store " + name + " has changed during the export; run the command again");
     }
-    Outcome outcome =
-        Fiber.await(
-            ledger.submit(
-                new Command.Salvage(
-                    id, requireNonNull(fenced.store()).id(), export.logs(), replace)));
-    if (outcome instanceof Outcome.Refused refused) {
+    submit(
+        new Command.Salvage(
+            id,
+            requireNonNull(fenced.store()).id(),
+            export.logs(),
+            replace,
+            fenced.present().layout().epoch(),
+            coverage.upTo(lastShared)));
+  }
+
+  private void submit(Command command) {
+    if (Fiber.await(ledger.submit(command)) instanceof Outcome.Refused refused) {
       throw new HindsightException(ErrorCode.NOT_READY, refused.message());
     }
   }

@@ -32,8 +32,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logs the fenced logs that were looked at. It is of the last
  * @param homes the store's graphs and prefixes in its branch
+ * @param keys the bare idempotency keys of its writes
  */
-record StoreExport(Path folder, List<Lineage> logs, List<String> segments, GraphHomes homes) {
+record StoreExport(
+    Path folder, List<Lineage> logs, List<String> segments, byte[] keys, GraphHomes homes) {
   private static final SealedFile KIND = new SealedFile("hindsight-salvage", 1);
   private static final String NAME = "export";
   private static final int HOMES_PER_WRITE = 1_000;
@@ -48,6 +50,7 @@ record StoreExport(Path folder, List<Lineage> logs, List<String> segments, Graph
         folder,
         in.list(Lineage::decode),
         in.list(Decoder::string),
+        in.bytes(),
         GraphHomes.decode(in, Store.MAX_STORES));
   }
 
@@ -64,7 +67,9 @@ record StoreExport(Path folder, List<Lineage> logs, List<String> segments, Graph
         folder.resolve(NAME),
         out ->
             homes.encode(
-                out.list(logs, (_, log) -> log.encode(out)).list(segments, Encoder::string)));
+                out.list(logs, (_, log) -> log.encode(out))
+                    .list(segments, Encoder::string)
+                    .bytes(keys)));
   }
 
   /** Passes on the graphs that have quads, and gives the number of quads. */

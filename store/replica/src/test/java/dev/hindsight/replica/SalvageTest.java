@@ -9,19 +9,24 @@ import static dev.hindsight.replica.LocalCluster.insert;
 import static dev.hindsight.replica.LocalCluster.quads;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.Strays;
+import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Coverage;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.Write;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.SegmentFile;
@@ -29,6 +34,7 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -174,6 +180,73 @@ class SalvageTest {
     assertEquals(written, cluster.content("b", "c"));
   }
 
+  private Outcome repeat(String key) {
+    return Fiber.await(cluster.ledger.submit(new Command.Recall(key)));
+  }
+
+  private void assertRefused(String key, String why) {
+    String message = assertInstanceOf(Outcome.Refused.class, repeat(key)).message();
+    assertTrue(message.contains(why), message);
+  }
+
+  @Test
+  void aSalvagedWriteKeepsItsKeyAndOneToSeveralStoresNeedsThemAll() throws IOException {
+    cluster.amend(new LayoutChange.AddStore("extra", List.of(List.of("c"))));
+    cluster.awaitReady();
+    Write alone = insert(quads(RIGHT, 30, 40)).withIdempotencyKey("alone 1");
+    cluster.write(alone);
+    cluster.write(Write.of(List.of(), quads(RIGHT, 30, 40), List.of()));
+    List<Quad> both =
+        Stream.of(RIGHT, EXTRA).flatMap(graph -> quads(graph, 50, 60).stream()).toList();
+    written.addAll(both);
+    cluster.write(insert(both).withIdempotencyKey("both 1"));
+    Salvage right = fence();
+    right.export();
+    right.load();
+
+    cluster.write(alone);
+    assertRefused("alone 2", "another request");
+    assertRefused("both 1", "2 stores, and was restored in only 1");
+    Salvage extra = cluster.salvage("extra");
+    extra.export();
+    extra.load();
+    assertInstanceOf(Outcome.Duplicate.class, repeat("both 1"));
+    assertEquals(written, cluster.content("b", "c"));
+  }
+
+  @Test
+  void theRepeatOfAWriteThatCameBackInPartIsRefused() throws IOException {
+    cluster.write(insert(quads(RIGHT, 0, LOAD)).withIdempotencyKey("load"));
+    forceFromLeft();
+    cluster.wipe("c");
+    cluster.start("b", "c");
+    Salvage salvage = cluster.salvage("right");
+    assertFalse(salvage.export().losses().isEmpty());
+    salvage.load();
+
+    assertRefused("load", "lost data");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ofTwoSalvagesAtOnceTheLaterDecisionIsRefused(boolean replace) throws IOException {
+    add(quads(GRAPH, 0, 30));
+    fence();
+    Catalog seen = cluster.catalog();
+    List<Outcome> outcomes = new ArrayList<>();
+    for (boolean choice : List.of(true, replace)) {
+      WriteId id = new WriteId(seen.version(), outcomes.size(), 0);
+      Command decision =
+          new Command.Salvage(id, 1, List.of(), choice, seen.layout().epoch(), Coverage.ALL);
+      outcomes.add(Fiber.await(cluster.ledger.submit(decision)));
+    }
+
+    assertInstanceOf(Outcome.Committed.class, outcomes.getFirst());
+    assertInstanceOf(Outcome.Refused.class, outcomes.getLast());
+    loadWithoutObjection(cluster.salvage("right"));
+    assertEquals(written, cluster.content("b", "c"));
+  }
+
   @Test
   void discardingLeavesTheStoreAsThePresentHistoryHasIt() throws IOException {
     add(quads(GRAPH, 0, 30));
@@ -230,7 +303,7 @@ class SalvageTest {
   @Test
   void aStoreWhoseDisksAreGoneSaysSoAndComesBackEmpty() throws IOException {
     cluster.start("a");
-    cluster.write(insert(quads(RIGHT, 0, LOAD)).emptying(2));
+    cluster.write(insert(quads(RIGHT, 0, LOAD)).emptying(2).withIdempotencyKey("gone"));
     cluster.write(insert(quads(LEFT, 3, 6)));
     cluster.stop("a");
     forceFromLeft();
@@ -244,6 +317,7 @@ class SalvageTest {
     salvage.load();
 
     cluster.write(insert(quads(RIGHT, 50, 53)));
+    assertInstanceOf(Outcome.Done.class, repeat("gone"));
     assertEquals(Set.copyOf(quads(RIGHT, 50, 53)), cluster.content("b", "c"));
   }
 
@@ -292,7 +366,7 @@ class SalvageTest {
     cluster.start(LEDGER, "a", "c");
     cluster.force(List.of(), List.of("b"));
     cluster.awaitReady();
-    long later = cluster.write(insert(quads(RIGHT, 40, 50)));
+    long later = cluster.write(insert(quads(RIGHT, 40, 50)).withIdempotencyKey("undone"));
     cluster.write(insert(quads(GRAPH, 40, 50)).withNewGraphStore("left"));
     cluster.start("b");
     Salvage salvage = cluster.salvage("right");
@@ -305,6 +379,7 @@ class SalvageTest {
     assertTrue(found.mayDiscard());
     salvage.load();
 
+    assertInstanceOf(Outcome.Done.class, repeat("undone"));
     Set<Quad> expected = new HashSet<>(quads(RIGHT, 0, 30));
     Term renamed = Strays.recovered(new Store(1, "right"), GRAPH);
     lost.forEach(quad -> expected.add(new Quad(quad.subject(), PREDICATE, quad.object(), renamed)));

@@ -11,6 +11,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.ById;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Coverage;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.ShardCommits;
@@ -44,9 +45,11 @@ public final class Codec {
       case Command.Recall(String key) -> out.number(8).string(key);
       case Command.Remember(byte[] keys) -> out.number(48).bytes(keys);
       case Command.Barrier(int store) -> out.number(70).number(store);
-      case Command.Salvage(WriteId id, int store, List<Lineage> logs, boolean replace) -> {
-        id.encode(out.number(71));
-        out.number(store).list(logs, (_, log) -> log.encode(out)).bool(replace);
+      case Command.Salvage salvage -> {
+        salvage.id().encode(out.number(71));
+        out.number(salvage.store()).list(salvage.logs(), (_, log) -> log.encode(out));
+        out.bool(salvage.replace()).number(salvage.epoch());
+        out.number(salvage.export().wholeThrough()).number(salvage.export().noneAfter());
       }
       case Command.Begin begin -> {
         Command.Fork fork = begin.fork();
@@ -82,7 +85,13 @@ public final class Codec {
       case 48 -> new Command.Remember(in.bytes());
       case 70 -> new Command.Barrier(store(in));
       case 71 ->
-          new Command.Salvage(WriteId.decode(in), store(in), in.list(Lineage::decode), in.bool());
+          new Command.Salvage(
+              WriteId.decode(in),
+              store(in),
+              in.list(Lineage::decode),
+              in.bool(),
+              in.number(),
+              new Coverage(in.number(), in.number()));
       case 72 ->
           new Command.Begin(
               in.number(),

@@ -4,6 +4,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LastingSettings;
 import dev.hindsight.ledger.Outcome;
@@ -99,8 +100,16 @@ final class Recovery {
     if (!books.keeping.fenced().containsKey(store)) {
       return Outcome.Refused.invalid("that store is not fenced");
     }
+    Layout layout = books.catalog.layout();
+    if ((books.isSalvaging(store) && !salvage.replace())
+        || layout.shardsOf(store).stream().anyMatch(shard -> shard.epoch() > salvage.epoch())) {
+      return Outcome.Refused.invalid(
+          "another salvage of that store has begun meanwhile; run the command again");
+    }
     long version = books.takeVersion();
     if (salvage.replace()) {
+      books.settled.replaced(
+          1L << store, layout.liveStores().stream().mapToLong(Store::mask).sum(), salvage.export());
       books.catalog = books.catalog.relaid(books.catalog.layout().withNewShards(store));
       books.followLayout();
     }

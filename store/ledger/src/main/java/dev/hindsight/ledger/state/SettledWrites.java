@@ -7,6 +7,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Coverage;
 import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.RestoredKeys;
@@ -62,6 +63,10 @@ final class SettledWrites {
   private record KeyUse(long marked, long fingerprint, long stores) {
     long version() {
       return Math.max(marked, ~marked);
+    }
+
+    KeyUse with(long otherFingerprint) {
+      return new KeyUse(marked, otherFingerprint, stores);
     }
 
     KeyUse and(long more) {
@@ -120,12 +125,17 @@ final class SettledWrites {
     if (stores == 0) {
       return Outcome.Refused.invalid("this Idempotency-Key was used for another request");
     }
+    if (stores == SharedKeys.DOUBTFUL) {
+      return Outcome.Refused.invalid(
+          "the write with this Idempotency-Key was applied, but its store has since lost data;"
+              + " look at what is left of it, and send the rest with a new key");
+    }
     // Only the restore of a whole cluster gives a key no stores.
     return use.stores == 0 || Long.bitCount(use.stores) >= stores
         ? new Outcome.Duplicate(use.version())
         : Outcome.Refused.invalid(
             ("the write with this Idempotency-Key may have changed %d stores, and was restored in only %d;"
-                    + " restore the others from a backup that has it, or send their part with a"
+                    + " restore or salvage the others with it, or send their part with a"
                     + " new key")
                 .formatted(stores, Long.bitCount(use.stores)));
   }
@@ -178,7 +188,34 @@ final class SettledWrites {
       KeyUse known = Objects.requireNonNullElse(find(key), use);
       // A backup of one store only supposes that a key with no stores is of that one.
       boolean supposed = known.stores == 0 && known.fingerprint != use.fingerprint;
-      used(key, supposed ? known : known.and(use.stores));
+      boolean doubted =
+          use.fingerprint == SharedKeys.withCount(known.fingerprint, SharedKeys.DOUBTFUL);
+      KeyUse merged = doubted ? known.with(use.fingerprint) : known;
+      used(key, supposed ? known : merged.and(use.stores));
+    }
+  }
+
+  /**
+   * Has the keys follow a store that is replaced. A write that is undone may be sent again, and the
+   * repeat of one that is left in part is refused.
+   */
+  void replaced(long store, long live, Coverage export) {
+    for (Map<KeyHash, KeyUse> table : List.of(restored, own)) {
+      table
+          .values()
+          .removeIf(use -> (use.stores & live) == store && use.version() > export.noneAfter());
+      table.replaceAll(
+          (_, use) -> {
+            if ((use.stores & store) == 0) {
+              return use;
+            }
+            return use.version() > export.noneAfter()
+                ? new KeyUse(
+                    use.marked,
+                    SharedKeys.counted(use.fingerprint, use.stores & live),
+                    use.stores & ~store)
+                : use.with(export.judge(use.version(), use.fingerprint));
+          });
     }
   }
 
