@@ -54,6 +54,8 @@ final class ReadService {
   /** Counted apart, or gateways that had given up on relays would keep those slow. */
   private final Pacer relayPacer = Pacer.ofMember();
 
+  private volatile boolean closed;
+
   ReadService(Setup setup, Machine machine) {
     this.setup = setup;
     this.machine = machine;
@@ -193,8 +195,16 @@ final class ReadService {
     return watch.whenComplete((_, _) -> watches.remove(watch));
   }
 
+  /** Sends those who wait elsewhere: this era's state will never change again. */
+  void close() {
+    closed = true;
+    watches.forEach(this::check);
+  }
+
   private void check(Watch watch) {
-    if (watch.awaited.getAsBoolean()) {
+    if (closed) {
+      watch.completeExceptionally(setup.notReady("has left that era"));
+    } else if (watch.awaited.getAsBoolean()) {
       watch.complete(true);
     }
   }

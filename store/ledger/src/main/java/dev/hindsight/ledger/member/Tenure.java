@@ -233,6 +233,7 @@ final class Tenure {
 
   CompletableFuture<?> close() {
     closed = true;
+    reads.close();
     if (leader != null) {
       leader.close("it is leaving");
     }

@@ -15,6 +15,7 @@ import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.client.RemoteLedger;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Limits;
+import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.ledger.relay.Relay;
 import dev.hindsight.ledger.relay.RelayTree;
 import dev.hindsight.wire.Fiber;
@@ -72,6 +73,22 @@ class ColdStartsTest {
     ledger.write(1);
     ledger.start("l2");
     assertAllHave(6);
+  }
+
+  @Test
+  void aNodeThatWaitsForALayoutHearsOfAForcedStart() {
+    ledger = new TestLedger(root, 1);
+    long known = ledger.read().layout().epoch();
+    var layout = ledger.client.layout(known, Limits.MAX_WAIT_MILLIS);
+    ledger.write(1);
+    ledger.stopKeeper(Writes.REPLICAS.getFirst());
+
+    assertTrue(
+        ledger.admin.force(
+            new StartOrder(
+                List.of(), Writes.REPLICAS.subList(0, 1), StartOrder.ANY_HISTORY, List.of())));
+
+    assertTrue(Fiber.await(layout).epoch() > known);
   }
 
   @Test
