@@ -43,7 +43,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A borrowed copy could be older than a drop or a rebuild](borrowed-copy-misses-a-drop.md)
 - [Large updates that arrive briskly get others' long answers refused](brisk-uploads-refuse-long-answers.md)
 - [A burst of joins with a hung SERVICE passed its client's share of memory](burst-of-service-joins-passes-its-share.md)
-- [A busy replica that answered other event loops was taken for gone](busy-replica-taken-for-gone.md)
+- [A busy replica was taken for gone](busy-replica-taken-for-gone.md)
 - [Unrelated writes emptied the result cache](cache-dropped-by-unrelated-writes.md)
 - [A cancelled write committed just after its timeout](cancel-forgotten-at-deadline.md)
 - [A cancelled load commits when its store returns](cancelled-load-commits-later.md)

@@ -57,6 +57,10 @@ final class Row {
 
   /** A term's bytes, until the next read. */
   Slice read(int id) {
+    // A long text is as much work as many rows. That is counted once its bytes are done with.
+    if (slice.length() > SHORT_TEXT_BYTES) {
+      scope.checkpoint();
+    }
     scope.terms().read(id, slice);
     worksOn(slice.length());
     return slice;

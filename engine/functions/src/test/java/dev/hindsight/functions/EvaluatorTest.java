@@ -202,6 +202,17 @@ class EvaluatorTest {
         "^{99999}".repeat(1000));
   }
 
+  @Test
+  void aFewLongTextsStopWithTheirRunAndShortOnesPayNothing() {
+    scope.checkpointsLeft = 0;
+    String text = "'" + "ACGT".repeat(25_000) + "'";
+    evaluate("strlen", "'ACGT'");
+    scope.assertIs("100000", evaluate("strlen", text));
+    HindsightException stop =
+        assertThrows(HindsightException.class, () -> evaluate("strlen", text));
+    assertEquals(ErrorCode.DEADLINE, stop.code());
+  }
+
   @ParameterizedTest
   @MethodSource("endlessPatterns")
   void aBacktrackingPatternStopsWithItsRun(String pattern) {

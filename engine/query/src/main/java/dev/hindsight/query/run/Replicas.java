@@ -11,9 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,7 +29,6 @@ final class Replicas {
   private static final long SILENT_NANOS = 8_000_000;
   private static final long FAILED_NANOS = 500_000_000;
   private static final long ANSWERING_NANOS = 1_000_000_000;
-  private static final long SHARED_HEARING_NANOS = 100_000_000;
   private static final int LOYALTY = 8;
   private static final int NEAREST_COPIES = 3;
   private static final int MIRROR_IN_FLIGHT = 64;
@@ -98,15 +95,7 @@ final class Replicas {
      */
     private double typicalNanos;
 
-    /** About when it last answered any loop. They all share this, so it is seldom written. */
-    private final AtomicLong heardByAnyNanos;
-
     Node(String name, boolean isSelf) {
-      this(name, isSelf, new AtomicLong(System.nanoTime()));
-    }
-
-    Node(String name, boolean isSelf, AtomicLong heardByAnyNanos) {
-      this.heardByAnyNanos = heardByAnyNanos;
       this.isSelf = isSelf;
       this.name = name;
     }
@@ -123,9 +112,6 @@ final class Replicas {
       if (!well) {
         failedNanos = heardNanos;
         return;
-      }
-      if (heardNanos - heardByAnyNanos.get() > SHARED_HEARING_NANOS) {
-        heardByAnyNanos.set(heardNanos);
       }
       lastTookNanos = heardNanos - sentNanos;
       quickestNanos = Math.min(quickestNanos, lastTookNanos);
@@ -146,11 +132,6 @@ final class Replicas {
     /** For how long it has owed a reply and sent none. */
     long silenceNanos(long now) {
       return inFlight.get() == 0 ? 0 : now - heardNanos;
-    }
-
-    /** A busy node may answer only other loops for seconds, and is not gone. */
-    long silenceToAllNanos(long now) {
-      return Math.min(silenceNanos(now), now - heardByAnyNanos.get());
     }
 
     long penalty(long now) {
@@ -312,15 +293,13 @@ final class Replicas {
     private @Nullable Copies[] byShard = new Copies[0];
     private final List<Node> withPackets = new ArrayList<>();
     private final LongAdder packets;
-    private final Map<String, AtomicLong> heard;
     private long epoch = -1;
     private double hedges = HEDGE_BURST;
 
     /** Creeps toward the lower quartile of the time that requests wait, over all shards. */
     private double usualWaitNanos = STANDING_NANOS;
 
-    View(Network network, int preference, LongAdder packets, Map<String, AtomicLong> heard) {
-      this.heard = heard;
+    View(Network network, int preference, LongAdder packets) {
       this.packets = packets;
       this.network = network;
       this.preference = preference;
@@ -422,10 +401,7 @@ final class Replicas {
     }
 
     private Node newNode(String name) {
-      return new Node(
-          name,
-          name.equals(network.self()),
-          heard.computeIfAbsent(name, _ -> new AtomicLong(System.nanoTime())));
+      return new Node(name, name.equals(network.self()));
     }
   }
 
@@ -436,9 +412,7 @@ final class Replicas {
 
   Replicas(Network network) {
     AtomicInteger next = new AtomicInteger(network.self().hashCode() & 0xFFFF);
-    Map<String, AtomicLong> heard = new ConcurrentHashMap<>();
-    views =
-        ThreadLocal.withInitial(() -> new View(network, next.getAndIncrement(), packets, heard));
+    views = ThreadLocal.withInitial(() -> new View(network, next.getAndIncrement(), packets));
   }
 
   /** How many times requests have left for another node, counting once those that left together. */

@@ -31,10 +31,10 @@ final class ShardCall {
   /** After this long, a hedge needs no budget. */
   private static final long OVERDUE_NANOS = 400_000_000;
 
-  /** A copy that has answered nothing for this long is given up. */
-  private static final long SILENCE_NANOS = 4_000_000_000L;
+  /** Once a page has been wanted for this long, copies that have failed are not asked again. */
+  private static final long RETRY_NANOS = 4_000_000_000L;
 
-  /** One that answers other requests may keep this one waiting for so long. */
+  /** A copy that is alive may keep a request for so long. The network finds out one that is not. */
   private static final long TIMEOUT_MILLIS = 30_000;
 
   /** Starting afresh repeats work, so the wait for a silent copy grows with the call's age. */
@@ -180,9 +180,6 @@ final class ShardCall {
         continue;
       }
       refuseIfSwamped(now - wantedNanos, now);
-      if (isOverdue(now) && attempts.stream().allMatch(each -> isGone(each.copy, now))) {
-        throw unreachable(copies.nodes()[attempts.getFirst().copy].name + " has gone silent");
-      }
       long patience = patienceNanos(now);
       if (now - sentNanos >= patience) {
         sentNanos = now;
@@ -368,11 +365,7 @@ final class ShardCall {
   }
 
   private boolean isOverdue(long now) {
-    return now - wantedNanos > SILENCE_NANOS;
-  }
-
-  private boolean isGone(int copy, long now) {
-    return copies.nodes()[copy].silenceToAllNanos(now) > SILENCE_NANOS;
+    return now - wantedNanos > RETRY_NANOS;
   }
 
   private CutShort cutShort(String cause) {

@@ -33,6 +33,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -54,6 +55,7 @@ class LostCopyTest implements Network {
   private TestFederation second;
   private String reading = "";
   private boolean losesCopyAfterShortPage;
+  private long nextReplyMillis;
   private Runnable beforeRows = () -> {};
 
   @BeforeEach
@@ -77,6 +79,14 @@ class LostCopyTest implements Network {
             "SELECT * { ?s ?p ?o }", "SELECT ?o { ?s ?p ?o }", "SELECT DISTINCT ?o { ?s ?p ?o }")) {
       assertEquals(counts(first.select(text)), counts(select(text, 64, pause, 5, 200, 1500)), text);
     }
+  }
+
+  @Test
+  void theLastCopyIsWaitedForWhileTheNetworkTakesItForAlive() {
+    insert(3);
+    second.kill("s0-b");
+    nextReplyMillis = 4_500;
+    assertEquals(3, select("SELECT * { ?s ?p ?o }", 64, false).size());
   }
 
   @Test
@@ -219,6 +229,12 @@ class LostCopyTest implements Network {
   @Override
   public CompletableFuture<byte[]> call(
       String node, Service service, byte[] request, long timeoutMillis) {
+    if (nextReplyMillis > 0 && service == Service.FRAGMENT && node.equals("s0-a")) {
+      var late =
+          CompletableFuture.delayedExecutor(nextReplyMillis, TimeUnit.MILLISECONDS, first.loops());
+      nextReplyMillis = 0;
+      return call(node, service, request, timeoutMillis).thenApplyAsync(reply -> reply, late);
+    }
     if (losesCopyAfterShortPage && service == Service.FRAGMENT) {
       losesCopyAfterShortPage = false;
       var reply = call(node, service, withShortPage(request), timeoutMillis);

@@ -8,7 +8,6 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.wire.NettyNetwork;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -18,25 +17,6 @@ class ReplicasTest {
   private final Replicas.Node node = new Replicas.Node("a", false);
   private final Replicas.Copies copies = new Replicas.Copies(new Replicas.Node[] {node}, 1, 1);
   private final long start = System.nanoTime();
-
-  @Test
-  void aNodeThatAnswersAnotherLoopIsNotSilentToAll() {
-    long minute = 60_000_000_000L;
-    long start = System.nanoTime() - minute;
-    AtomicLong heard = new AtomicLong(start);
-    Replicas.Node waiting = new Replicas.Node("a", false, heard);
-    Replicas.Node answered = new Replicas.Node("a", false, heard);
-    waiting.sent(start);
-    answered.sent(start);
-    answered.sent(start);
-
-    answered.answered(start, false);
-    assertEquals(minute, waiting.silenceToAllNanos(start + minute));
-
-    answered.answered(start, true);
-    assertEquals(minute, waiting.silenceNanos(start + minute));
-    assertTrue(waiting.silenceToAllNanos(start + minute) <= 0);
-  }
 
   @Test
   void aShardIsCongestedWhileItsRepliesAreAllLateAndThenNoLonger() {
