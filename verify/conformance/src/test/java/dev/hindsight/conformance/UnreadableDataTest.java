@@ -17,7 +17,9 @@ class UnreadableDataTest {
   void aLiveGatewayWhoseDataIsUnreadableIsNotReady() throws IOException {
     try (TestCluster cluster = TestCluster.up("--stores=a", "--nodes=1", "--replicas=1")) {
       Endpoint gateway = new Endpoint(cluster.gateway());
-      gateway.update("INSERT DATA { <urn:s> <urn:p> 1 }", "").succeeded();
+      // Too large to travel in the ledger's log, from which the replica would get it back.
+      String text = "x".repeat(200_000);
+      gateway.update("INSERT DATA { <urn:s> <urn:p> '" + text + "' }", "").succeeded();
       String node = cluster.local().names().getFirst();
       cluster.command("down");
       try (Stream<Path> files =
