@@ -8,4 +8,4 @@ Status: fixed
 - **A wrong guess.** Each loop of a gateway judged silence by its own replies, so they were made to share what they heard. That did nothing for a lone query.
 - **Fix.** Only the connection judges silence, by pings, in ticks of its own loop. A copy that answers those gets 30 s for a page, or the query's deadline. Reading a long text counts as work.
 - **Left as it is.** A process that is wholly frozen for 5 s cannot be told from one that is cut off, and is given up.
-- **Tests.** `LostCopyTest.theLastCopyIsWaitedForWhileTheNetworkTakesItForAlive`, `EvaluatorTest.aFewLongTextsStopWithTheirRunAndShortOnesPayNothing`
+- **Tests.** `LostCopyTest.busyCopiesAreWaitedFor`, `EvaluatorTest.aFewLongTextsStopWithTheirRunAndShortOnesPayNothing`

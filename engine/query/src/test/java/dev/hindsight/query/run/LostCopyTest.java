@@ -55,7 +55,7 @@ class LostCopyTest implements Network {
   private TestFederation second;
   private String reading = "";
   private boolean losesCopyAfterShortPage;
-  private long nextReplyMillis;
+  private CompletableFuture<?> busy = CompletableFuture.completedFuture(true);
   private Runnable beforeRows = () -> {};
 
   @BeforeEach
@@ -82,10 +82,9 @@ class LostCopyTest implements Network {
   }
 
   @Test
-  void theLastCopyIsWaitedForWhileTheNetworkTakesItForAlive() {
+  void busyCopiesAreWaitedFor() {
     insert(3);
-    second.kill("s0-b");
-    nextReplyMillis = 4_500;
+    busy = new CompletableFuture<>().completeOnTimeout(true, 5, TimeUnit.SECONDS);
     assertEquals(3, select("SELECT * { ?s ?p ?o }", 64, false).size());
   }
 
@@ -229,12 +228,6 @@ class LostCopyTest implements Network {
   @Override
   public CompletableFuture<byte[]> call(
       String node, Service service, byte[] request, long timeoutMillis) {
-    if (nextReplyMillis > 0 && service == Service.FRAGMENT && node.equals("s0-a")) {
-      var late =
-          CompletableFuture.delayedExecutor(nextReplyMillis, TimeUnit.MILLISECONDS, first.loops());
-      nextReplyMillis = 0;
-      return call(node, service, request, timeoutMillis).thenApplyAsync(reply -> reply, late);
-    }
     if (losesCopyAfterShortPage && service == Service.FRAGMENT) {
       losesCopyAfterShortPage = false;
       var reply = call(node, service, withShortPage(request), timeoutMillis);
@@ -243,6 +236,7 @@ class LostCopyTest implements Network {
     }
     return copy(node)
         .call(node, service, request, timeoutMillis)
+        .thenCombine(busy, (reply, _) -> reply)
         .thenApplyAsync(
             reply -> {
               reading = node;
