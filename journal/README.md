@@ -82,7 +82,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Snapshot reads](snapshot-reads.md) | A snapshot is the highest version of a majority, read without the leader. |
 | [Suspect starts](suspect-starts.md) | A member that starts neither votes nor answers until it has heard from the others. |
 | [Roll call](roll-call.md) | After a cold start, members ask the replicas whether the ledger is old. |
-| [Simulating the kept log](ledger-simulation.md) | The real members, keepers and replicas run from a seed. It showed ten bugs, and a test fails with any of 87 rules taken out. |
+| [Simulating the kept log](ledger-simulation.md) | The real members, keepers and replicas run from a seed. It showed eleven bugs, and a test fails with any of 87 rules taken out. |
 | [Rebuild](rebuild.md) | A write is acknowledged only once its replicas have synced its commit, and a rebuild ends every token. |
 | [The ledger under load](ledger-under-load.md) | Commands are repeated only to a new leader, and members serve relays, not nodes. |
 | [Its leader](ledger-leader.md) | A slow leader hands over, and one that is still starting is given time. |

@@ -41,8 +41,11 @@ Each era's log is replayed from the cluster's first entry, beside the members, a
 | With a stale `cluster.json`, an empty ledger beside retired keepers served an empty cluster | Reading, after seed 155 | A cluster with a retired keeper is not new | `anEmptyLedgerDoesNotStartAnew…` |
 | A node deleted a dropped store before its keeper had the drop | Reading | It waits for its keeper | `aStoreThatWasDroppedInALostBranch…` |
 | A store that a new cluster waived before it had ever run was fenced for its empty keepers | Seed 11169 | Its first keepers may be empty | `aStoreThatANewClusterWaived…` |
+| A log was damaged where it was set aside, so each salvage was followed by a new fence | Seeds 32121, 32224 | A salvage reports that, and also covers each fence's own entry | None yet |
 
 Each scene failed before its fix. The first 1,600 storms met none of these bugs, each of which needs three or more faults in one order. Storms now also aim at interrupted starts and at old tails.
+
+Of seeds 30,000 to 32,999, all passed but those two, 32559 (below), and one in which a writer with an old catalog threw and caught an unexpected exception. No full run has followed the last two fixes.
 
 ## What remains
 

@@ -10,6 +10,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.keeper.AsideLogs;
+import dev.hindsight.ledger.keeper.Fence;
 import dev.hindsight.ledger.log.Lineage;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.protocol.LogPage;
@@ -215,6 +216,21 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
   boolean canGoOn(long lastShared) {
     return unfinished() == null
         && present.shards().stream().allMatch(shard -> canGoOn(shard, lastShared));
+  }
+
+  /**
+   * Puts the fenced entries that some logs lack before them. A log may be damaged where it is set
+   * aside.
+   */
+  List<Lineage> withAllFences(List<Lineage> logs) {
+    return Stream.concat(
+            remains.values().stream()
+                .flatMap(node -> node.fencesOf(name))
+                .map(Fence::lost)
+                .filter(lost -> logs.stream().noneMatch(log -> log.contains(lost)))
+                .map(Lineage::only),
+            logs.stream())
+        .toList();
   }
 
   private boolean canGoOn(Shard shard, long lastShared) {

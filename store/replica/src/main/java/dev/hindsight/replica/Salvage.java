@@ -157,6 +157,10 @@ public final class Salvage {
             keysIn(own),
             homesIn(own));
     export.seal();
+    if (!fenced.withAllFences(export.logs()).equals(export.logs())) {
+      losses.add(
+          "a log that was left behind is damaged, and went further than those that were read");
+    }
     Set<String> renamed = new TreeSet<>();
     long quads =
         export.count(
@@ -309,7 +313,7 @@ public final class Salvage {
         new Command.Salvage(
             id,
             requireNonNull(fenced.store()).id(),
-            export.logs(),
+            fenced.withAllFences(export.logs()),
             replace,
             fenced.present().layout().epoch(),
             coverage.upTo(lastShared)));

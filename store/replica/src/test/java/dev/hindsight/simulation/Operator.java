@@ -107,10 +107,12 @@ final class Operator {
         (name, node) ->
             node.notes().fences().stream()
                 .filter(fence -> node.host().isUp() && fence.store().equals(store.name()))
-                .flatMap(
-                    fence ->
-                        KeptOutlines.behind(fence, cluster.copyOf(name).keeperFolder()).stream())
-                .forEach(log -> logs.add(log.lineage())));
+                .forEach(
+                    fence -> {
+                      logs.add(Lineage.only(fence.lost()));
+                      KeptOutlines.behind(fence, cluster.copyOf(name).keeperFolder())
+                          .ifPresent(log -> logs.add(log.lineage()));
+                    }));
     cluster.clients.salvaged.computeIfAbsent(store.name(), _ -> new ArrayList<>()).addAll(logs);
     WriteId id =
         new WriteId(chronicle.newest().catalog().version(), simulator.random.nextLong(), 0);

@@ -13,6 +13,11 @@ import java.util.stream.Stream;
 public record Lineage(List<Position> earlier, Position last) {
   public static final Lineage EMPTY = new Lineage(List.of(), Position.NONE);
 
+  /** Stands for a log of which only one position is known. */
+  public static Lineage only(Position position) {
+    return new Lineage(List.of(new Position(0, position.index() - 1, 0)), position);
+  }
+
   public Lineage then(Position next) {
     return new Lineage(inSameTerm(last, next) ? earlier : ends().toList(), next);
   }
