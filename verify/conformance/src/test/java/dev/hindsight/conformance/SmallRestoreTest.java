@@ -25,6 +25,10 @@ class SmallRestoreTest {
           .load(
               "format=nq&keep-labels=true", "_:x <urn:p> <urn:o> <urn:store:a> .".getBytes(UTF_8));
       succeeds("update", url, "DELETE WHERE { GRAPH <urn:store:a> { ?s ?p ?o } }");
+      // A write is acknowledged before it is applied, and a read of the replicas waits for that.
+      new Endpoint(cluster.gateway())
+          .query("SELECT * { ?s ?p ?o }", "copies=off", Endpoint.TSV)
+          .succeeded();
       cluster.command("down");
       try (Stream<Path> files = Files.walk(cluster.local().folder())) {
         assertEquals(

@@ -20,8 +20,8 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -199,13 +199,18 @@ public final class TestLedger implements AutoCloseable {
     return root.resolve(name);
   }
 
-  /** A member's files whose names match. */
+  /** A member's files whose names match. It may be running, so others may come and go. */
   List<Path> files(String member, String namePattern) {
-    try (Stream<Path> files = Files.walk(folder(member).resolve("raft-7"))) {
-      return files.filter(file -> file.getFileName().toString().matches(namePattern)).toList();
-    } catch (IOException | UncheckedIOException changedMeanwhile) {
-      return List.of();
-    }
+    return tree(folder(member).resolve("raft-7").toFile())
+        .filter(file -> file.getName().matches(namePattern))
+        .map(File::toPath)
+        .toList();
+  }
+
+  private static Stream<File> tree(File top) {
+    return Stream.concat(
+        Stream.of(top),
+        Stream.ofNullable(top.listFiles()).flatMap(Stream::of).flatMap(TestLedger::tree));
   }
 
   void wipe(String name) throws IOException {

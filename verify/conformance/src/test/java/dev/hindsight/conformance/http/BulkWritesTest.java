@@ -20,7 +20,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,10 +67,9 @@ class BulkWritesTest {
 
   /** Store b has one shard, on one node. */
   private int statesOfB() throws IOException {
-    try (Stream<Path> shards = Files.find(folder, 3, (path, _) -> path.endsWith("shard-2"))) {
-      Path kept = shards.findAny().orElseThrow().resolve("kept");
-      return Files.exists(kept) ? Folders.list(kept).size() : 0;
-    }
+    cluster.awaitApplied("b");
+    Path kept = folder.resolve("b/shard-2/kept");
+    return Files.exists(kept) ? Folders.list(kept).size() : 0;
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.hindsight.conformance.http;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.copy.CopySettings;
@@ -147,6 +148,15 @@ final class SmallCluster implements AutoCloseable {
   void force(StartOrder order) {
     assertTrue(admin().force(order));
     awaitLedger();
+  }
+
+  /** For a look at a node's files: a write is acknowledged once journalled, and applied later. */
+  void awaitApplied(String node) {
+    Catalog catalog = ledger().snapshot().join();
+    await(
+        () ->
+            replicas.get(node).status().stream()
+                .allMatch(shard -> shard.appliedVersion() >= catalog.lastCommit(shard.shard())));
   }
 
   /** Starts a gateway, and returns once it is ready. */
