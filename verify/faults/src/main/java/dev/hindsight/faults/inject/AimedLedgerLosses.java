@@ -8,6 +8,7 @@ import dev.hindsight.faults.cluster.Status;
 import dev.hindsight.faults.load.Memos;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,10 @@ final class AimedLedgerLosses {
         Choices.shuffled(status.shards(), ledger.random()).stream()
             .map(this::aimAt)
             .filter(each -> ledger.goesOnWithout(each.deaf) && status.canSpare(each.hearing))
-            .findFirst();
+            // No voter shows a write that its store's keepers lack.
+            .min(
+                Comparator.comparing(
+                    each -> status.storesSilencedBy(each.deaf).contains(each.store)));
     if (aim.isEmpty()) {
       ledger.loseInACrash();
       return;
@@ -89,7 +93,11 @@ final class AimedLedgerLosses {
       for (int left = MOST_MEMOS; answered && left > 0; left--) {
         answered = memos.send(gateway, aim.store, STAGED);
       }
-      ledger.kill(Fault.KILL, aim.deaf);
+      // They never run again. Were they killed now, the leader would know, and refuse the write.
+      ledger.operator().log().accept(Fault.PAUSE.label() + " " + String.join(",", aim.deaf));
+      for (String node : aim.deaf) {
+        cluster.pause(node, true);
+      }
     } finally {
       cluster.links().remove(held);
     }

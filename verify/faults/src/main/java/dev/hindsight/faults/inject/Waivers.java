@@ -103,14 +103,21 @@ final class Waivers {
     return some.stream().flatMap(store -> status.keepers(store).stream()).distinct().toList();
   }
 
-  /** Waives just the silent stores. The others' keepers among these nodes must be named. */
+  /**
+   * Waives just the silent stores. That must do, unless the others may need some of these nodes.
+   */
   void goOnWithout(List<String> gone) throws IOException, InterruptedException {
     List<String> silent = status.storesSilencedBy(gone);
-    if (keepersOf(without(stores, silent)).stream().anyMatch(gone::contains)
-        || !status.names(node -> !node.shards().isEmpty()).containsAll(gone)) {
-      ledger.rebuildWithout(gone);
-    } else {
+    if (keepersOf(without(stores, silent)).stream().noneMatch(gone::contains)
+        && status.names(node -> !node.shards().isEmpty()).containsAll(gone)) {
       ledger.run(of(silent));
+      return;
+    }
+    try {
+      ledger.run(of(Stream.concat(silent.stream(), Stream.of("--wait=5s")).toList()));
+    } catch (IOException refusal) {
+      ledger.operator().log().accept(String.valueOf(refusal.getMessage()));
+      ledger.rebuildWithout(gone);
     }
   }
 
