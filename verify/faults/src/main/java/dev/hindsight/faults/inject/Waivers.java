@@ -75,7 +75,7 @@ final class Waivers {
     }
     List<String> members = status.withRole("ledger");
     Memos memos = ledger.workload().memos();
-    // Salvage brings no key back, and would tear a write that the other stores share.
+    // Salvage could bring back only part of a write that the other stores share.
     ledger
         .workload()
         .withoutWrites(
