@@ -86,6 +86,30 @@ class LostLedgerTest {
   }
 
   @Test
+  void aLoneKeeperThatHasLostItsLogIsToldHowToStart() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.up(
+            "--nodes=1", "--gateways=1", "--replicas=1", "--ledgers=1", "--planners=1")) {
+      String url = "--url=" + cluster.gateway();
+      succeeds("update", url, "INSERT DATA { <urn:s> <urn:p> 'one' }");
+      cluster.command("down");
+      Folders.delete(cluster.local().process("node-1").folder().resolve("replica/keeper/log"));
+      cluster.command("start", "node-1");
+
+      failsWith(
+          "'cluster ledger-rebuild --without node-1'",
+          "cluster",
+          "ledger-rebuild",
+          "--wait=5s",
+          "--dir",
+          cluster.local().folder());
+      cluster.command("ledger-rebuild", "--without", "node-1");
+      cluster.command("up");
+      assertEquals("?o\n\"one\"\n", succeeds("query", url, "SELECT ?o { ?s ?p ?o }"));
+    }
+  }
+
+  @Test
   void onlyAForcedStartEndsTheTokensWithoutTlsToo() throws IOException {
     try (TestCluster cluster =
         TestCluster.up(

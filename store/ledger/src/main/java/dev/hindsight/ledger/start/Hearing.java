@@ -1,5 +1,7 @@
 package dev.hindsight.ledger.start;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
@@ -203,12 +205,28 @@ record Hearing(
         "%s to be heard: %s, or run 'cluster ledger-waive' for a store that is gone, or 'cluster ledger-rebuild --without' for nodes"
             .formatted(
                 names((stores.isEmpty() ? layout().liveStores() : stores).stream(), " and "),
-                remedy(silent)));
+                remedy(silent, stores)));
   }
 
-  private String remedy(List<String> silent) {
+  private String remedy(List<String> silent, List<Store> stores) {
     if (!silent.isEmpty()) {
       return "start " + String.join(", ", silent);
+    }
+    String emptied =
+        stores.stream()
+            .flatMap(store -> keeperSets(store).stream())
+            .flatMap(List::stream)
+            .distinct()
+            .filter(node -> witnesses().has(node, notes -> notes.standing() == Standing.EMPTY))
+            .filter(
+                node ->
+                    requireNonNull(heard.nodes().get(node)).applied().values().stream()
+                        .anyMatch(commit -> commit > 0))
+            .map(node -> " --without " + node)
+            .collect(Collectors.joining());
+    if (!emptied.isEmpty() && !hasMoved()) {
+      return "its replicas have their data but have lost the ledger's log, so go on with 'cluster ledger-rebuild%s'"
+          .formatted(emptied);
     }
     return hasMoved()
         ? "add the nodes that it has moved to to the ledger's cluster.json"
