@@ -180,6 +180,23 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
         : null;
   }
 
+  /**
+   * Whether every voter of a shard has set its data aside, for writes that the present history
+   * lacks, so that none can refill another. Only a keeper with their log would have fenced the
+   * store.
+   */
+  boolean isStranded(Shard shard) {
+    List<ShardCopy> own =
+        copies().stream().filter(copy -> copy.isOf(present.layout(), shard.id())).toList();
+    long last = present.lastCommit(shard.id());
+    return remains.keySet().containsAll(shard.voters())
+        && last > 0
+        && last < present.catalog().history().ancestry().firstVersion()
+        && own.stream().allMatch(copy -> copy.setAside() || copy.lastCommit() < last)
+        && own.stream()
+            .anyMatch(copy -> copy.setAside() && !present.includes(copy.flushedVersion()));
+  }
+
   List<ShardCopy> copies() {
     return remains.values().stream().flatMap(node -> node.shards().stream()).toList();
   }
@@ -215,7 +232,8 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
    */
   boolean canGoOn(long lastShared) {
     return unfinished() == null
-        && present.shards().stream().allMatch(shard -> canGoOn(shard, lastShared));
+        && present.shards().stream()
+            .allMatch(shard -> !isStranded(shard) && canGoOn(shard, lastShared));
   }
 
   /**

@@ -18,6 +18,7 @@ import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.RestoredKeys;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.SharedKeys;
+import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.state.Keeping;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
@@ -124,7 +125,9 @@ public final class Salvage {
   }
 
   public boolean isNeeded() {
-    return fenced.fencing() != null || fenced.store() == null;
+    return fenced.fencing() != null
+        || fenced.store() == null
+        || fenced.present().shards().stream().anyMatch(fenced::isStranded);
   }
 
   /** Writes the store to the folder as its own branch had it. It changes nothing in the cluster. */
@@ -308,6 +311,9 @@ public final class Salvage {
       throw new HindsightException(
           ErrorCode.CONFLICT,
           "store " + name + " has changed during the export; run the command again");
+    }
+    if (now.fencing() == null && now.present().shards().stream().anyMatch(now::isStranded)) {
+      submit(new Command.Fence(requireNonNull(now.store()).id(), Position.NONE, false));
     }
     submit(
         new Command.Salvage(

@@ -70,7 +70,9 @@ final class ShardReplay {
     trustsFolders = branch == found.present();
     storeIsGone =
         trustsFolders
+            && branch.shards().stream().noneMatch(found::isStranded)
             && found.copies().stream().allMatch(copy -> copy.setAside() || copy.lastCommit() == 0);
+    boolean stranded = trustsFolders && found.isStranded(shard);
     lastShared = branch.partsFrom(found.present());
     this.scratch = scratch;
     for (int id = shard.id(); id != Shard.NO_PARENT; id = ancestors.getLast().parent()) {
@@ -78,7 +80,7 @@ final class ShardReplay {
     }
     copies =
         found.copies().stream()
-            .filter(copy -> !(trustsFolders && copy.setAside()))
+            .filter(copy -> stranded || !(trustsFolders && copy.setAside()))
             .filter(
                 copy -> ancestors.stream().anyMatch(each -> copy.isOf(branch.layout(), each.id())))
             .sorted(Comparator.comparingLong(ShardCopy::flushedVersion).reversed())

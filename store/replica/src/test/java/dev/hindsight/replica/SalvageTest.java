@@ -338,33 +338,11 @@ class SalvageTest {
 
   @Test
   void writesOfThePresentHistoryThatTheExportLacksAreListed() throws IOException {
-    cluster.start("a");
-    for (String node : List.of("a", "c")) {
-      cluster.amend(new LayoutChange.AddFollower(1, node));
-      cluster.content(node);
-      cluster.amend(new LayoutChange.AddVoter(1, node));
-    }
-    cluster.write(insert(quads(LEFT, 0, 3)));
-    cluster.stop("a");
-    // Node c is put back to before it, along with the ledger.
     List<Quad> lost =
         quads(GRAPH, 0, 30).stream()
             .filter(quad -> cluster.catalog().layout().shard(1).owns(quad.subject().hash()))
             .toList();
-    cluster.stop("c");
-    try (Stream<Path> files = Files.walk(folder.resolve("c"))) {
-      for (Path file : files.toList()) {
-        Files.copy(file, folder.resolve("old").resolve(folder.resolve("c").relativize(file)));
-      }
-    }
-    cluster.start("c");
-    cluster.awaitReady();
-    add(lost);
-    cluster.stop(LEDGER, "b", "c");
-    cluster.wipe(LEDGER, "c");
-    Files.move(folder.resolve("old"), folder.resolve("c"));
-    cluster.start(LEDGER, "a", "c");
-    cluster.force(List.of(), List.of("b"));
+    forceWithoutTheLastWitnessOf(lost, "c");
     cluster.awaitReady();
     long later = cluster.write(insert(quads(RIGHT, 40, 50)).withIdempotencyKey("undone"));
     cluster.write(insert(quads(GRAPH, 40, 50)).withNewGraphStore("left"));
@@ -384,6 +362,60 @@ class SalvageTest {
     Term renamed = Strays.recovered(new Store(1, "right"), GRAPH);
     lost.forEach(quad -> expected.add(new Quad(quad.subject(), PREDICATE, quad.object(), renamed)));
     assertEquals(expected, cluster.content("b", "c"));
+  }
+
+  /**
+   * Forces a start without node b. A folder of node c is put back to before a write, along with the
+   * ledger.
+   */
+  private void forceWithoutTheLastWitnessOf(List<Quad> lost, String putBack) throws IOException {
+    cluster.start("a");
+    for (String node : List.of("a", "c")) {
+      cluster.amend(new LayoutChange.AddFollower(1, node));
+      cluster.content(node);
+      cluster.amend(new LayoutChange.AddVoter(1, node));
+    }
+    cluster.write(insert(quads(LEFT, 0, 3)));
+    cluster.stop("a");
+    cluster.stop("c");
+    try (Stream<Path> files = Files.walk(folder.resolve(putBack))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, folder.resolve("old").resolve(folder.resolve(putBack).relativize(file)));
+      }
+    }
+    cluster.start("c");
+    cluster.awaitReady();
+    long version = add(lost);
+    await(
+        () ->
+            lost.size() < LOAD
+                || new ShardFolder(folder.resolve("c/shard-2")).flushedVersion() == version);
+    cluster.stop(LEDGER, "b", "c");
+    cluster.wipe(LEDGER, putBack);
+    Files.move(folder.resolve("old"), folder.resolve(putBack));
+    cluster.start(LEDGER, "a", "c");
+    cluster.force(List.of(), List.of("b"));
+  }
+
+  @Test
+  void aShardWhoseReplicasAllAbsorbedALostWriteComesBackThoughNoKeeperFencesIt()
+      throws IOException {
+    add(quads(RIGHT, 0, LOAD));
+    forceWithoutTheLastWitnessOf(
+        quads(GRAPH, 0, 3 * LOAD).stream()
+            .filter(quad -> cluster.ledger.latest().layout().shard(2).owns(quad.subject().hash()))
+            .toList(),
+        "c/keeper");
+    await(() -> Files.exists(folder.resolve("c/aside/shard-2.1")));
+
+    Salvage salvage = cluster.salvage("right");
+    assertTrue(salvage.isNeeded());
+    Salvage.Findings found = salvage.export();
+    assertTrue(found.losses().toString().contains("no log describes"), found::toString);
+    assertFalse(found.mayDiscard());
+    salvage.load();
+
+    assertEquals(written, cluster.content("c"));
   }
 
   @Test
