@@ -33,10 +33,17 @@ public final class RootHashes {
 
   /** Those that are issued, and not revoked. */
   public static Stream<String> inForce(Catalog catalog) {
+    return under(ISSUED, catalog).filter(hash -> !isRevoked(hash, catalog));
+  }
+
+  public static Stream<String> revoked(Catalog catalog) {
+    return under(REVOKED, catalog);
+  }
+
+  private static Stream<String> under(String prefix, Catalog catalog) {
     return catalog.settings().keySet().stream()
-        .filter(key -> key.startsWith(ISSUED))
-        .map(key -> key.substring(ISSUED.length()))
-        .filter(hash -> !isRevoked(hash, catalog));
+        .filter(key -> key.startsWith(prefix))
+        .map(key -> key.substring(prefix.length()));
   }
 
   /** A setting after a forced start, which revokes every issued token. */

@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeySalts {
   private static final int NAME_DIGITS = 16;
+
+  /** Each of root's keyed writes asks under every one. */
+  private static final int MOST_ROOTS = 32;
+
   private static final String LINE = "[0-9a-f]{" + NAME_DIGITS + "}:[0-9a-f]{64}";
 
   private final LedgerClient ledger;
@@ -50,15 +54,20 @@ public final class KeySalts {
         .toList();
   }
 
-  /** A root token may have been set by hand, so only an admin may test guesses against its hash. */
+  /**
+   * A line confirms a guess at a token's name, so others' go only to who may back up everything. A
+   * root token may have been set by hand, so only an admin may test guesses against its hash.
+   */
   public static List<String> shownTo(Rights rights, Catalog catalog) {
     String ofRoot = line(Grant.ROOT.name(), "");
+    String own = line(rights.name(), "");
     return Fiber.inOneGo(
         catalog.settings().size(),
         () ->
             catalog.settings().entrySet().stream()
                 .filter(setting -> setting.getKey().startsWith(LastingSettings.KEY_SALT_PREFIX))
                 .flatMap(setting -> setting.getValue().lines())
+                .filter(line -> rights.read() == Rights.ALL || line.startsWith(own))
                 .filter(line -> rights.admin() == Rights.ALL || !line.startsWith(ofRoot))
                 .toList());
   }
@@ -80,7 +89,9 @@ public final class KeySalts {
     tokens.earlier(catalog).forEach((hash, name) -> lines.add(line(name, hash)));
     boolean upgraded = catalog.history().eras().stream().limit(1).anyMatch(era -> era.after() > 0);
     if (upgraded && rootHash != null && of(Grant.ROOT.name(), catalog).isEmpty()) {
-      Stream.concat(Stream.of(rootHash), RootHashes.inForce(catalog))
+      Stream.of(Stream.of(rootHash), RootHashes.inForce(catalog), RootHashes.revoked(catalog))
+          .flatMap(hashes -> hashes)
+          .limit(MOST_ROOTS)
           .forEach(hash -> lines.add(line(Grant.ROOT.name(), hash)));
     }
     add(lines.stream().filter(line -> line.matches(LINE)).toList(), catalog);

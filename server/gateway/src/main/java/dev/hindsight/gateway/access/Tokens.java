@@ -9,6 +9,7 @@ import dev.hindsight.catalog.Change;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.http.Json;
+import dev.hindsight.ledger.LastingSettings;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
 import java.time.Instant;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * holds only while its parent is there, so removing one entry revokes all that came from it.
  */
 public final class Tokens {
-  private static final String KEY_PREFIX = "token/v1/";
+  private static final String KEY_PREFIX = LastingSettings.TOKEN_PREFIX;
 
   /** The maker of the token that takes the root token's place. */
   static final String REBUILD = "a rebuild of the ledger";
@@ -88,7 +89,17 @@ public final class Tokens {
 
   /** By hash, the names of the tokens that an earlier release made. */
   Map<String, String> earlier(Catalog catalog) {
-    return all(catalog).entrySet().stream()
+    Map<String, Token> tokens = all(catalog);
+    String former = LastingSettings.FORMER_TOKEN_PREFIX;
+    catalog
+        .settings()
+        .forEach(
+            (key, json) -> {
+              if (key.startsWith(former)) {
+                tokens.put(key.substring(former.length()), parse(json));
+              }
+            });
+    return tokens.entrySet().stream()
         .filter(entry -> !entry.getValue().keysByName())
         .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().name()));
   }

@@ -43,14 +43,17 @@ final class Recovery {
       handovers.begin(Layout.EMPTY);
     }
     if (fork != null) {
-      fork(fork, version);
+      fork(fork, version, first);
     }
   }
 
   /** Epochs and incarnations skip as versions do, so that none of a lost branch passes for new. */
-  private void fork(Command.Fork fork, long version) {
-    List<Change.Setting> settings =
-        Stream.concat(LastingSettings.of(books.catalog), fork.settings().stream()).toList();
+  private void fork(Command.Fork fork, long version, boolean first) {
+    Stream<Change.Setting> lasting =
+        Stream.concat(
+            LastingSettings.of(books.catalog),
+            first ? LastingSettings.formerTokens(books.catalog) : Stream.empty());
+    List<Change.Setting> settings = Stream.concat(lasting, fork.settings().stream()).toList();
     books.catalog =
         books.catalog.relaid(books.catalog.layout().inEpoch(version)).withOnly(settings);
     books.shards.all.forEach(history -> history.keepOnly(List.of()));

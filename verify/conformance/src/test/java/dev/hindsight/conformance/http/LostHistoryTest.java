@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
@@ -31,8 +32,10 @@ import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.state.LedgerState;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
@@ -46,6 +49,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -352,8 +356,48 @@ class LostHistoryTest {
     }
   }
 
+  @Test
+  void aTokenForOneStoreIsShownNoSaltOfAnotherName() throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      annWithAnOldKey(cluster, client);
+      client.send("DELETE", "/tokens/ann").ok();
+      String keys = "/keys?version=0&store=a";
+      assertEquals(1, holderOf(client, "ann").get(keys).ok().json().path("salts").size());
+      assertEquals(0, holderOf(client, "bob").get(keys).ok().json().path("salts").size());
+    }
+  }
+
+  @Test
+  void aTokenThatAForcedUpgradeEndedPassesItsKeysOn() throws Exception {
+    LedgerState old = new LedgerState(Layout.EMPTY);
+    String stored = "{\"name\":\"ann\",\"read\":[],\"write\":[],\"admin\":[\"*\"]}";
+    Change token = new Change.Setting("token/v1/" + GatewaySettings.hashToken("ann"), stored);
+    old.execute(new Command.Amend(new WriteId(0, 1, 0), token), 0);
+    Command.Fork fork =
+        new Command.Fork(
+            new Ancestry(1, 100, List.of()), Roster.of(Layout.EMPTY, 0), Map.of(), List.of());
+    old.execute(new Command.Begin(1, fork), 1);
+
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      old.catalog()
+          .settings()
+          .forEach((key, value) -> cluster.ledger().amend(new Change.Setting(key, value)).join());
+      commitAnOldKey(cluster);
+      SmallCluster.await(() -> !client.get("/keys?version=0").json().path("salts").isEmpty());
+      assertEquals(401, client.with("Authorization", "Bearer ann").query(ALL).status());
+      assertEquals(400, statusOfReusingTheKey(holderOf(client, "ann")));
+    }
+  }
+
   private static Client annWithAnOldKey(SmallCluster cluster, Client client) {
     Client ann = oldHolder(cluster, client, "ann");
+    commitAnOldKey(cluster);
+    return ann;
+  }
+
+  private static void commitAnOldKey(SmallCluster cluster) {
     Catalog catalog = cluster.ledger().snapshot().join();
     CommitRecord record = CommitRecord.builder().build(new WriteId(catalog.version(), 1, 0));
     String key = oldKeyOfAnn("another request");
@@ -361,7 +405,6 @@ class LostHistoryTest {
         .ledger()
         .submit(new Command.Commit(record, catalog.layout().epoch(), List.of(), null, key))
         .join();
-    return ann;
   }
 
   private static int statusOfReusingTheKey(Client client) {
