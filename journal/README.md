@@ -96,6 +96,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Time slicing](time-slicing.md) | Long queries share a tenth of an event loop while short ones are running. |
 | [Held loops](held-loops.md) | A watch finds code that holds an event loop, and cursors give way. |
 | [Transport](transport.md) | Each event loop has its own connection to each peer, over Unix sockets on one machine. |
+| [Cluster levels](cluster-levels.md) | The ledger logs one level, and connections carry it ahead of any message that needs it. |
 | [Lost copies](lost-copies.md) | An answer goes on from another replica, and fingerprints keep its rows from repeating. |
 | [Whole answers](whole-answers.md) | HTTP/1.0 peers wait for a length, and exports end with a mark. |
 | [Draining, sign-on and audit](company.md) | Whom gateways trust is kept in the ledger, and a token holds while its maker does. |

@@ -191,11 +191,11 @@ public final class RecordFile implements AutoCloseable {
   private void checkFormat(Decoder header) {
     String name = header.string();
     long version = header.number();
-    if (!name.equals(format.name) || version < 1 || version > format.version) {
+    if (!name.equals(format.name) || version < 1) {
       throw new HindsightException(
           ErrorCode.UNSUPPORTED,
-          "%s has format '%s' %d, but this program reads versions 1 to %d"
-              .formatted(path, name, version, format.version));
+          "%s has format '%s' %d, and not '%s'".formatted(path, name, version, format.name));
     }
+    Release.requireKnownFormat(path, version, format.version);
   }
 }

@@ -28,18 +28,25 @@ public record SealedFile(String marker, int format) {
     Folders.sync(requireNonNull(file.getParent()));
   }
 
-  /** Gives the content. It fails if the file is damaged, or of another kind or format. */
+  /**
+   * Gives the content. An intact file of a later format fails as {@code TOO_NEW}.
+   *
+   * @throws IOException if the file is damaged, or of another kind or an earlier format
+   */
   public Decoder read(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     int length = bytes.length - Long.BYTES;
     Decoder in = new Decoder(bytes, 0, length);
-    if (length < 0
-        || new Decoder(bytes, length, Long.BYTES).fixed() != checksum(bytes, length)
-        || !in.string().equals(marker)
-        || in.number() != format) {
-      throw new IOException(file + " is not an intact " + marker + " file of format " + format);
+    if (length >= 0
+        && new Decoder(bytes, length, Long.BYTES).fixed() == checksum(bytes, length)
+        && in.string().equals(marker)) {
+      long found = in.number();
+      Release.requireKnownFormat(file, found, format);
+      if (found == format) {
+        return in;
+      }
     }
-    return in;
+    throw new IOException(file + " is not an intact " + marker + " file of format " + format);
   }
 
   private static long checksum(byte[] bytes, int length) {

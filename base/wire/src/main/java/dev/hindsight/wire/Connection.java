@@ -29,6 +29,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final Peer peer;
   private final Address address;
+  private final KnownLevel level;
   private final List<Frame> early = new ArrayList<>();
   private long earlyBytes;
   private @Nullable Channel channel;
@@ -37,14 +38,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean closed;
   private boolean unanswered;
   private int silentTicks;
+  private int toldLevel;
 
-  Connection(Peer peer, Address address) {
+  Connection(Peer peer, Address address, KnownLevel level) {
+    this.level = level;
     this.peer = peer;
     this.address = address;
   }
 
   void open(Sockets sockets, EventLoop loop, Frame hello) {
-    send(hello);
+    toldLevel = hello.id();
+    enqueue(hello);
     CompletableFuture.supplyAsync(address::resolve, Thread::startVirtualThread)
         .thenAcceptAsync(resolved -> connect(sockets, loop, resolved), loop);
   }
@@ -95,6 +99,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void send(Frame frame) {
+    if (level.get() > toldLevel) {
+      ping();
+    }
+    enqueue(frame);
+  }
+
+  private void ping() {
+    toldLevel = level.get();
+    enqueue(Frame.signal(Frame.Kind.PING, toldLevel));
+  }
+
+  private void enqueue(Frame frame) {
     unanswered = true;
     if (outbox != null) {
       outbox.send(frame);
@@ -116,7 +132,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     silentTicks++;
     if (silentTicks == PING_AFTER_TICKS) {
-      send(Frame.signal(Frame.Kind.PING));
+      ping();
     } else if (silentTicks >= CLOSE_AFTER_TICKS) {
       close("it has gone silent");
     }
@@ -142,8 +158,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     Frame frame = (Frame) message;
     switch (frame.kind()) {
       case REPLY, FAILURE -> peer.answer(frame);
-      case PONG -> greeted = true;
-      case REFUSAL -> close(new String(frame.body(), UTF_8));
+      case PONG -> {
+        greeted = true;
+        if (!level.learn(frame.id())) {
+          close("the cluster's level is too new for this release");
+        }
+      }
+      case REFUSAL -> {
+        level.learn(frame.id());
+        close(new String(frame.body(), UTF_8));
+      }
       default -> throw Decoder.malformed("frame of kind " + frame.kind());
     }
   }

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 
 /**
  * One message. Layout: body length (4 bytes, big-endian), kind (1), service (1), call id (4), body.
+ * In place of a call id, a hello, ping, pong or refusal has its sender's {@link KnownLevel}.
  */
 record Frame(Kind kind, int service, int id, byte[] body) {
   static final int HEADER_BYTES = 10;
@@ -18,7 +19,7 @@ record Frame(Kind kind, int service, int id, byte[] body) {
 
   /** Ordinals are sent: only append. */
   enum Kind {
-    /** A caller's first frame. See {@link #hello}. */
+    /** A caller's first frame. See {@link Hello}. */
     HELLO,
     CALL,
     TELL,
@@ -32,13 +33,12 @@ record Frame(Kind kind, int service, int id, byte[] body) {
     REFUSAL
   }
 
-  static Frame signal(Kind kind) {
-    return new Frame(kind, 0, 0, EMPTY);
+  static Frame signal(Kind kind, int level) {
+    return new Frame(kind, 0, level, EMPTY);
   }
 
-  /** Names the protocol version, the cluster and the node that the caller means to reach. */
-  static Frame hello(String cluster, String callee) {
-    return new Frame(Kind.HELLO, 0, 0, ("hindsight 6 " + cluster + " " + callee).getBytes(UTF_8));
+  static Frame refusal(String reason, int level) {
+    return new Frame(Kind.REFUSAL, 0, level, reason.getBytes(UTF_8));
   }
 
   static Frame failure(int id, HindsightException failure) {

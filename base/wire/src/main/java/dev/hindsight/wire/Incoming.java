@@ -1,15 +1,13 @@
 package dev.hindsight.wire;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.hindsight.core.Decoder;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
-import java.security.MessageDigest;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,30 +21,33 @@ final class Incoming extends ChannelInboundHandlerAdapter {
 
   private final Channel channel;
   private final Services services;
-  private final Frame expectedHello;
+  private final byte[] addressee;
+  private final KnownLevel level;
   private final Outbox outbox;
   private final Consumer<Frame> replies;
-  private boolean greeted;
+  private @Nullable Hello hello;
+  private int toldLevel;
   private int bytesSincePong;
 
-  Incoming(Channel channel, Services services, Frame expectedHello) {
+  Incoming(Channel channel, Services services, byte[] addressee, KnownLevel level) {
     this.channel = channel;
     this.services = services;
-    this.expectedHello = expectedHello;
+    this.addressee = addressee;
+    this.level = level;
     this.outbox = new Outbox(channel);
-    this.replies = outbox::send;
+    this.replies = this::reply;
     channel.eventLoop().schedule(this::closeUnlessGreeted, HELLO_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   private void closeUnlessGreeted() {
-    if (!greeted) {
+    if (hello == null) {
       channel.close();
     }
   }
 
   void onInput(int bytes) {
     bytesSincePong += bytes;
-    if (greeted && bytesSincePong >= BYTES_PER_PONG) {
+    if (hello != null && bytesSincePong >= BYTES_PER_PONG) {
       pong();
     }
   }
@@ -54,13 +55,16 @@ final class Incoming extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     Frame frame = (Frame) message;
-    if (!greeted) {
+    if (hello == null) {
       greet(frame);
+      return;
+    }
+    if (!tellLevel()) {
       return;
     }
     switch (frame.kind()) {
       case CALL, TELL -> services.handle(frame, channel.eventLoop(), replies);
-      case PING -> pong();
+      case PING -> answer(frame);
       default -> throw Decoder.malformed("frame of kind " + frame.kind());
     }
   }
@@ -69,21 +73,55 @@ final class Incoming extends ChannelInboundHandlerAdapter {
     if (!channel.isActive()) {
       return;
     }
-    if (frame.kind() == Frame.Kind.HELLO
-        && MessageDigest.isEqual(frame.body(), expectedHello.body())) {
-      greeted = true;
-      pong();
+    hello = Hello.in(frame, addressee);
+    if (hello == null) {
+      refuse("its address belongs to another node, cluster or version", 0);
     } else {
-      byte[] reason = "its address belongs to another node, cluster or version".getBytes(UTF_8);
-      outbox.send(new Frame(Frame.Kind.REFUSAL, 0, 0, reason));
-      outbox.run();
-      channel.close();
+      answer(frame);
     }
   }
 
+  private void answer(Frame signal) {
+    if (level.learn(signal.id())) {
+      pong();
+    } else {
+      refuse(level.release().refusal("it", signal.id()).getMessage(), 0);
+    }
+  }
+
+  private void reply(Frame frame) {
+    if (tellLevel()) {
+      outbox.send(frame);
+    }
+  }
+
+  /** Passes on a rise of the level. Returns whether the caller is still welcome. */
+  private boolean tellLevel() {
+    if (level.get() > toldLevel) {
+      pong();
+    }
+    return hello != null;
+  }
+
   private void pong() {
+    if (hello == null) {
+      return;
+    }
     bytesSincePong = 0;
-    outbox.send(Frame.signal(Frame.Kind.PONG));
+    toldLevel = level.get();
+    String objection = hello.objection(level.release(), toldLevel);
+    if (objection == null) {
+      outbox.send(Frame.signal(Frame.Kind.PONG, toldLevel));
+    } else {
+      refuse(objection, toldLevel);
+    }
+  }
+
+  private void refuse(String reason, int shownLevel) {
+    hello = null;
+    outbox.send(Frame.refusal(reason, shownLevel));
+    outbox.run();
+    channel.close();
   }
 
   @Override

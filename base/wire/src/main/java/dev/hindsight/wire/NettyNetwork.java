@@ -2,6 +2,7 @@ package dev.hindsight.wire;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -28,6 +29,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   private final String cluster;
   private final String self;
+  private final KnownLevel level;
   private final EventLoopGroup loops;
 
   /** One more loop, whose thread starts only if it is used. */
@@ -50,6 +52,16 @@ public final class NettyNetwork implements Network, AutoCloseable {
    */
   public NettyNetwork(
       String cluster, String self, int loopCount, @Nullable Credentials credentials) {
+    this(cluster, self, loopCount, credentials, Release.OWN);
+  }
+
+  NettyNetwork(
+      String cluster,
+      String self,
+      int loopCount,
+      @Nullable Credentials credentials,
+      Release release) {
+    this.level = new KnownLevel(self, release);
     this.cluster = cluster;
     this.self = self;
     this.loops = Loops.create("loop", loopCount);
@@ -74,7 +86,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   private void accept(Channel channel) {
-    Incoming incoming = new Incoming(channel, services, hello(self));
+    Incoming incoming = new Incoming(channel, services, Hello.addressedTo(cluster, self), level);
     channel.pipeline().addLast(new FrameDecoder(incoming::onInput), incoming);
   }
 
@@ -111,6 +123,20 @@ public final class NettyNetwork implements Network, AutoCloseable {
   @Override
   public int distance(String node) {
     return distances.applyAsInt(node);
+  }
+
+  public KnownLevel knownLevel() {
+    return level;
+  }
+
+  @Override
+  public int level() {
+    return level.get();
+  }
+
+  @Override
+  public void learnLevel(int logged) {
+    level.learn(logged);
   }
 
   @Override
@@ -185,7 +211,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   Frame hello(String callee) {
-    return Frame.hello(cluster, callee);
+    return new Hello(self, level.release())
+        .toFrame(Hello.addressedTo(cluster, callee), level.get());
   }
 
   Sockets sockets() {

@@ -26,6 +26,17 @@ public interface Network {
 
   CompletableFuture<byte[]> call(String node, Service service, byte[] request, long timeoutMillis);
 
+  /**
+   * The cluster's level as far as this node knows, or 0. It may send the messages and write the
+   * files of that level. See {@link KnownLevel}.
+   */
+  default int level() {
+    return 0;
+  }
+
+  /** Spreads a level that the ledger has logged. */
+  default void learnLevel(int logged) {}
+
   /** Whether a node is known to run on this machine. */
   default boolean sharesMachine(String node) {
     return false;

@@ -78,7 +78,7 @@ final class Peer {
       lastFailure = "its address is not known";
       return null;
     }
-    Connection fresh = new Connection(this, address);
+    Connection fresh = new Connection(this, address, network.knownLevel());
     connection = fresh;
     fresh.open(network.sockets(), board.loop(), network.hello(name));
     return fresh;

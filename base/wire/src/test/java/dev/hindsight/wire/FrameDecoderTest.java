@@ -56,7 +56,7 @@ class FrameDecoderTest {
   @Test
   void aNodeDoesNotGreetAsAReleaseWithOtherMessagesDid() {
     assertNotEquals(
-        "hindsight 3 cluster node", new String(Frame.hello("cluster", "node").body(), UTF_8));
+        "hindsight 3 cluster node", new String(Hello.addressedTo("cluster", "node"), UTF_8));
   }
 
   @Test

@@ -18,6 +18,7 @@ import dev.hindsight.cli.client.ShapesCommand;
 import dev.hindsight.cli.client.StoresCommand;
 import dev.hindsight.cli.client.TokenCommand;
 import dev.hindsight.cli.client.UpdateCommand;
+import dev.hindsight.core.Release;
 import dev.hindsight.faults.FaultsCommand;
 import dev.hindsight.node.HeapTarget;
 import dev.hindsight.node.config.Usage;
@@ -48,8 +49,7 @@ public final class Main {
   static final class Version implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = Main.class.getPackage().getImplementationVersion();
-      return new String[] {"hindsight " + (version == null ? "unreleased" : version)};
+      return new String[] {"hindsight " + Release.OWN.name()};
     }
   }
 

@@ -1,40 +1,32 @@
 package dev.hindsight.copy;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.core.Checksums;
 import dev.hindsight.core.Decoder;
-import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Folders;
-import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.SealedFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The file that lets a copy outlive its process: a format version, the fields in order, and a
- * CRC-32C. Without a sound one, the copy's folder is deleted.
+ * The file that lets a copy outlive its process. Without a sound one, the copy's folder is deleted.
  *
  * @param origin see {@link Catalog#origin}
  * @param position the copy's files hold every commit up to here, and perhaps later ones
  * @param ownVersion the least durable version of the copy's store for which that is true
  */
 record Bookmark(CopyScope scope, String origin, Position position, long ownVersion) {
-  private static final int FORMAT = 1;
+  /** Its format rises with that of the copy's segments, which it guards. */
+  private static final SealedFile KIND = new SealedFile("hindsight-bookmark", 2);
+
   private static final String NAME = "bookmark";
 
-  /** Null if the folder has none, or a damaged one, or one of another format. */
+  /** Null if the folder has none, or a damaged or outdated one. It fails if that is too new. */
   static @Nullable Bookmark read(Path folder) {
     try {
-      Decoder file = new Decoder(Files.readAllBytes(folder.resolve(NAME)));
-      byte[] body = file.natural() == FORMAT ? file.bytes() : null;
-      if (body == null || file.fixed() != Checksums.of(body, body.length)) {
-        return null;
-      }
-      Decoder in = new Decoder(body);
+      Decoder in = KIND.read(folder.resolve(NAME));
       return new Bookmark(CopyScope.decode(in), in.string(), Position.decode(in), in.number());
-    } catch (IOException | HindsightException _) {
+    } catch (IOException _) {
       return null;
     }
   }
@@ -46,14 +38,9 @@ record Bookmark(CopyScope scope, String origin, Position position, long ownVersi
 
   /** It is synced, since a power cut would otherwise have every copy built anew at once. */
   void write(Path folder) throws IOException {
-    byte[] body =
-        position.encode(scope.encode(new Encoder()).string(origin)).number(ownVersion).toBytes();
-    byte[] file =
-        new Encoder().number(FORMAT).bytes(body).fixed(Checksums.of(body, body.length)).toBytes();
-    Path draft = Files.write(folder.resolve(NAME + ".draft"), file);
-    Folders.sync(draft);
-    Files.move(draft, folder.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
-    Folders.sync(folder);
+    KIND.write(
+        folder.resolve(NAME),
+        out -> position.encode(scope.encode(out).string(origin)).number(ownVersion));
   }
 
   /** Deletes all in a folder of copies but the data of one that has a bookmark, and names that. */

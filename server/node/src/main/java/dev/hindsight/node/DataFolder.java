@@ -2,6 +2,7 @@ package dev.hindsight.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hindsight.core.Release;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.TextFiles;
 import dev.hindsight.node.config.Usage;
@@ -11,13 +12,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's folder, held by one process at a time and never mistaken for another node's. */
 final class DataFolder implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
-  private static final String HEADING = "hindsight node folder, format 1: ";
+  private static final int FORMAT = 1;
+  private static final String KIND = "hindsight node folder, format ";
+  private static final String HEADING = KIND + FORMAT + ": ";
+  private static final Pattern ANY_HEADING = Pattern.compile(KIND + "(\\d{1,9}): ");
 
   private final Path root;
   private final FileChannel lock;
@@ -54,6 +60,10 @@ final class DataFolder implements AutoCloseable {
       // A damaged label says nothing, and must not keep the node from repairing itself.
       String claim = found.lines().findFirst().orElse("");
       if (found.equals(checked(claim))) {
+        Matcher heading = ANY_HEADING.matcher(claim);
+        if (heading.lookingAt()) {
+          Release.requireKnownFormat(root, Integer.parseInt(heading.group(1)), FORMAT);
+        }
         String problem = root + " belongs to " + claim.replace(HEADING, "");
         Usage.require(takeOver, problem + ", not to " + node + " of cluster " + cluster);
         LOG.warn("{}; what it held is now in {}", problem, setAside(root));

@@ -140,11 +140,15 @@ public final class Node {
 
   /** The result fails if the node must not go on. */
   CompletableFuture<?> start(Path data, int loops, Venue venue) throws IOException {
-    DataFolder folder =
-        keep(DataFolder.claim(data, config.id(), self.name(), venue == Venue.LOCAL));
+
     NettyNetwork network =
         keep(secrets.connect(config, self.name(), loops > 0 ? loops : defaultLoops()));
     self.peers().forEach((peer, address) -> network.locate(peer, Address.parse(address)));
+    LevelGate gate = new LevelGate(data, config.id(), network);
+    gate.admit(config.namesWith(Role.LEDGER));
+    DataFolder folder =
+        keep(DataFolder.claim(data, config.id(), self.name(), venue == Venue.LOCAL));
+    gate.keepNoted();
     Address own = Address.parse(self.address());
     network.listen(own instanceof Address.Tcp tcp ? local(tcp) : own);
     LedgerClient ledger =
@@ -186,8 +190,9 @@ public final class Node {
             event -> Optional.ofNullable(gateway).ifPresent(here -> here.audit().add(event)),
             meet));
     LOG.info("{} runs as {} on {}", self.name(), self.roles(), self.address());
-    return keep(AddressWatch.start(self, network, ledger, config.namesWith(Role.LEDGER)))
-        .displaced();
+    return CompletableFuture.anyOf(
+        keep(AddressWatch.start(self, network, ledger, config.namesWith(Role.LEDGER))).displaced(),
+        network.knownLevel().outdated());
   }
 
   private int defaultLoops() {

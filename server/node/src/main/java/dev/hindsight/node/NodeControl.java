@@ -2,6 +2,7 @@ package dev.hindsight.node;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Release;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.wire.Network;
@@ -24,7 +25,9 @@ public final class NodeControl implements Network.Handler {
     /** Gives the hash of the root token that a gateway takes, or the empty string. */
     ROOT_HASH,
     /** Tells a ledger member of a replica node, which its configuration may be too old to list. */
-    INTRODUCE;
+    INTRODUCE,
+    /** Gives its {@link Release}. */
+    RELEASE;
 
     public byte[] encode() {
       return new Encoder().number(ordinal()).toBytes();
@@ -72,6 +75,9 @@ public final class NodeControl implements Network.Handler {
       case REPORT -> {}
       case ROOT_HASH -> {
         return CompletableFuture.completedFuture(new Encoder().string(rootHash.get()).toBytes());
+      }
+      case RELEASE -> {
+        return CompletableFuture.completedFuture(Release.OWN.encode(new Encoder()).toBytes());
       }
       case INTRODUCE -> meet.accept(in.string(), in.string());
       case EXIT -> Thread.ofPlatform().start(() -> System.exit(0));

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.config.Role;
 import java.io.IOException;
@@ -22,6 +23,18 @@ class DataFolderTest {
     try (DataFolder folder = DataFolder.claim(root, "c", "one", false)) {
       return Files.writeString(folder.of(Role.REPLICA).resolve("data"), "kept");
     }
+  }
+
+  @Test
+  void aLaterReleasesFolderIsNotTakenForAnothers() throws IOException {
+    String line = "hindsight node folder, format 2: one of cluster c";
+    String label = line + "\n" + Integer.toHexString(line.hashCode()) + "\n";
+    Files.writeString(root.resolve("node"), label);
+    assertEquals(
+        ErrorCode.TOO_NEW,
+        assertThrows(HindsightException.class, () -> DataFolder.claim(root, "c", "one", true))
+            .code());
+    assertEquals(label, Files.readString(root.resolve("node")));
   }
 
   @Test

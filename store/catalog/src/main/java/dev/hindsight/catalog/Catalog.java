@@ -2,6 +2,7 @@ package dev.hindsight.catalog;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +18,7 @@ public final class Catalog {
   private static final String EMPTIED = "emptied/v1/";
   private static final String TIDY = "tidy/v1/";
 
+  private final int level;
   private final long version;
   private final Layout layout;
   private final long[] lastCommits;
@@ -28,6 +30,7 @@ public final class Catalog {
   private final Outages outages;
 
   private Catalog(
+      int level,
       long version,
       Layout layout,
       long[] lastCommits,
@@ -37,6 +40,7 @@ public final class Catalog {
       TreePMap<String, String> settings,
       History history,
       Outages outages) {
+    this.level = level;
     this.history = history;
     this.outages = outages;
     this.version = version;
@@ -51,6 +55,7 @@ public final class Catalog {
   /** Version 0: a cluster with no data. */
   public static Catalog of(Layout layout) {
     return new Catalog(
+            Release.FIRST_LEVEL,
             0,
             Layout.EMPTY,
             new long[0],
@@ -65,6 +70,28 @@ public final class Catalog {
 
   public long version() {
     return version;
+  }
+
+  /**
+   * The cluster's level, which alone decides what rules the ledger applies. See {@link Release}.
+   */
+  public int level() {
+    return level;
+  }
+
+  /** This version at that level, unless it is past it. */
+  public Catalog atLevel(int least) {
+    return new Catalog(
+        Math.max(level, least),
+        version,
+        layout,
+        lastCommits,
+        homes,
+        summary,
+        statistics,
+        settings,
+        history,
+        outages);
   }
 
   public Layout layout() {
@@ -180,12 +207,12 @@ public final class Catalog {
   /** This version after another cold start. */
   public Catalog with(History longer) {
     return new Catalog(
-        version, layout, lastCommits, homes, summary, statistics, settings, longer, outages);
+        level, version, layout, lastCommits, homes, summary, statistics, settings, longer, outages);
   }
 
   public Catalog with(Outages others) {
     return new Catalog(
-        version, layout, lastCommits, homes, summary, statistics, settings, history, others);
+        level, version, layout, lastCommits, homes, summary, statistics, settings, history, others);
   }
 
   /** Whether a setting is one that writes make, and not an operator. */
@@ -197,10 +224,12 @@ public final class Catalog {
   public Catalog apply(Change change) {
     return switch (change) {
       case CommitRecord record -> written(record);
+      case Change.RaiseLevel(int least) -> atLevel(least).skippedTo(version + 1, Map.of());
       case LayoutChange step ->
           relaid(version + 1, new LayoutEditor(layout, this::lastCommit).apply(step));
       case Change.Setting(String key, String value) ->
           new Catalog(
+              level,
               version + 1,
               layout,
               lastCommits,
@@ -225,7 +254,7 @@ public final class Catalog {
       only = only.plus(setting.key(), setting.value());
     }
     return new Catalog(
-        version, layout, lastCommits, homes, summary, statistics, only, history, outages);
+        level, version, layout, lastCommits, homes, summary, statistics, only, history, outages);
   }
 
   /** Skips to a later version, in which the given shards have the given last commits. */
@@ -233,6 +262,7 @@ public final class Catalog {
     long[] newLastCommits = lastCommits.clone();
     lastCommitByShard.forEach((shard, last) -> newLastCommits[shard] = last);
     return new Catalog(
+        level,
         laterVersion,
         layout,
         newLastCommits,
@@ -268,6 +298,7 @@ public final class Catalog {
       newStatistics = newStatistics.after(effect);
     }
     return new Catalog(
+        level,
         version + 1,
         layout,
         newLastCommits,
@@ -292,6 +323,7 @@ public final class Catalog {
       }
     }
     return new Catalog(
+        level,
         newVersion,
         next,
         newLastCommits,
@@ -305,7 +337,7 @@ public final class Catalog {
 
   /** Equal catalogs give equal bytes. */
   public void encode(Encoder out) {
-    layout.encode(out.number(version));
+    layout.encode(out.number(level).number(version));
     Arrays.stream(lastCommits).forEach(out::number);
     homes.encode(out);
     out.list(
@@ -317,7 +349,10 @@ public final class Catalog {
   }
 
   public static Catalog decode(Decoder in) {
+    int level = in.natural();
+    Release.OWN.requireKnownLevel("this node", level);
     return decodeWithoutHistory(in)
+        .atLevel(level)
         .with(History.decode(in))
         .with(new Outages(in.number(), in.number()));
   }
@@ -334,6 +369,7 @@ public final class Catalog {
       settings = settings.plus(in.string(), in.string());
     }
     return new Catalog(
+        Release.FIRST_LEVEL,
         version,
         layout,
         lastCommits,

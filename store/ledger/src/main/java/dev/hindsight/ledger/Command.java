@@ -98,8 +98,8 @@ public sealed interface Command {
   record Applied(Holder replica, long version) implements Command {}
 
   /**
-   * Changes the layout or a setting. Gives {@link Outcome.Committed}, or a refusal as {@code
-   * INVALID}, {@code NOT_SETTLED} or {@code KEEPERS_CHANGING}.
+   * Changes the layout, the level or a setting. Gives {@link Outcome.Committed}, or a refusal as
+   * {@code INVALID}, {@code NOT_SETTLED} or {@code KEEPERS_CHANGING}.
    */
   record Amend(WriteId id, Change change) implements Command {}
 
@@ -137,8 +137,12 @@ public sealed interface Command {
   /** Lets time pass, so that the floor rises. The leader sends one every ten seconds. */
   record Tick() implements Command {}
 
-  /** The first entry of an era, which a cold start makes. */
-  record Begin(long era, @Nullable Fork fork) implements Command {}
+  /**
+   * The first entry of an era, which a cold start makes.
+   *
+   * @param level the highest that any node which was heard knows, though its entry may be lost
+   */
+  record Begin(long era, int level, @Nullable Fork fork) implements Command {}
 
   /**
    * What a forced start changes.

@@ -49,7 +49,7 @@ public final class ShardStore implements AutoCloseable {
 
   /**
    * Opens a store and checks every checksum. A missing or empty folder becomes an empty store at
-   * version 0. Damage fails as {@code CORRUPT}, a format that is too new as {@code UNSUPPORTED}.
+   * version 0. Damage fails as {@code CORRUPT}, a format that is too new as {@code TOO_NEW}.
    */
   public static ShardStore open(Path directory) {
     return open(directory, List::of);

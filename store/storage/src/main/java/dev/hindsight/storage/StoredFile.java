@@ -4,6 +4,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -62,12 +63,10 @@ final class StoredFile {
         throw damaged(path, "it is another kind of file");
       }
       int format = Integer.reverseBytes(file.readInt());
-      if (format < 1 || format > FORMAT) {
-        throw new HindsightException(
-            ErrorCode.UNSUPPORTED,
-            "%s has format %d, but this program reads formats up to %d: use a newer Hindsight"
-                .formatted(path, format, FORMAT));
+      if (format < 1) {
+        throw damaged(path, "it has no format");
       }
+      Release.requireKnownFormat(path, format, FORMAT);
       return (int) checksum.getValue();
     }
   }

@@ -30,8 +30,8 @@
  *
  * <p>Every file is a 4-byte marker ({@code HSEG}, {@code HMAN} or {@code HDEL}), the format
  * version, the body, and a CRC-32C of all that, little-endian. A wrong checksum or a missing file
- * is {@code CORRUPT}. A sound file in another format is {@code UNSUPPORTED}, and the message names
- * both formats.
+ * is {@code CORRUPT}. A sound file in a later format is {@code TOO_NEW}, and the message names both
+ * formats.
  *
  * <p>Every byte that a query reads has been checked since it left the disk, at any size of data.
  * Nothing is mapped.

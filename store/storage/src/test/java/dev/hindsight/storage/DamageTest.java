@@ -105,7 +105,7 @@ class DamageTest {
       Files.write(file, newer.putInt(sound.length - 4, (int) checksum.getValue()).array());
       HindsightException failure =
           assertThrows(HindsightException.class, () -> ShardStore.open(folder));
-      assertEquals(ErrorCode.UNSUPPORTED, failure.code());
+      assertEquals(ErrorCode.TOO_NEW, failure.code());
       assertTrue(failure.getMessage().contains("format 9"));
       Files.write(file, sound);
     }

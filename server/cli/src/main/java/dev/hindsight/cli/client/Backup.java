@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.Release;
 import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.SharedKeys;
 import dev.hindsight.node.config.ConfigJson;
@@ -73,9 +74,9 @@ record Backup(
     requireIntact(folder, MANIFEST, sums);
     try {
       JsonNode tree = ConfigJson.MAPPER.readTree(TextFiles.read(file));
-      Usage.require(
-          Set.of(1, 2, 3, 4, 5, FORMAT).contains(tree.path("format").asInt()),
-          file + " is not of format 1 to " + FORMAT);
+      int format = tree.path("format").asInt();
+      Release.requireKnownFormat(file, format, FORMAT);
+      Usage.require(format >= 1, file + " is not of format 1 to " + FORMAT);
       requireIntact(folder, DATA, sums);
       return ConfigJson.MAPPER.treeToValue(tree, Backup.class);
     } catch (JsonProcessingException failure) {

@@ -10,6 +10,7 @@ import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.client.RemoteLedger;
@@ -30,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
@@ -70,14 +72,37 @@ public final class AdminClient implements AutoCloseable {
   /** Asks all the nodes at once. */
   public Map<String, NodeReport> reports(List<String> nodes) {
     Map<String, CompletableFuture<NodeReport>> asked = new LinkedHashMap<>();
-    long timeoutMillis =
-        REPORT_TIMEOUT_MILLIS + (config.tls() ? HANDSHAKE_MILLIS * nodes.size() : 0);
+    long timeoutMillis = patienceFor(nodes);
     for (String node : nodes) {
       asked.put(node, NodeReport.ask(network, node, timeoutMillis));
     }
     Map<String, NodeReport> reports = new LinkedHashMap<>();
     asked.forEach((node, report) -> reports.put(node, report.join()));
+    network.knownLevel().requireCurrent();
     return reports;
+  }
+
+  /** Of the nodes that answer. Asking also tells them the level that this client knows. */
+  public Map<String, Release> releases(List<String> nodes) {
+    Map<String, Release> releases = new ConcurrentHashMap<>();
+    nodes.stream()
+        .map(
+            node ->
+                network
+                    .call(
+                        node,
+                        Service.NODE,
+                        NodeControl.Request.RELEASE.encode(),
+                        patienceFor(nodes))
+                    .thenAccept(reply -> releases.put(node, Release.decode(new Decoder(reply)))))
+        .toList()
+        .forEach(asked -> asked.handle((_, _) -> true).join());
+    network.knownLevel().requireCurrent();
+    return releases;
+  }
+
+  private long patienceFor(List<String> nodes) {
+    return REPORT_TIMEOUT_MILLIS + (config.tls() ? HANDSHAKE_MILLIS * nodes.size() : 0);
   }
 
   /**

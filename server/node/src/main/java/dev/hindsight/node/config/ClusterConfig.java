@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.core.Release;
 import dev.hindsight.ledger.relay.RelayTree;
 import java.io.IOException;
 import java.net.URI;
@@ -64,9 +65,8 @@ public record ClusterConfig(
     try {
       JsonNode tree = ConfigJson.MAPPER.readTree(TextFiles.read(file));
       int format = tree.path("format").asInt();
-      Usage.require(
-          format >= 1 && format <= FORMAT,
-          file + " is not a cluster configuration of format 1 to " + FORMAT);
+      Release.requireKnownFormat(file, format, FORMAT);
+      Usage.require(format >= 1, file + " is not a cluster configuration of format 1 to " + FORMAT);
       return ConfigJson.MAPPER.treeToValue(
           ((ObjectNode) tree).put("format", FORMAT), ClusterConfig.class);
     } catch (JsonProcessingException failure) {

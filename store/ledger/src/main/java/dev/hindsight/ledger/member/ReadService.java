@@ -60,7 +60,13 @@ final class ReadService {
     this.setup = setup;
     this.machine = machine;
     feed = machine.feed();
-    machine.onAdvance(() -> watches.forEach(this::check));
+    machine.onAdvance(
+        () -> {
+          if (machine.view().hasBegun()) {
+            setup.network().learnLevel(machine.catalog().level());
+          }
+          watches.forEach(this::check);
+        });
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.SealedFile;
 import dev.hindsight.ledger.log.Proposal;
 import dev.hindsight.ledger.state.KeptLog;
@@ -87,6 +88,10 @@ final class MemberFolder implements AutoCloseable {
         Folders.list(folder).stream()
             .filter(entry -> entry.getFileName().toString().matches("raft-\\d+"))
             .toList();
+    for (Path each : found) {
+      Release.requireKnownFormat(
+          each, Long.parseLong(each.getFileName().toString().substring("raft-".length())), FORMAT);
+    }
     if (found.size() > (found.contains(raft) ? 2 : 1) || !readable.containsAll(found)) {
       throw new HindsightException(
           ErrorCode.UNSUPPORTED,
@@ -241,6 +246,14 @@ final class MemberFolder implements AutoCloseable {
     } catch (IOException failing) {
       return false;
     }
+  }
+
+  /** Ratis wraps what its state machine throws. */
+  static boolean isTooNew(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .anyMatch(
+            cause ->
+                cause instanceof HindsightException known && known.code() == ErrorCode.TOO_NEW);
   }
 
   /** Whether the operating system refused a call, which says nothing about what the files hold. */

@@ -120,6 +120,9 @@ final class RatisConsensus implements Consensus, AutoCloseable {
       try {
         return opening.run();
       } catch (IOException | RuntimeException failure) {
+        if (MemberFolder.isTooNew(failure)) {
+          throw failure;
+        }
         if (!wasWritable
             || !folder.isWritable()
             || MemberFolder.isOfTheSystem(failure)

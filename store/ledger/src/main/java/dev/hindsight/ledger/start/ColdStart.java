@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.ledger.keeper.Report;
 import dev.hindsight.ledger.keeper.Survey;
 import dev.hindsight.ledger.log.Outline;
@@ -187,7 +188,12 @@ public final class ColdStart {
     hearing.requireEnough();
     KeptLog log = requireNonNull(fetched).log;
     fetched = null;
-    log.begin(hearing.begin(era, setup.random()), setup.timeOfDay().getAsLong());
+    // Each report came after its sender's level. A new cluster has no earlier release to go back
+    // to.
+    int known = setup.network().level();
+    boolean isNew = known == 0 && log.outline().last().equals(Position.NONE);
+    int level = isNew ? Release.OWN.highestLevel() : known;
+    log.begin(hearing.begin(era, level, setup.random()), setup.timeOfDay().getAsLong());
     List<String> sealed = List.copyOf(hearing.heard().members().keySet());
     return setup.atHome(
         CompletableFuture.supplyAsync(

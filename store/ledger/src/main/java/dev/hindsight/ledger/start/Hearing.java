@@ -304,9 +304,9 @@ record Hearing(
   }
 
   /** The first entry of the new era. */
-  Command.Begin begin(long era, RandomGenerator random) {
+  Command.Begin begin(long era, int level, RandomGenerator random) {
     if (!isForced()) {
-      return new Command.Begin(era, null);
+      return new Command.Begin(era, level, null);
     }
     long furthest =
         Stream.concat(
@@ -326,6 +326,7 @@ record Hearing(
             layout(), stages.getLast().catalog.outages().waived() | Store.maskOf(waived.keySet()));
     // A random skip keeps apart the versions of two branches that never heard of each other.
     Ancestry ancestry = new Ancestry(era, furthest + random.nextLong(SKIP, 1_000 * SKIP), replaced);
-    return new Command.Begin(era, new Command.Fork(ancestry, roster, waived, order.settings()));
+    return new Command.Begin(
+        era, level, new Command.Fork(ancestry, roster, waived, order.settings()));
   }
 }

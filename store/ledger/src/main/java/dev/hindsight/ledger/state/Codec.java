@@ -53,7 +53,7 @@ public final class Codec {
       }
       case Command.Begin begin -> {
         Command.Fork fork = begin.fork();
-        out.number(72).number(begin.era()).bool(fork != null);
+        out.number(72).number(begin.era()).number(begin.level()).bool(fork != null);
         if (fork != null) {
           settings(
               waived(fork.roster().encode(fork.ancestry().encode(out)), fork.waived()),
@@ -95,6 +95,7 @@ public final class Codec {
       case 72 ->
           new Command.Begin(
               in.number(),
+              in.natural(),
               in.bool()
                   ? new Command.Fork(
                       Ancestry.decode(in), Roster.decode(in), waived(in), settings(in))

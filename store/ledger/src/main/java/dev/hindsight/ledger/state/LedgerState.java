@@ -10,6 +10,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
@@ -88,6 +89,8 @@ public final class LedgerState {
 
   /** Runs one command of the entry with this index. */
   public Outcome execute(Command command, long index) {
+    // To go on by an earlier level's rules would make this member differ from the others.
+    Release.OWN.requireKnownLevel("this node", catalog().level());
     books.index = index;
     return switch (command) {
       case Command.Commit commit ->

@@ -38,6 +38,7 @@ final class Recovery {
                 before
                     .history()
                     .then(fork == null ? before.history().ancestry() : fork.ancestry(), era))
+            .atLevel(begin.level())
             .skippedTo(version, Map.of());
     if (first) {
       handovers.begin(Layout.EMPTY);

@@ -1,15 +1,22 @@
 package dev.hindsight.ledger.keeper;
 
 import static dev.hindsight.ledger.keeper.SampleLogs.entries;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.RecordFile;
+import dev.hindsight.core.SealedFile;
 import dev.hindsight.ledger.log.Entry;
 import dev.hindsight.ledger.log.Position;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +69,22 @@ class JournalTest {
       }
     }
     return ends;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"notes", "log/1/0", "log/1/11"})
+  void aLaterReleasesFileIsNotTakenForDamage(String name) throws IOException {
+    Path file = folder.resolve(name);
+    Files.delete(file);
+    if (name.equals("notes")) {
+      new SealedFile("hindsight-keeper", 99).write(file, _ -> {});
+    } else {
+      RecordFile.create(new RecordFile.Format("hindsight kept log", 99), file).close();
+    }
+    byte[] before = Files.readAllBytes(file);
+
+    assertEquals(ErrorCode.TOO_NEW, assertThrows(HindsightException.class, this::restart).code());
+    assertArrayEquals(before, Files.readAllBytes(file));
   }
 
   @Test

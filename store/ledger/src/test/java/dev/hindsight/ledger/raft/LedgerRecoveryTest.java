@@ -6,11 +6,16 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Change;
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.SealedFile;
+import dev.hindsight.ledger.keeper.Survey;
 import dev.hindsight.ledger.leader.Machine;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -108,6 +113,29 @@ final class LedgerRecoveryTest {
 
       assertEquals(
           1, ledger.admin.statuses().stream().map(MemberStatus::version).distinct().count());
+    }
+  }
+
+  @Test
+  void aLaterReleasesSnapshotIsNotSetAside() throws IOException {
+    try (TestLedger ledger = new TestLedger(root, 1)) {
+      ledger.stop("l0");
+      List<Path> snapshots = ledger.files("l0", "snapshot\\.\\d+_\\d+");
+      for (Path snapshot : snapshots) {
+        new SealedFile("hindsight-ledger", 99).write(snapshot, _ -> {});
+      }
+      ledger.start("l0");
+
+      CompletableFuture<?> report =
+          ledger
+              .networks
+              .start("asker")
+              .call("l0", Service.LEDGER, Survey.LOOK.encode().toBytes(), 60_000);
+
+      assertEquals(
+          ErrorCode.TOO_NEW,
+          assertThrows(HindsightException.class, () -> Fiber.await(report)).code());
+      assertTrue(snapshots.stream().allMatch(Files::exists));
     }
   }
 
