@@ -104,6 +104,13 @@ public final class Decoder {
     return new String(bytes(), UTF_8);
   }
 
+  /** Reads the next number only if it is 0, and says whether it was. */
+  public boolean skipsZero() {
+    boolean zero = position < end && array[position] == 0;
+    position += zero ? 1 : 0;
+    return zero;
+  }
+
   public Term term() {
     return termSlice(new Slice()).toTerm();
   }

@@ -5,18 +5,16 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /** The cluster as of one version. Immutable; successive versions share nearly everything. */
 public final class Catalog {
-
-  private static final String ORIGIN = "history/v1";
-  private static final String EMPTIED = "emptied/v1/";
-  private static final String TIDY = "tidy/v1/";
 
   private final int level;
   private final long version;
@@ -28,44 +26,76 @@ public final class Catalog {
   private final TreePMap<String, String> settings;
   private final History history;
   private final Outages outages;
+  private final @Nullable String origin;
+  private final Emptyings emptyings;
+  private final List<Mirror> mirrors;
+  private final List<List<LegacyGap>> gaps;
 
-  private Catalog(
-      int level,
-      long version,
-      Layout layout,
-      long[] lastCommits,
-      GraphHomes homes,
-      Summary summary,
-      Statistics statistics,
-      TreePMap<String, String> settings,
-      History history,
-      Outages outages) {
-    this.level = level;
-    this.history = history;
-    this.outages = outages;
-    this.version = version;
-    this.layout = layout;
-    this.lastCommits = lastCommits;
-    this.homes = homes;
-    this.summary = summary;
-    this.statistics = statistics;
-    this.settings = settings;
+  /** A catalog in the making. */
+  static final class Draft {
+    int level = Release.FIRST_LEVEL;
+    long version;
+    Layout layout = Layout.EMPTY;
+    long[] lastCommits = new long[0];
+    GraphHomes homes = GraphHomes.EMPTY;
+    Summary summary = Summary.EMPTY;
+    Statistics statistics = Statistics.EMPTY;
+    TreePMap<String, String> settings = TreePMap.empty();
+    History history = History.NONE;
+    Outages outages = Outages.NONE;
+    @Nullable String origin;
+    Emptyings emptyings = Emptyings.NONE;
+    List<Mirror> mirrors = List.of();
+    List<List<LegacyGap>> gaps = List.of();
+
+    void decodeShards(Decoder in) {
+      version = in.number();
+      layout = Layout.decode(in);
+      lastCommits = new long[layout.shards().size()];
+      Arrays.setAll(lastCommits, _ -> in.number());
+    }
+  }
+
+  Catalog(Draft draft) {
+    level = draft.level;
+    version = draft.version;
+    layout = draft.layout;
+    lastCommits = draft.lastCommits;
+    homes = draft.homes;
+    summary = draft.summary;
+    statistics = draft.statistics;
+    settings = draft.settings;
+    history = draft.history;
+    outages = draft.outages;
+    origin = draft.origin;
+    emptyings = draft.emptyings;
+    mirrors = draft.mirrors;
+    gaps = draft.gaps;
+  }
+
+  Catalog edited(Consumer<Draft> edit) {
+    Draft draft = new Draft();
+    draft.level = level;
+    draft.version = version;
+    draft.layout = layout;
+    draft.lastCommits = lastCommits;
+    draft.homes = homes;
+    draft.summary = summary;
+    draft.statistics = statistics;
+    draft.settings = settings;
+    draft.history = history;
+    draft.outages = outages;
+    draft.origin = origin;
+    draft.emptyings = emptyings;
+    draft.mirrors = mirrors;
+    draft.gaps = gaps;
+    edit.accept(draft);
+    return new Catalog(draft);
   }
 
   /** Version 0: a cluster with no data. */
   public static Catalog of(Layout layout) {
-    return new Catalog(
-            Release.FIRST_LEVEL,
-            0,
-            Layout.EMPTY,
-            new long[0],
-            GraphHomes.EMPTY,
-            Summary.EMPTY,
-            Statistics.EMPTY,
-            TreePMap.empty(),
-            History.NONE,
-            Outages.NONE)
-        .relaid(0, layout);
+    return new Catalog(new Draft()).relaid(0, layout);
   }
 
   public long version() {
@@ -81,17 +111,7 @@ public final class Catalog {
 
   /** This version at that level, unless it is past it. */
   public Catalog atLevel(int least) {
-    return new Catalog(
-        Math.max(level, least),
-        version,
-        layout,
-        lastCommits,
-        homes,
-        summary,
-        statistics,
-        settings,
-        history,
-        outages);
+    return edited(draft -> draft.level = Math.max(level, least));
   }
 
   public Layout layout() {
@@ -115,7 +135,20 @@ public final class Catalog {
 
   /** The last version that emptied a store without naming its graphs, or 0. */
   public long emptiedVersion(int store) {
-    return Long.parseLong(settings.getOrDefault(EMPTIED + store, "0"));
+    return emptyings.version(store);
+  }
+
+  Emptyings emptyings() {
+    return emptyings;
+  }
+
+  /** The prefixes that a store has given up since a version, as far as they are remembered. */
+  public List<GraphHomes.Claim> releasedAfter(int store, long earlier) {
+    return emptyings.released().stream()
+        .filter(each -> each.claim().store() == store && each.version() > earlier)
+        .map(Emptyings.Released::claim)
+        .sorted(Comparator.comparing(claim -> claim.prefix().toString()))
+        .toList();
   }
 
   /** Whether any store has been emptied so since a version. Graphs may then have other homes. */
@@ -125,23 +158,23 @@ public final class Catalog {
 
   /** Whether release 0.2.0 emptied a store, which could leave it quads of graphs with no home. */
   public boolean mayHoldStrays(int store) {
-    return emptiedVersion(store) > 0 && !settings.containsKey(TIDY + store);
+    return emptiedVersion(store) > 0 && !emptyings.isTidy(store);
   }
 
   /** Whether a record relies on a claim, home or drop that has ended since its write began. */
   public boolean hasWithdrawn(CommitRecord record) {
-    for (CommitRecord.GraphHome home : record.graphs()) {
-      if (home.isClaim() || home.graph().equals(CommitRecord.GraphHome.RELIED_ON)) {
-        if (emptiedVersion(home.store()) > record.id().begin()) {
-          return true;
-        }
-      } else if (home.graph().equals(CommitRecord.GraphHome.DROPPED)
-          && layout.shards().stream()
-              .anyMatch(shard -> shard.store() == home.store() && !shard.retired())) {
-        return true;
-      }
-    }
-    return false;
+    return record.operations().stream()
+        .anyMatch(
+            operation ->
+                switch (operation) {
+                  case GraphHomes.Claim _, StoreOperation.RelyOnHomes _ ->
+                      emptiedVersion(operation.store()) > record.id().begin();
+                  case StoreOperation.RelyOnDrop(int store) ->
+                      layout.shards().stream()
+                          .anyMatch(shard -> shard.store() == store && !shard.retired());
+                  case StoreOperation.Empty _, StoreOperation.Tidy _, StoreOperation.Survey _ ->
+                      false;
+                });
   }
 
   /** No less than its graphs, summaries and counts take when encoded. */
@@ -193,7 +226,19 @@ public final class Catalog {
    * same versions. It is taken from the first commit that carried its data, and is null until then.
    */
   public @Nullable String origin() {
-    return settings.get(ORIGIN);
+    return origin;
+  }
+
+  /** Those that were noted. The layout has no trace of one whose stores are on the same nodes. */
+  public List<Mirror> mirrors() {
+    return mirrors;
+  }
+
+  /** The gaps of a shard that hold a version. Only an upgrade makes any. */
+  public List<LegacyGap> gapsAround(int shard, long commit) {
+    return shard < gaps.size()
+        ? gaps.get(shard).stream().filter(gap -> gap.holds(commit)).toList()
+        : List.of();
   }
 
   public History history() {
@@ -206,39 +251,36 @@ public final class Catalog {
 
   /** This version after another cold start. */
   public Catalog with(History longer) {
-    return new Catalog(
-        level, version, layout, lastCommits, homes, summary, statistics, settings, longer, outages);
+    return edited(draft -> draft.history = longer);
   }
 
   public Catalog with(Outages others) {
-    return new Catalog(
-        level, version, layout, lastCommits, homes, summary, statistics, settings, history, others);
-  }
-
-  /** Whether a setting is one that writes make, and not an operator. */
-  public static boolean describesData(String key) {
-    return Stream.of(EMPTIED, TIDY, ReleasedPrefixes.KEY).anyMatch(key::startsWith);
+    return edited(draft -> draft.outages = others);
   }
 
   /** The next version. A change that contradicts this catalog is thrown. */
   public Catalog apply(Change change) {
     return switch (change) {
-      case CommitRecord record -> written(record);
+      case CommitRecord record -> edited(draft -> write(record, draft));
       case Change.RaiseLevel(int least) -> atLevel(least).skippedTo(version + 1, Map.of());
       case LayoutChange step ->
           relaid(version + 1, new LayoutEditor(layout, this::lastCommit).apply(step));
       case Change.Setting(String key, String value) ->
-          new Catalog(
-              level,
-              version + 1,
-              layout,
-              lastCommits,
-              homes,
-              summary,
-              statistics,
-              value.isEmpty() ? settings.minus(key) : settings.plus(key, value),
-              history,
-              outages);
+          edited(
+              draft -> {
+                draft.version++;
+                draft.settings = value.isEmpty() ? settings.minus(key) : settings.plus(key, value);
+              });
+      case Change.NoteMirror(Mirror mirror, boolean wanted) ->
+          edited(
+              draft -> {
+                draft.version++;
+                draft.mirrors =
+                    Stream.concat(mirrors.stream(), Stream.of(mirror))
+                        .distinct()
+                        .filter(each -> wanted || !each.equals(mirror))
+                        .toList();
+              });
     };
   }
 
@@ -249,67 +291,51 @@ public final class Catalog {
 
   /** This version with these settings and no others. */
   public Catalog withOnly(List<Change.Setting> others) {
-    TreePMap<String, String> only = TreePMap.empty();
-    for (Change.Setting setting : others) {
-      only = only.plus(setting.key(), setting.value());
+    return edited(draft -> draft.settings = mapOf(others));
+  }
+
+  private static TreePMap<String, String> mapOf(List<Change.Setting> settings) {
+    TreePMap<String, String> map = TreePMap.empty();
+    for (Change.Setting setting : settings) {
+      map = map.plus(setting.key(), setting.value());
     }
-    return new Catalog(
-        level, version, layout, lastCommits, homes, summary, statistics, only, history, outages);
+    return map;
   }
 
   /** Skips to a later version, in which the given shards have the given last commits. */
   public Catalog skippedTo(long laterVersion, Map<Integer, Long> lastCommitByShard) {
     long[] newLastCommits = lastCommits.clone();
     lastCommitByShard.forEach((shard, last) -> newLastCommits[shard] = last);
-    return new Catalog(
-        level,
-        laterVersion,
-        layout,
-        newLastCommits,
-        homes,
-        summary,
-        statistics,
-        settings,
-        history,
-        outages);
+    return edited(
+        draft -> {
+          draft.version = laterVersion;
+          draft.lastCommits = newLastCommits;
+        });
   }
 
-  private Catalog written(CommitRecord record) {
-    long[] newLastCommits = lastCommits.clone();
+  private void write(CommitRecord record, Draft next) {
+    next.version++;
+    next.lastCommits = lastCommits.clone();
     for (int shard : record.shards()) {
-      newLastCommits[shard] = version + 1;
+      next.lastCommits[shard] = next.version;
     }
-    GraphHomes newHomes = homes.after(record, layout);
-    TreePMap<String, String> newSettings = settings;
-    for (CommitRecord.GraphHome home : record.graphs()) {
-      if (home.graph().equals(CommitRecord.GraphHome.EMPTIED)) {
-        newSettings = newSettings.plus(EMPTIED + home.store(), Long.toString(version + 1));
-      } else if (home.graph().equals(CommitRecord.GraphHome.TIDY)) {
-        newSettings = newSettings.plus(TIDY + home.store(), "true");
-        newSettings = ReleasedPrefixes.noting(newSettings, homes, newHomes, version + 1);
+    next.homes = homes.after(record, layout);
+    for (StoreOperation operation : record.operations()) {
+      if (operation instanceof StoreOperation.Empty(int store)) {
+        next.emptyings = next.emptyings.emptied(store, next.version);
+      } else if (operation instanceof StoreOperation.Tidy(int store)) {
+        next.emptyings = next.emptyings.tidied(store).releasing(homes, next.homes, next.version);
       }
     }
-    Summary newSummary = summary;
-    Statistics newStatistics = statistics;
     for (CommitRecord.Effect effect : record.effects()) {
-      newSummary =
-          newSummary.widened(
+      next.summary =
+          next.summary.widened(
               effect.store(), effect.predicate(), effect.subjects(), effect.objects());
-      newStatistics = newStatistics.after(effect);
+      next.statistics = next.statistics.after(effect);
     }
-    return new Catalog(
-        level,
-        version + 1,
-        layout,
-        newLastCommits,
-        newHomes,
-        newSummary,
-        newStatistics,
-        record.carried().length == 0 || settings.containsKey(ORIGIN)
-            ? newSettings
-            : newSettings.plus(ORIGIN, record.id().toString()),
-        history,
-        outages);
+    if (origin == null && record.carried().length > 0) {
+      next.origin = record.id().toString();
+    }
   }
 
   private Catalog relaid(long newVersion, Layout next) {
@@ -322,17 +348,13 @@ public final class Catalog {
         newLastCommits[shard.id()] = newVersion;
       }
     }
-    return new Catalog(
-        level,
-        newVersion,
-        next,
-        newLastCommits,
-        homes.in(next),
-        summary,
-        statistics,
-        settings,
-        history,
-        outages);
+    return edited(
+        draft -> {
+          draft.version = newVersion;
+          draft.layout = next;
+          draft.lastCommits = newLastCommits;
+          draft.homes = homes.in(next);
+        });
   }
 
   /** Equal catalogs give equal bytes. */
@@ -346,38 +368,28 @@ public final class Catalog {
     summary.encode(out);
     statistics.encode(out);
     history.encode(out).number(outages.waived()).number(outages.fenced());
+    emptyings
+        .encode(out.string(origin == null ? "" : origin))
+        .list(mirrors, (_, mirror) -> mirror.encode(out));
+    out.list(gaps, (_, ofShard) -> out.list(ofShard, (_, gap) -> gap.encode(out)));
   }
 
   public static Catalog decode(Decoder in) {
-    int level = in.natural();
-    Release.OWN.requireKnownLevel("this node", level);
-    return decodeWithoutHistory(in)
-        .atLevel(level)
-        .with(History.decode(in))
-        .with(new Outages(in.number(), in.number()));
-  }
-
-  /** As ledger formats up to 6 have it. */
-  public static Catalog decodeWithoutHistory(Decoder in) {
-    long version = in.number();
-    Layout layout = Layout.decode(in);
-    long[] lastCommits = new long[layout.shards().size()];
-    Arrays.setAll(lastCommits, _ -> in.number());
-    GraphHomes homes = GraphHomes.decode(in, layout.stores().size());
-    TreePMap<String, String> settings = TreePMap.empty();
-    for (int left = in.count(); left > 0; left--) {
-      settings = settings.plus(in.string(), in.string());
-    }
-    return new Catalog(
-        Release.FIRST_LEVEL,
-        version,
-        layout,
-        lastCommits,
-        homes,
-        Summary.decode(in),
-        Statistics.decode(in),
-        settings,
-        History.NONE,
-        Outages.NONE);
+    Draft draft = new Draft();
+    draft.level = in.natural();
+    Release.OWN.requireKnownLevel("this node", draft.level);
+    draft.decodeShards(in);
+    draft.homes = GraphHomes.decode(in, draft.layout.stores().size());
+    draft.settings = mapOf(in.list(_ -> new Change.Setting(in.string(), in.string())));
+    draft.summary = Summary.decode(in);
+    draft.statistics = Statistics.decode(in);
+    draft.history = History.decode(in);
+    draft.outages = new Outages(in.number(), in.number());
+    String first = in.string();
+    draft.origin = first.isEmpty() ? null : first;
+    draft.emptyings = Emptyings.decode(in);
+    draft.mirrors = in.list(Mirror::decode);
+    draft.gaps = in.list(_ -> in.list(LegacyGap::decode));
+    return new Catalog(draft);
   }
 }

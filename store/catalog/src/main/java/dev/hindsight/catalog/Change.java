@@ -6,12 +6,15 @@ import java.util.List;
 
 /** What leads from one version of the catalog to the next. */
 public sealed interface Change
-    permits CommitRecord, LayoutChange, Change.Setting, Change.RaiseLevel {
+    permits CommitRecord, LayoutChange, Change.Setting, Change.RaiseLevel, Change.NoteMirror {
   /** Sets a cluster-wide setting. The empty string removes it. */
   record Setting(String key, String value) implements Change {}
 
   /** Takes the cluster to a level, unless it is past that. */
   record RaiseLevel(int level) implements Change {}
+
+  /** Notes that a mirror is wanted, or no longer. Its copies are part of the layout. */
+  record NoteMirror(Mirror mirror, boolean wanted) implements Change {}
 
   /** The tags are stored: never reuse one. */
   static void encode(Encoder out, Change change) {
@@ -19,6 +22,7 @@ public sealed interface Change
       case CommitRecord record -> record.encode(out.number(20).bytes(record.carried()));
       case Setting(String key, String value) -> out.number(1).string(key).string(value);
       case RaiseLevel(int level) -> out.number(40).number(level);
+      case NoteMirror(Mirror mirror, boolean wanted) -> mirror.encode(out.number(41)).bool(wanted);
       case LayoutChange.AddStore(String name, List<List<String>> voters) ->
           out.number(2).string(name).list(voters, (_, nodes) -> out.list(nodes, Encoder::string));
       case LayoutChange.AddVoter(int shard, String node) ->
@@ -55,6 +59,7 @@ public sealed interface Change
       case 8 -> new LayoutChange.SplitShard((int) in.signed());
       case 9 -> new LayoutChange.SetAddress(in.string(), in.string());
       case 40 -> new RaiseLevel(in.natural());
+      case 41 -> new NoteMirror(Mirror.decode(in), in.bool());
       case 20 -> {
         byte[] carried = in.bytes();
         yield CommitRecord.decode(in).carrying(carried);

@@ -3,7 +3,7 @@ package dev.hindsight.catalog;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
-import dev.hindsight.core.TermKind;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +21,7 @@ public record CommitRecord(
     WriteId id,
     int[] shards,
     List<GraphHome> graphs,
+    List<StoreOperation> operations,
     List<Effect> effects,
     long wholeStores,
     byte[] carried)
@@ -32,46 +33,14 @@ public record CommitRecord(
 
   public CommitRecord(
       WriteId id, int[] shards, List<GraphHome> graphs, List<Effect> effects, long wholeStores) {
-    this(id, shards, graphs, effects, wholeStores, NOTHING);
+    this(id, shards, graphs, List.of(), effects, wholeStores, NOTHING);
   }
 
   public CommitRecord carrying(byte[] data) {
-    return new CommitRecord(id, shards, graphs, effects, wholeStores, data);
+    return new CommitRecord(id, shards, graphs, operations, effects, wholeStores, data);
   }
 
-  /** A graph's home. No graph's name is a literal, so literals say other things of the store. */
-  public record GraphHome(Term graph, int store) {
-    /** All its graphs are cleared, and it gives up the prefixes that the record does not claim. */
-    static final Term EMPTIED = Term.TRUE;
-
-    /** The record has all that its replicas hold, which overrules what the catalog had. */
-    static final Term SURVEYED = Term.FALSE;
-
-    /** Its graphs were taken to be those that it had when the write began. */
-    static final Term RELIED_ON = Term.of(TermKind.INTEGER, "0");
-
-    /** It was taken to be dropped, so its graphs need no clearing. */
-    static final Term DROPPED = Term.of(TermKind.INTEGER, "1");
-
-    /** Each of its quads is now in a graph whose home it is. */
-    static final Term TIDY = Term.of(TermKind.INTEGER, "2");
-
-    static GraphHome of(GraphHomes.Claim claim) {
-      return new GraphHome(Term.string(claim.prefix().toString()), claim.store());
-    }
-
-    public boolean isName() {
-      return graph.kind() == TermKind.IRI || graph.kind() == TermKind.BLANK;
-    }
-
-    public boolean isClaim() {
-      return graph.kind() == TermKind.STRING;
-    }
-
-    GraphHomes.Claim claim() {
-      return new GraphHomes.Claim(GraphPrefix.parse(graph.text()), store);
-    }
-  }
+  public record GraphHome(Term graph, int store) {}
 
   /** One quad, by the {@code Term.hash} of its subject and object. */
   public record Key(long subject, long object, boolean insert) {}
@@ -133,7 +102,7 @@ public record CommitRecord(
 
   /** Whether it says whose homes it relied on, as none of release 0.2.0 does. */
   public boolean reliesOnHomes() {
-    return graphs.stream().anyMatch(home -> home.graph.equals(GraphHome.RELIED_ON));
+    return operations.stream().anyMatch(StoreOperation.RelyOnHomes.class::isInstance);
   }
 
   /**
@@ -142,33 +111,45 @@ public record CommitRecord(
   public long homeStores() {
     long stores = 0;
     for (GraphHome home : graphs) {
-      stores |=
-          home.isClaim() || (home.isName() && !GraphHomes.isOwn(home.graph)) ? 1L << home.store : 0;
+      stores |= GraphHomes.isOwn(home.graph) ? 0 : 1L << home.store;
+    }
+    for (StoreOperation operation : operations) {
+      stores |= operation instanceof GraphHomes.Claim ? 1L << operation.store() : 0;
     }
     return stores;
   }
 
   /** Whether it clears every graph of a store. */
   public boolean empties(int store) {
-    return graphs.contains(new GraphHome(GraphHome.EMPTIED, store));
+    return operations.contains(new StoreOperation.Empty(store));
   }
 
   public static CommitRecordBuilder builder() {
     return new CommitRecordBuilder();
   }
 
+  /** Graphs and operations share one list, in which an operation follows a name of length 0. */
   public void encode(Encoder out) {
     id.encode(out);
-    out.ints(shards).list(graphs, (_, home) -> out.term(home.graph).number(home.store));
+    out.ints(shards).number((long) graphs.size() + operations.size());
+    graphs.forEach(home -> out.term(home.graph).number(home.store));
+    operations.forEach(operation -> StoreOperation.encode(out.bytes(NOTHING), operation));
     out.list(effects, (_, effect) -> effect.encode(out)).number(wholeStores);
   }
 
   public static CommitRecord decode(Decoder in) {
+    WriteId id = WriteId.decode(in);
+    int[] shards = in.ints();
+    List<GraphHome> graphs = new ArrayList<>();
+    List<StoreOperation> operations = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      if (in.skipsZero()) {
+        operations.add(StoreOperation.decode(in));
+      } else {
+        graphs.add(new GraphHome(in.term(), in.below(Store.MAX_STORES)));
+      }
+    }
     return new CommitRecord(
-        WriteId.decode(in),
-        in.ints(),
-        in.list(_ -> new GraphHome(in.term(), in.below(Store.MAX_STORES))),
-        in.list(Effect::decode),
-        in.number());
+        id, shards, graphs, operations, in.list(Effect::decode), in.number(), NOTHING);
   }
 }

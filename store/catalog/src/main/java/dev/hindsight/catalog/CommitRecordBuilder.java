@@ -4,6 +4,7 @@ import dev.hindsight.catalog.CommitRecord.Effect;
 import dev.hindsight.catalog.CommitRecord.GraphHome;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -30,6 +31,7 @@ public final class CommitRecordBuilder {
 
   private final BitSet shards = new BitSet();
   private final Set<GraphHome> graphs = new LinkedHashSet<>();
+  private final Set<StoreOperation> operations = new LinkedHashSet<>();
   private final Map<Place, Draft> drafts = new LinkedHashMap<>();
   private long wholeStores;
   private long quadCount;
@@ -100,47 +102,47 @@ public final class CommitRecordBuilder {
   }
 
   public CommitRecordBuilder graph(Term graph, int homeStore) {
-    GraphHome home = new GraphHome(graph, homeStore);
-    if (!home.isName()) {
+    if (graph.kind() != TermKind.IRI && graph.kind() != TermKind.BLANK) {
       throw new IllegalArgumentException(graph + " cannot name a graph");
     }
-    graphs.add(home);
+    graphs.add(new GraphHome(graph, homeStore));
     return this;
   }
 
   public CommitRecordBuilder claim(GraphHomes.Claim claim) {
-    graphs.add(GraphHome.of(claim));
+    operations.add(claim);
     return this;
   }
 
   /** Has the record refused if the store gives up graphs between the write's start and commit. */
   public CommitRecordBuilder relyOnHomes(int store) {
-    graphs.add(new GraphHome(GraphHome.RELIED_ON, store));
+    operations.add(new StoreOperation.RelyOnHomes(store));
     return this;
   }
 
   /** Has the record refused unless the store is still dropped. */
   public CommitRecordBuilder relyOnDrop(int store) {
-    graphs.add(new GraphHome(GraphHome.DROPPED, store));
+    operations.add(new StoreOperation.RelyOnDrop(store));
     return this;
   }
 
   /** Notes that a store no longer {@linkplain Catalog#mayHoldStrays may hold strays}. */
   public CommitRecordBuilder tidy(int store) {
-    graphs.add(new GraphHome(GraphHome.TIDY, store));
+    operations.add(new StoreOperation.Tidy(store));
     return this;
   }
 
   /** Notes that every graph of a store is cleared, without naming them. */
   public CommitRecordBuilder empty(int store) {
-    graphs.add(new GraphHome(GraphHome.EMPTIED, store));
+    operations.add(new StoreOperation.Empty(store));
     return vague(store);
   }
 
   /** Notes all that the replicas of some stores were found to hold. */
   public CommitRecordBuilder surveyed(Set<Integer> stores, GraphHomes homes) {
-    stores.forEach(store -> graphs.add(new GraphHome(GraphHome.SURVEYED, store)));
-    graphs.addAll(homes.entries());
+    stores.forEach(store -> operations.add(new StoreOperation.Survey(store)));
+    graphs.addAll(homes.names());
+    operations.addAll(homes.claims());
     return this;
   }
 
@@ -158,7 +160,13 @@ public final class CommitRecordBuilder {
                     draft.loaded,
                     draft.keys == null ? null : List.copyOf(draft.keys))));
     return new CommitRecord(
-        id, shards.stream().toArray(), List.copyOf(graphs), List.copyOf(effects), wholeStores);
+        id,
+        shards.stream().toArray(),
+        List.copyOf(graphs),
+        List.copyOf(operations),
+        List.copyOf(effects),
+        wholeStores,
+        new byte[0]);
   }
 
   private Draft note(Shard shard, Term subject, Term predicate, Term object, boolean insert) {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
@@ -37,7 +38,7 @@ public final class GraphHomes {
   /** A store's own graph is always listed, and a name that looks like one has no other home. */
   private static final GraphPrefix RESERVED = GraphPrefix.parse(Store.GRAPH_PREFIX);
 
-  public record Claim(GraphPrefix prefix, int store) {}
+  public record Claim(GraphPrefix prefix, int store) implements StoreOperation {}
 
   private final PMap<Term, Integer> listed;
 
@@ -219,22 +220,21 @@ public final class GraphHomes {
     GraphHomes homes = this;
     long yielding = 0;
     List<Claim> more = new ArrayList<>(0);
-    for (GraphHome entry : record.graphs()) {
-      if (entry.graph().equals(GraphHome.EMPTIED)) {
-        NavigableMap<Term, Claim> kept = new TreeMap<>(homes.claims);
-        kept.values().removeIf(claim -> claim.store == entry.store());
-        homes = new GraphHomes(listed, kept, listedBytes);
-      } else if (entry.graph().equals(GraphHome.SURVEYED)) {
-        yielding |= 1L << entry.store();
-      } else if (entry.isClaim()) {
-        more.add(entry.claim());
+    for (StoreOperation operation : record.operations()) {
+      switch (operation) {
+        case StoreOperation.Empty(int store) -> {
+          NavigableMap<Term, Claim> kept = new TreeMap<>(homes.claims);
+          kept.values().removeIf(claim -> claim.store == store);
+          homes = new GraphHomes(listed, kept, listedBytes);
+        }
+        case StoreOperation.Survey(int store) -> yielding |= 1L << store;
+        case Claim claim -> more.add(claim);
+        case StoreOperation.Tidy _, StoreOperation.RelyOnHomes _, StoreOperation.RelyOnDrop _ -> {}
       }
     }
     homes = more.isEmpty() ? homes : homes.claiming(more, yielding);
     for (GraphHome entry : record.graphs()) {
-      if (entry.isName()) {
-        homes = homes.assigning(entry.graph(), layout.store(entry.store()), layout, yielding);
-      }
+      homes = homes.assigning(entry.graph(), layout.store(entry.store()), layout, yielding);
     }
     return homes;
   }
@@ -269,30 +269,35 @@ public final class GraphHomes {
     return new HindsightException(ErrorCode.CONFLICT, message);
   }
 
-  /** All names and claims, as a record lists them. */
-  public List<GraphHome> entries() {
-    return Stream.concat(
-            new TreeMap<>(listed)
-                .entrySet().stream().map(home -> new GraphHome(home.getKey(), home.getValue())),
-            claims.values().stream().map(GraphHome::of))
-        .toList();
+  /** The names and claims of some stores. */
+  public GraphHomes only(IntPredicate stores) {
+    return of(
+        names().stream().filter(home -> stores.test(home.store())).toList(),
+        claims().stream().filter(claim -> stores.test(claim.store)).toList());
   }
 
-  /** Takes what {@link #entries} gave. */
-  public static GraphHomes of(List<GraphHome> entries) {
-    GraphHomes homes =
-        EMPTY.claiming(entries.stream().filter(GraphHome::isClaim).map(GraphHome::claim).toList());
-    for (GraphHome entry : entries) {
-      homes = entry.isName() ? homes.listing(entry.graph(), entry.store()) : homes;
+  /** Those that are listed, in order. */
+  List<GraphHome> names() {
+    return new TreeMap<>(listed)
+        .entrySet().stream().map(home -> new GraphHome(home.getKey(), home.getValue())).toList();
+  }
+
+  static GraphHomes of(List<GraphHome> names, List<Claim> claims) {
+    GraphHomes homes = EMPTY.claiming(claims);
+    for (GraphHome name : names) {
+      homes = homes.listing(name.graph(), name.store());
     }
     return homes;
   }
 
   public void encode(Encoder out) {
-    out.list(entries(), (_, home) -> out.term(home.graph()).number(home.store()));
+    out.list(names(), (_, home) -> out.term(home.graph()).number(home.store()));
+    out.list(claims(), (_, claim) -> out.term(claim.prefix.start()).number(claim.store));
   }
 
   public static GraphHomes decode(Decoder in, int stores) {
-    return of(in.list(_ -> new GraphHome(in.term(), in.below(stores))));
+    return of(
+        in.list(_ -> new GraphHome(in.term(), in.below(stores))),
+        in.list(_ -> new Claim(new GraphPrefix(in.term()), in.below(stores))));
   }
 }

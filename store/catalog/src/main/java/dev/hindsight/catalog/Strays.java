@@ -129,7 +129,7 @@ public final class Strays {
    * name in one other way, by giving up its prefix.
    */
   public static Predicate<Term> takenSince(Catalog catalog, int store, long version) {
-    List<GraphHomes.Claim> released = ReleasedPrefixes.after(catalog, store, version);
+    List<GraphHomes.Claim> released = catalog.releasedAfter(store, version);
     boolean mayHaveLost = catalog.emptiedVersion(store) > version;
     return graph ->
         mayHaveLost

@@ -224,6 +224,14 @@ class CatalogTest {
                 .graph(NAME, 1)
                 .deleteAny(0)
                 .build(ID),
+            CommitRecord.builder()
+                .claim(new GraphHomes.Claim(GraphPrefix.parse("urn:old:"), 0))
+                .relyOnHomes(0)
+                .build(ID)
+                .carrying(new byte[1]),
+            CommitRecord.builder().empty(0).tidy(0).relyOnDrop(1).build(ID),
+            new Change.NoteMirror(new Mirror("drugs", "genes"), true),
+            new Change.RaiseLevel(1),
             new Change.Setting("k", "v"),
             new LayoutChange.AddStore("new", List.of(LEFT)),
             new LayoutChange.AddFollower(0, "g"),
@@ -244,5 +252,9 @@ class CatalogTest {
     }
     assertEquals(List.of("b", "c", "g"), copied.layout().shard(0).voters());
     assertEquals(1, copied.home(NAME));
+    assertEquals(List.of(new Mirror("drugs", "genes")), copied.mirrors());
+    assertEquals("urn:old:", copied.releasedAfter(0, 0).getFirst().prefix().toString());
+    assertEquals(ID.toString(), copied.origin());
+    assertEquals(Map.of("k", "v"), copied.settings());
   }
 }

@@ -9,8 +9,6 @@ import java.util.stream.Stream;
  * lost, and is reset.
  */
 public final class LastingSettings {
-  /** Of the settings that say which store mirrors which. */
-  public static final String MIRROR_PREFIX = "mirror/v1/";
 
   /** Of those that say how earlier releases hashed each name's idempotency keys. */
   public static final String KEY_SALT_PREFIX = "key-salt/v1/";
@@ -41,8 +39,6 @@ public final class LastingSettings {
         .map(RootHashes::afterForcedStart)
         .filter(
             setting ->
-                Catalog.describesData(setting.key())
-                    || Stream.of(MIRROR_PREFIX, LegacyGaps.PREFIX, KEY_SALT_PREFIX, REVOKED_PREFIX)
-                        .anyMatch(setting.key()::startsWith));
+                Stream.of(KEY_SALT_PREFIX, REVOKED_PREFIX).anyMatch(setting.key()::startsWith));
   }
 }

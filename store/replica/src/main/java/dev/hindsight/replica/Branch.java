@@ -124,11 +124,8 @@ final class Branch implements KeptLog.Observer {
   }
 
   private static String graphsOf(CommitRecord record) {
-    List<String> graphs =
-        record.graphs().stream()
-            .filter(CommitRecord.GraphHome::isName)
-            .map(home -> home.graph().toString())
-            .toList();
+    List<String> graphs = record.graphs().stream().map(home -> home.graph().toString()).toList();
+
     return graphs.isEmpty()
         ? ""
         : graphs.stream()

@@ -5,7 +5,6 @@ import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.LegacyGaps;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
@@ -189,8 +188,8 @@ final class HostedShard {
   private boolean holdsLegacyDroppedCommit() {
     return folders.has(shard)
         && folders.of(shard).provenance() == null
-        && !LegacyGaps.around(
-                unlessStopped(world.ledger().snapshot()), shard, folders.lastCommit(shard))
+        && !unlessStopped(world.ledger().snapshot())
+            .gapsAround(shard, folders.lastCommit(shard))
             .isEmpty();
   }
 

@@ -263,10 +263,7 @@ public final class Salvage {
   }
 
   private GraphHomes homesIn(Branch own) {
-    return GraphHomes.of(
-        own.catalog().homes().entries().stream()
-            .filter(home -> own.layout().store(home.store()).name().equals(name))
-            .toList());
+    return own.catalog().homes().only(id -> own.layout().store(id).name().equals(name));
   }
 
   /** Replaces the store with the export, which ends the fence. Gives the version. */

@@ -4,11 +4,10 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Mirror;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.cli.local.AdminClient;
-import dev.hindsight.ledger.LastingSettings;
-import dev.hindsight.node.config.ClusterConfig.Mirror;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.util.function.BiPredicate;
@@ -18,10 +17,9 @@ import java.util.stream.Stream;
 /**
  * Which store mirrors which, and the copies that this takes. The layout knows a mirror only by its
  * followers, and has none while both stores are on the same nodes, so each is also noted in the
- * catalog's settings.
+ * catalog.
  */
 final class Mirrors {
-  private static final String PREFIX = LastingSettings.MIRROR_PREFIX;
 
   private Mirrors() {}
 
@@ -40,7 +38,8 @@ final class Mirrors {
       throws IOException {
     Catalog catalog = snapshot(changer.operator());
     Layout layout = catalog.layout();
-    for (Mirror mirror : Stream.concat(followed(layout), noted(catalog)).distinct().toList()) {
+    for (Mirror mirror :
+        Stream.concat(followed(layout), catalog.mirrors().stream()).distinct().toList()) {
       Store store = layout.store(mirror.store());
       Store host = layout.store(mirror.host());
       if (store == null || host == null) {
@@ -67,17 +66,17 @@ final class Mirrors {
   static void noteAll(AdminClient operator) {
     Catalog catalog = snapshot(operator);
     followed(catalog.layout())
-        .filter(mirror -> !catalog.settings().containsKey(keyOf(mirror)))
+        .filter(mirror -> !catalog.mirrors().contains(mirror))
         .forEach(mirror -> note(mirror, operator));
   }
 
   static void note(Mirror mirror, AdminClient operator) {
-    Fiber.await(operator.ledger().amend(new Change.Setting(keyOf(mirror), "mirrored")));
+    Fiber.await(operator.ledger().amend(new Change.NoteMirror(mirror, true)));
   }
 
   static void forget(Predicate<Mirror> which, AdminClient operator) {
-    for (Mirror mirror : noted(snapshot(operator)).filter(which).toList()) {
-      Fiber.await(operator.ledger().amend(new Change.Setting(keyOf(mirror), "")));
+    for (Mirror mirror : snapshot(operator).mirrors().stream().filter(which).toList()) {
+      Fiber.await(operator.ledger().amend(new Change.NoteMirror(mirror, false)));
     }
   }
 
@@ -94,16 +93,6 @@ final class Mirrors {
                                 layout.store(shard.store()).name(),
                                 layout.store(follower.hostStore()).name())))
         .distinct();
-  }
-
-  private static Stream<Mirror> noted(Catalog catalog) {
-    return catalog.settings().keySet().stream()
-        .filter(key -> key.startsWith(PREFIX))
-        .map(key -> Mirror.parse(key.substring(PREFIX.length())));
-  }
-
-  private static String keyOf(Mirror mirror) {
-    return PREFIX + mirror.store() + "=" + mirror.host();
   }
 
   private static Catalog snapshot(AdminClient operator) {

@@ -2,8 +2,8 @@ package dev.hindsight.cli.admin;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Mirror;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.RolePlacement;
 import dev.hindsight.node.config.Topology;
@@ -187,7 +187,7 @@ final class StoreCommands {
 
     @Override
     void change(Changer changer) throws IOException {
-      ClusterConfig.Mirror mirror = ClusterConfig.Mirror.parse(pair);
+      Mirror mirror = Mirror.parse(pair);
       changer.requireUp(changer.shards(mirror.store(), null));
       Mirrors.noteAll(changer.operator());
       changer.amend(new LayoutChange.AddMirror(mirror.store(), mirror.host()));
@@ -204,7 +204,7 @@ final class StoreCommands {
 
     @Override
     void change(Changer changer) throws IOException {
-      ClusterConfig.Mirror mirror = ClusterConfig.Mirror.parse(pair);
+      Mirror mirror = Mirror.parse(pair);
       changer.amend(new LayoutChange.DropMirror(mirror.store(), mirror.host()));
       Mirrors.forget(mirror::equals, changer.operator());
       Mirrors.complete(changer);

@@ -1,6 +1,6 @@
 package dev.hindsight.cli.admin;
 
-import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.catalog.Mirror;
 import dev.hindsight.node.config.Topology;
 import java.util.HashMap;
 import java.util.List;
@@ -87,6 +87,6 @@ final class TopologyOptions {
         planners,
         relays,
         cells,
-        mirrors.stream().map(ClusterConfig.Mirror::parse).toList());
+        mirrors.stream().map(Mirror::parse).toList());
   }
 }

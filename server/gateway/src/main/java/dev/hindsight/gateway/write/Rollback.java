@@ -2,7 +2,6 @@ package dev.hindsight.gateway.write;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.GraphHomes;
-import dev.hindsight.catalog.ReleasedPrefixes;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
@@ -64,7 +63,7 @@ public final class Rollback {
               Stream.generate(() -> CompletableFuture.runAsync(reader, call.backend().workers()))
                   .limit(SHARDS_AT_ONCE)
                   .toArray(CompletableFuture<?>[]::new)));
-      reclaim(call, ReleasedPrefixes.after(catalog, store.id(), version), load.filledGraphs());
+      reclaim(call, catalog.releasedAfter(store.id(), version), load.filledGraphs());
       call.renewCatalog();
       return Attempts.run(call, commits, pending -> commits.replaceStore(load, Map.of(), pending));
     } finally {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Mirror;
 import dev.hindsight.core.Release;
 import dev.hindsight.ledger.relay.RelayTree;
 import java.io.IOException;
@@ -51,15 +52,6 @@ public record ClusterConfig(
       @JsonProperty(required = true) String name,
       List<List<String>> shards,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<List<String>> followers) {}
-
-  /** The nodes of {@code host} keep a read-only copy of {@code store}. */
-  public record Mirror(String store, String host) {
-    public static Mirror parse(String text) {
-      String[] sides = text.split("=", -1);
-      Usage.require(sides.length == 2, "a mirror is written STORE=OTHER, not '" + text + "'");
-      return new Mirror(sides[0], sides[1]);
-    }
-  }
 
   public static ClusterConfig read(Path file) throws IOException {
     try {

@@ -1,5 +1,6 @@
 package dev.hindsight.node.config;
 
+import dev.hindsight.catalog.Mirror;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ public record Topology(
     @Nullable Integer planners,
     @Nullable Integer relays,
     int cells,
-    List<ClusterConfig.Mirror> mirrors) {
+    List<Mirror> mirrors) {
 
   public Topology {
     Usage.require(!stores.isEmpty(), "a cluster needs at least one store");

@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LegacyGap;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.LegacyGaps;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.keeper.Standing;
 import dev.hindsight.ledger.keeper.Witnesses;
@@ -165,7 +165,7 @@ record Hearing(
   private boolean lacks(int shard, long commit) {
     Catalog catalog = stages.getLast().catalog;
     return commit > (shard < layout().shards().size() ? catalog.lastCommit(shard) : 0)
-        && LegacyGaps.around(catalog, shard, commit).stream().noneMatch(LegacyGaps.Gap::closed);
+        && catalog.gapsAround(shard, commit).stream().noneMatch(LegacyGap::closed);
   }
 
   private void requireQuorum(Stage stage) {

@@ -4,8 +4,10 @@ import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.StoreOperation;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -38,16 +40,29 @@ final class ChangedPlaces {
    */
   void add(long version, CommitRecord record, boolean namesChanged) {
     for (CommitRecord.GraphHome home : record.graphs()) {
-      byGraph[bucket(home.graph().hash())] = version;
-      byStore[home.store()] = version;
-      if (namesChanged) {
-        namesByStore[home.store()] = version;
-        lastClaim = home.isClaim() ? version : lastClaim;
+      addGraph(version, home.graph());
+      addStore(version, home.store(), namesChanged);
+    }
+    for (StoreOperation operation : record.operations()) {
+      addStore(version, operation.store(), namesChanged);
+      if (namesChanged && operation instanceof GraphHomes.Claim) {
+        lastClaim = version;
       }
     }
     if (record.isVague()) {
       BitSet.valueOf(new long[] {record.wholeStores()}).stream()
           .forEach(store -> byStore[store] = vagueByStore[store] = version);
+    }
+  }
+
+  void addGraph(long version, Term graph) {
+    byGraph[bucket(graph.hash())] = version;
+  }
+
+  private void addStore(long version, int store, boolean namesChanged) {
+    byStore[store] = version;
+    if (namesChanged) {
+      namesByStore[store] = version;
     }
   }
 

@@ -81,7 +81,7 @@ public final class Codec {
       case 4 -> new Command.Amend(WriteId.decode(in), Change.decode(in));
       case 5 -> new Command.Tick();
       case 8 -> new Command.Recall(in.string());
-      case 20 -> commit(in.bytes(), in);
+      case 20 -> commit(in.bytes(), CommitRecord.decode(in), in);
       case 48 -> new Command.Remember(in.bytes());
       case 70 -> new Command.Barrier(store(in));
       case 71 ->
@@ -141,9 +141,9 @@ public final class Codec {
     out.string(commit.idempotencyKey()).list(commit.homeless(), Encoder::term);
   }
 
-  static Command.Commit commit(byte[] carried, Decoder in) {
+  static Command.Commit commit(byte[] carried, CommitRecord record, Decoder in) {
     return new Command.Commit(
-        CommitRecord.decode(in).carrying(carried),
+        record.carrying(carried),
         in.number(),
         in.list(Codec::holder),
         switch (in.below(3)) {

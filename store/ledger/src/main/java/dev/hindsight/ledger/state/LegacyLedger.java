@@ -3,17 +3,17 @@ package dev.hindsight.ledger.state;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LegacyCatalog;
+import dev.hindsight.catalog.LegacyGap;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.ledger.ById;
 import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.LegacyGaps;
 import dev.hindsight.ledger.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,11 +49,15 @@ public final class LegacyLedger {
   }
 
   private static Books decodeBooks(Decoder in) {
-    Catalog catalog = Catalog.decodeWithoutHistory(in);
+    Catalog catalog = LegacyCatalog.decode(in);
     ShardHistories shards = new ShardHistories();
     catalog.layout().shards().forEach(_ -> shards.all.add(ShardHistory.decode(in)));
     return new Books(
-        catalog, shards, SettledWrites.decode(in), RecentWrites.decode(in), Keeping.NONE);
+        catalog,
+        shards,
+        SettledWrites.decode(in),
+        RecentWrites.decode(in, LegacyCatalog::record),
+        Keeping.NONE);
   }
 
   /** Each format added to the end of a snapshot. */
@@ -81,9 +85,7 @@ public final class LegacyLedger {
       books.shards.all.forEach(history -> history.confirm(in.number()));
     }
     for (int shard = 0; shard < shards && in.hasMore(); shard++) {
-      recovery
-          .gapsOf(shard)
-          .addAll(in.list(_ -> new LegacyGaps.Gap(in.number(), in.number(), false)));
+      recovery.gapsOf(shard).addAll(in.list(_ -> new LegacyGap(in.number(), in.number(), false)));
     }
     if (in.hasMore()) {
       books.settled.decodeStores(in);
@@ -99,9 +101,9 @@ public final class LegacyLedger {
 
   private void run(int tag, Decoder in) {
     switch (tag) {
-      case 0 -> commit(Codec.commit(new byte[0], in), Long.MAX_VALUE);
-      case 9 -> commit(Codec.commit(new byte[0], in), LedgerState.MAX_CONTENT_BYTES);
-      case 20 -> commit(Codec.commit(in.bytes(), in), LedgerState.MAX_CONTENT_BYTES);
+      case 0 -> commit(new byte[0], in, Long.MAX_VALUE);
+      case 9 -> commit(new byte[0], in, LedgerState.MAX_CONTENT_BYTES);
+      case 20 -> commit(in.bytes(), in, LedgerState.MAX_CONTENT_BYTES);
       case 1, 2, 5, 8, 48 -> today.execute(Codec.command(tag, in), 0);
       case 3 -> applied((Command.Applied) Codec.command(tag, in));
       case 4 -> amend((Command.Amend) Codec.command(tag, in));
@@ -138,11 +140,20 @@ public final class LegacyLedger {
     }
   }
 
-  private void commit(Command.Commit commit, long mostContentBytes) {
+  private void commit(byte[] carried, Decoder in, long mostContentBytes) {
+    Command.Commit commit = Codec.commit(carried, LegacyCatalog.record(in), in);
     rules.once(
         commit.record().id(),
         () -> {
           Outcome outcome = rules.commit(commit, mostContentBytes);
+          if (outcome instanceof Outcome.Committed done) {
+            // These passed for graphs, and each shares its hash's bucket with real ones.
+            commit
+                .record()
+                .operations()
+                .forEach(
+                    each -> books.recent.doubt(done.version(), LegacyCatalog.literalFor(each)));
+          }
           return hasEras() ? rules.settle(commit, outcome) : outcome;
         });
   }
@@ -179,8 +190,12 @@ public final class LegacyLedger {
   }
 
   private boolean wasRefused(Change.Setting setting) {
+    int settings = LegacyCatalog.countSettings(books.catalog.apply(setting));
+    if (settings > WriteRules.MAX_SETTINGS) {
+      return true;
+    }
     if (!hasEras()) {
-      return books.catalog.apply(setting).settings().size() > (beganInFormatOne ? 1_024 : 16_384);
+      return settings > (beganInFormatOne ? 1_024 : 16_384);
     }
     return setting.equals(PROVE)
         && books.catalog.layout().shards().stream()
@@ -212,7 +227,7 @@ public final class LegacyLedger {
     return LegacyEras.of(books.catalog).eras().stream().map(LegacyEras.Era::name).toList();
   }
 
-  static Stream<Change.Setting> settingsOf(Catalog catalog) {
+  private static Stream<Change.Setting> settingsOf(Catalog catalog) {
     return catalog.settings().entrySet().stream()
         .map(setting -> new Change.Setting(setting.getKey(), setting.getValue()));
   }
@@ -222,28 +237,27 @@ public final class LegacyLedger {
     List<Change.Setting> settings =
         settingsOf(books.catalog)
             .filter(setting -> OBSOLETE_SETTINGS.stream().noneMatch(setting.key()::startsWith))
-            .collect(Collectors.toCollection(ArrayList::new));
+            .toList();
+    List<List<LegacyGap>> gapsByShard = new ArrayList<>();
     long bygone = LegacyEras.of(books.catalog).bygone();
     for (Shard shard : books.catalog.layout().shards()) {
       long last = books.shards.get(shard.id()).lastCommit();
-      List<LegacyGaps.Gap> gaps =
+      List<LegacyGap> gaps =
           Stream.concat(
                   recovery.gapsOf(shard.id()).stream(),
-                  Stream.of(new LegacyGaps.Gap(last, bygone, true)))
+                  Stream.of(new LegacyGap(last, bygone, true)))
               .filter(gap -> gap.after() < gap.through())
               .map(
                   gap ->
-                      new LegacyGaps.Gap(
+                      new LegacyGap(
                           gap.after(),
                           gap.through(),
                           gap.through() < last || gap.through() <= bygone))
               .distinct()
               .toList();
-      if (!gaps.isEmpty()) {
-        settings.add(LegacyGaps.setting(shard.id(), gaps));
-      }
+      gapsByShard.add(gaps);
     }
-    books.catalog = books.catalog.withOnly(settings);
+    books.catalog = LegacyCatalog.upgraded(books.catalog.withOnly(settings), gapsByShard);
     return today;
   }
 }

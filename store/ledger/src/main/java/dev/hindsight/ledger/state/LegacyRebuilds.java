@@ -7,6 +7,7 @@ import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LegacyCatalog;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
@@ -113,13 +114,13 @@ final class LegacyRebuilds {
     long nonce = in.fixed();
     Layout known = Layout.decode(in);
     List<Tail> tails = in.list(_ -> new Tail(in.natural(), in.number(), in.list(Codec::link)));
-    CommitRecord contents = CommitRecord.decode(in);
+    CommitRecord contents = LegacyCatalog.record(in);
     Catalog before = books.catalog;
     if (nonce == lastNonce || !adopt(renewal, known, tails, contents)) {
       return;
     }
     if (!settings.isEmpty()) {
-      books.catalog = books.catalog.withOnly(settings);
+      books.catalog = LegacyCatalog.withSettings(books.catalog, settings);
     }
     books.followLayout();
     Map<Integer, Long> lastCommits = new HashMap<>();
@@ -165,8 +166,7 @@ final class LegacyRebuilds {
   private void forgetWrites(Layout layout) {
     layout().shards().forEach(shard -> recovery.gapsOf(shard.id()).clear());
     books.catalog =
-        Catalog.of(layout)
-            .withOnly(LegacyLedger.settingsOf(books.catalog).toList())
+        LegacyCatalog.withoutContent(books.catalog, layout)
             .skippedTo(books.catalog.version(), Map.of());
     books.shards.all.clear();
     books.shards.unstaged = new UnstagedWrites();
@@ -276,6 +276,12 @@ final class LegacyRebuilds {
                   null));
     }
     return new CommitRecord(
-        contents.id(), contents.shards(), contents.graphs(), effects, contents.wholeStores());
+        contents.id(),
+        contents.shards(),
+        contents.graphs(),
+        contents.operations(),
+        effects,
+        contents.wholeStores(),
+        contents.carried());
   }
 }

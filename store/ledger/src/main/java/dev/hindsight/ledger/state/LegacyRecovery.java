@@ -2,6 +2,7 @@ package dev.hindsight.ledger.state;
 
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LegacyGap;
 import dev.hindsight.catalog.Outages;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
@@ -9,7 +10,6 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.ById;
-import dev.hindsight.ledger.LegacyGaps.Gap;
 import dev.hindsight.ledger.Outcome;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -58,7 +58,7 @@ final class LegacyRecovery implements KeeperRules {
   }
 
   private final Books books;
-  private final Map<Integer, List<Gap>> gaps = new HashMap<>();
+  private final Map<Integer, List<LegacyGap>> gaps = new HashMap<>();
 
   /** The node that has shown that commits were lost, or the empty string. */
   String objector = "";
@@ -140,15 +140,15 @@ final class LegacyRecovery implements KeeperRules {
   }
 
   /** Oldest first. */
-  List<Gap> gapsOf(int shard) {
+  List<LegacyGap> gapsOf(int shard) {
     return gaps.computeIfAbsent(shard, _ -> new ArrayList<>());
   }
 
   void leaveGap(int shard, long through) {
     long last = books.shards.get(shard).lastCommit();
-    List<Gap> own = gapsOf(shard);
+    List<LegacyGap> own = gapsOf(shard);
     own.removeIf(gap -> gap.through() >= last);
-    own.add(new Gap(last, through, false));
+    own.add(new LegacyGap(last, through, false));
     if (own.size() > REMEMBERED_GAPS) {
       own.removeFirst();
     }

@@ -5,9 +5,11 @@ import dev.hindsight.catalog.Degrees;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Term;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +71,13 @@ final class RecentWrites {
     }
   }
 
+  /** Takes a graph to have changed, though no record lists it. */
+  void doubt(long version, Term graph) {
+    if (places != null) {
+      places.addGraph(version, graph);
+    }
+  }
+
   void changeEverything(long version) {
     forgottenThrough = version;
     everythingChanged = version;
@@ -116,7 +125,7 @@ final class RecentWrites {
   }
 
   private void remember(long version, CommitRecord record) {
-    int size = 1 + record.graphs().size();
+    int size = 1 + record.graphs().size() + record.operations().size();
     for (CommitRecord.Effect effect : record.effects()) {
       List<CommitRecord.Key> keys = effect.keys();
       size += 1 + (keys == null ? 2 * Degrees.HEAVIEST : keys.size());
@@ -143,6 +152,10 @@ final class RecentWrites {
   }
 
   static RecentWrites decode(Decoder in) {
+    return decode(in, CommitRecord::decode);
+  }
+
+  static RecentWrites decode(Decoder in, Function<Decoder, CommitRecord> records) {
     RecentWrites recent = new RecentWrites();
     recent.forgottenThrough = in.number();
     recent.everythingChanged = in.number();
@@ -152,7 +165,7 @@ final class RecentWrites {
       if (version == PLACES) {
         recent.places = ChangedPlaces.decode(in);
       } else {
-        recent.remember(version, CommitRecord.decode(in));
+        recent.remember(version, records.apply(in));
       }
     }
     return recent;

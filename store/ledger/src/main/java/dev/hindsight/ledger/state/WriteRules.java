@@ -179,6 +179,7 @@ final class WriteRules {
     }
     int stores = layout.stores().size();
     return record.graphs().stream().allMatch(home -> home.store() < stores)
+        && record.operations().stream().allMatch(operation -> operation.store() < stores)
         && record.effects().stream().allMatch(effect -> effect.store() < stores);
   }
 

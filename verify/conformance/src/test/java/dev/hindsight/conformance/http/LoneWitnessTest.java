@@ -11,6 +11,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Mirror;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.conformance.TestFolders;
 import dev.hindsight.core.Folders;
@@ -328,7 +329,7 @@ class LoneWitnessTest {
 
   @Test
   void aRollbackAfterAForcedStartClaimsItsPrefixAgain() throws Exception {
-    Change.Setting mirror = new Change.Setting("mirror/v1/a/b", "yes");
+    Mirror mirror = new Mirror("a", "b");
     long before;
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client client = cluster.gateway();
@@ -341,14 +342,14 @@ class LoneWitnessTest {
               .path("version")
               .asLong();
       client.send("POST", "/load?store=b&replace=true", "text/turtle", "<urn:s> <urn:p> 2 .").ok();
-      cluster.ledger().amend(mirror).join();
+      cluster.ledger().amend(new Change.NoteMirror(mirror, true)).join();
       insertInto("a", client, 3);
     }
     loseLedgerAndWaiveB();
     try (SmallCluster cluster = new SmallCluster(folder)) {
       cluster.gateway().send("POST", "/rollback?store=b&to=" + before).ok();
       assertEquals(List.of(1), homes(catalog(cluster), "urn:patient:2"));
-      assertEquals(mirror.value(), catalog(cluster).settings().get(mirror.key()));
+      assertEquals(List.of(mirror), catalog(cluster).mirrors());
     }
   }
 

@@ -1,0 +1,56 @@
+package dev.hindsight.catalog;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+
+/** What a write does to a store as a whole, or takes for granted of it. */
+public sealed interface StoreOperation
+    permits GraphHomes.Claim,
+        StoreOperation.Empty,
+        StoreOperation.Tidy,
+        StoreOperation.Survey,
+        StoreOperation.RelyOnHomes,
+        StoreOperation.RelyOnDrop {
+  int store();
+
+  /** All its graphs are cleared, and it gives up the prefixes that the record does not claim. */
+  record Empty(int store) implements StoreOperation {}
+
+  /** Each of its quads is now in a graph whose home it is. */
+  record Tidy(int store) implements StoreOperation {}
+
+  /** The record has all that its replicas hold, which overrules what the catalog had. */
+  record Survey(int store) implements StoreOperation {}
+
+  /** Its graphs were taken to be those that it had when the write began. */
+  record RelyOnHomes(int store) implements StoreOperation {}
+
+  /** It was taken to be dropped, so its graphs need no clearing. */
+  record RelyOnDrop(int store) implements StoreOperation {}
+
+  /** The tags are stored: never reuse one. */
+  static Encoder encode(Encoder out, StoreOperation operation) {
+    out.number(operation.store());
+    return switch (operation) {
+      case Empty _ -> out.number(0);
+      case Tidy _ -> out.number(1);
+      case Survey _ -> out.number(2);
+      case RelyOnHomes _ -> out.number(3);
+      case RelyOnDrop _ -> out.number(4);
+      case GraphHomes.Claim claim -> out.number(5).term(claim.prefix().start());
+    };
+  }
+
+  static StoreOperation decode(Decoder in) {
+    int store = in.below(Store.MAX_STORES);
+    return switch (in.natural()) {
+      case 0 -> new Empty(store);
+      case 1 -> new Tidy(store);
+      case 2 -> new Survey(store);
+      case 3 -> new RelyOnHomes(store);
+      case 4 -> new RelyOnDrop(store);
+      case 5 -> new GraphHomes.Claim(new GraphPrefix(in.term()), store);
+      default -> throw Decoder.malformed("unknown operation on a store");
+    };
+  }
+}
