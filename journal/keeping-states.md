@@ -5,7 +5,7 @@ A replica guessed [whose old versions](bugs/unrelated-folders-push-out-kept-stat
 
 ## What a clear removes
 
-A count under 2,000 is now a read of the graph, which the ledger checks like any other. So a clear commits with a true count, or not at all.
+In a store of several shards, a count under 2,000 is a read of the graph, which the ledger checks like any other. So a clear commits with a true count, or not at all.
 That is dear for a graph that others write at the same moment. Clears a second, and their median time, on three nodes with two gateways and four cores:
 
 | Clients that clear, and that insert, in one graph | 0.3.0 | Every insert checked | And waiting for the right of way |
@@ -27,14 +27,27 @@ Rejected on paper:
 - Counting after the commit. A gateway that dies just then loses the state.
 - Replicas that count for themselves. A shard with none of a graph's triples must keep the state too.
 
-Not tried, and the way to win the speed back: an overtaken clear commits unchecked with a provisional state, which pushes out none, and the gateway then counts at the version before and tells the replicas. It needs a new mark in batches and a new message.
+A store of one shard, which is the default, has no such problem. There the gateway does not count. The batch says how many cleared quads would make it a bulk write, and each replica counts that far as it applies it, off its event loop. The count is exact, and no write can overtake it.
+Clears a second in a second run of the same kind, 3 or 4 s for each row after 8 s of warming:
+
+| Clients that clear, and that insert | 0.3.0 | A checked read | Replicas count |
+|---|---|---|---|
+| 1, 0 | 56 | 90 | 55 |
+| 1, 1 | 77 | 5 | 50 |
+| 2, 30 | 50 | 3 | 58 |
+| 16, 16 | 346 | 4 | 479 |
+| 32, 0 | 923 | 83 | 1,032 |
+
+Stores of several shards still pay for the read. Not tried for them:
+
+- The ledger could add up the keys that writes since the count have inserted in the graph, and refuse the clear only when they reach what is missing. That looks best, and needs a new kind of entry in read sets.
+- An overtaken clear could commit unchecked with a provisional state, which the gateway settles afterwards. But on a busy graph nearly every clear is overtaken, and each state flushes every shard.
 
 ## Who fills the disk
 
 No list of folders finds every node, since some are in containers or belong to other clusters. All that they share is the disk's free room, so the order of yielding is now fixed by that alone.
-Old versions and the files of finished loads take nothing of a reserve of 3 GiB, and are cut back every 5 s. A disk that has been within its reserve for 10 s therefore holds none, and only then does room that unknown others take end a state.
+Old versions and the files of finished loads take nothing of a reserve of 3 GiB, and are cut back every 5 s. A disk that has been within its reserve for 10 s therefore holds none.
 
-States still leave room beside the shards' own data, as before on a disk of their own. That is worked out from the disk's size and the files seen, and not from what is free.
-The cost is on a disk that other programs share: states may fill it to the reserve, where they used to leave as much free as they took.
+At first, room that unknown others took ended a state only then. That was unsafe on a disk that other programs share: 30 GiB of states stayed with 4 free. A load or a merge that needs more fails, gives its room back, and so never keeps the disk in its reserve for 10 s. Serving copies and spills, which ask first what is free, never get there at all.
 
-On a disk of 400 MiB, whose reserve is 25, a state of 126 MiB stayed with 30 free. With 20 free, it was there after 6 s and gone after 16.
+A node's old versions take at most a quarter of what is free beyond the reserve. So that room now counts twice, which allows for four nodes that cannot be seen, and states yield to any shortage that remains: after three minutes, or after 10 s if they take twice the room.

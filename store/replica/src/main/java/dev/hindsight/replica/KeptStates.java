@@ -5,9 +5,13 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
 import dev.hindsight.storage.Checkpoint;
 import dev.hindsight.storage.DiskReserve;
+import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.writer.protocol.BulkMark;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -90,7 +94,7 @@ final class KeptStates {
 
   private boolean unsynced;
 
-  /** When the states last fitted beside the shards' data, and the disk last had room to spare. */
+  /** When the states last fitted on the disk, and last left no severe shortage. */
   private long fittedNanos;
 
   private long spareNanos;
@@ -105,6 +109,28 @@ final class KeptStates {
     this.nanos = nanos;
     fittedNanos = nanos.getAsLong();
     spareNanos = fittedNanos;
+  }
+
+  /** Whether a store's next change, which clears these graphs, is part of a bulk write. */
+  static boolean isDue(ShardStore store, List<Term> cleared, BulkMark mark) {
+    if (mark.equals(BulkMark.ALWAYS) || mark.equals(BulkMark.NEVER)) {
+      return mark.equals(BulkMark.ALWAYS);
+    }
+    int least = Math.toIntExact(mark.leastCleared());
+    try (ShardView view = store.view(store.appliedVersion())) {
+      int[] graphs =
+          cleared.contains(ShardChange.EVERY_GRAPH)
+              ? null
+              : cleared.stream()
+                  .mapToInt(graph -> view.find(graph.bytes(), 0, graph.bytes().length))
+                  .filter(id -> id != ShardView.ANY)
+                  .sorted()
+                  .distinct()
+                  .toArray();
+      ShardView.Cursor quads = view.cursor();
+      quads.seekQuads(ShardView.ANY, ShardView.ANY, ShardView.ANY, graphs);
+      return quads.next(null, null, null, null, 0, least) == least;
+    }
   }
 
   /** Keeps a store as it is, just before a commit. A failure only means that it is not kept. */
@@ -238,16 +264,13 @@ final class KeptStates {
     long now = nanos.getAsLong();
     if (states.isEmpty()) {
       fittedNanos = now;
-    }
-    if (freeBytes.getAsLong() >= DiskReserve.bytes(diskBytes)) {
       spareNanos = now;
     }
-    boolean full = now - spareNanos > DiskReserve.YIELDING.toNanos();
     for (int i = 0; i < states.size(); i++) {
       Path path = states.get(i).path;
       if (states.size() - i > MOST_KEPT
           || ages.of(path).compareTo(LONGEST) > 0
-          || crowd(states.subList(i, states.size()), freeBytes.getAsLong(), diskBytes, full)) {
+          || crowd(states.subList(i, states.size()), freeBytes.getAsLong(), diskBytes)) {
         OWN_BYTES.remove(folder);
         Folders.delete(path);
         ages.forget(path);
@@ -261,24 +284,30 @@ final class KeptStates {
   }
 
   /**
-   * Whether states must give way. Free room alone proves no shortage, since any node on the disk
-   * may hold old versions, which it would give up. So they go only if the disk is too small for
-   * them and the data that is seen here, or if it is full.
-   *
-   * @param full whether the disk has been in its {@link DiskReserve} for so long that all have
-   *     yielded
+   * Whether states must give way. Free room alone proves no shortage, since nodes that are not seen
+   * here may hold old versions, which they would give up. Each of those is cut back, within {@link
+   * DiskReserve#YIELDING}, to a quarter of what is free beyond the reserve. So that counts twice.
    */
-  private boolean crowd(List<State> states, long freeBytes, long diskBytes, boolean full) {
-    boolean large = freeBytes < diskBytes / 2 && takeMoreThan(freeBytes, states);
-    if (large && full) {
-      return true;
-    }
-    long room = large ? diskBytes - new SharedDisk(folder.resolve("..")).lastingBytes() : diskBytes;
-    if (!large || !takeMoreThan(room, states)) {
-      fittedNanos = nanos.getAsLong();
+  private boolean crowd(List<State> states, long freeBytes, long diskBytes) {
+    long now = nanos.getAsLong();
+    if (freeBytes >= diskBytes / 2 || !takeMoreThan(freeBytes, states)) {
+      fittedNanos = now;
+      spareNanos = now;
       return false;
     }
-    return nanos.getAsLong() - fittedNanos >= PATIENCE.toNanos() || takeMoreThan(2 * room, states);
+    SharedDisk seen = new SharedDisk(folder.resolve(".."));
+    long besideData = diskBytes - seen.lastingBytes();
+    long spare = freeBytes - DiskReserve.bytes(diskBytes);
+    long room = Math.min(besideData, freeBytes + seen.passingBytes() + Math.max(0, spare));
+    if (!takeMoreThan(room, states)) {
+      fittedNanos = now;
+    }
+    if (spare >= 0 && !takeMoreThan(2 * room, states)) {
+      spareNanos = now;
+    }
+    return now - fittedNanos >= PATIENCE.toNanos()
+        || now - spareNanos > DiskReserve.YIELDING.toNanos()
+        || takeMoreThan(2 * besideData, states);
   }
 
   /** Whether these hold bytes of their own, and all shards' kept states more than so many. */

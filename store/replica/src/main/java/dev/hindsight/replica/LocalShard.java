@@ -12,6 +12,7 @@ import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
+import dev.hindsight.writer.protocol.BulkMark;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.WritePart;
 import java.io.IOException;
@@ -190,7 +191,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     WritePart batch = commit.batch();
     if (!batch.hasFiles() && batch.change().length <= INLINE_BYTES && !log.isFull()) {
       Decoded small = decode(batch);
-      if (!small.bulk) {
+      if (small.bulk.equals(BulkMark.NEVER)) {
         storeAndLog(commit, small);
         return DONE;
       }
@@ -223,7 +224,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   }
 
   private void store(Commit commit, Decoded decoded) {
-    if (decoded.bulk) {
+    if (KeptStates.isDue(store(), decoded.change.clearedGraphs(), decoded.bulk)) {
       kept.keep(store(), commit.link().version());
     }
     if (commit.batch().hasFiles()) {
@@ -238,7 +239,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     return decode(batch).change;
   }
 
-  private record Decoded(ShardChange change, boolean bulk) {}
+  private record Decoded(ShardChange change, BulkMark bulk) {}
 
   private Decoded decode(WritePart batch) {
     Decoder in = new Decoder(batch.change());
@@ -249,7 +250,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
               batch.subtracted().stream().map(shelf::path).toList(),
               batch.added().stream().map(shelf::path).toList());
     }
-    return new Decoded(change, in.hasMore());
+    return new Decoded(change, BulkMark.decode(in));
   }
 
   @Override
@@ -314,7 +315,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     try {
       store().scrub();
       readings.expire();
-      shelf.noteFinished(() -> DiskReserve.spareBytes(folder));
+      shelf.noteFinished(() -> DiskReserve.spareBytes(folder.toFile()));
       kept.maintain();
       if (caughtUp) {
         data.tidy();

@@ -56,7 +56,15 @@ class KeptStatesTest {
 
   /** Whoever has taken the room may be a node in an unrelated folder, with old versions. */
   @ParameterizedTest
-  @CsvSource({"4, 3600, 1", "2, 8, 1", "2, 12, none"})
+  @CsvSource({
+    "17, 3600, 1",
+    "12, 170, 1",
+    "12, 190, none",
+    "4, 8, 1",
+    "4, 12, none",
+    "2, 8, 1",
+    "2, 12, none"
+  })
   void roomThatOthersTakeEndsAStateOnlyOnceAllMustHaveYielded(
       long freeGib, int seconds, String left, @TempDir Path nodes) throws IOException {
     Path folder = nodes.resolve("one/replica/shard-0/kept");
@@ -72,13 +80,19 @@ class KeptStatesTest {
     "other/replica/shard-1/data-0, 60, 2, none",
     "one/replica/shard-0/data-0/past, 60, 240, 1",
     "other/replica/shard-3/data-2/past, 60, 240, 1",
-    "one/replica/shard-1/loads/any, 60, 240, 1"
+    "one/replica/shard-1/loads/finished, 60, 240, 1",
+    "other/replica/shard-1/loads/finished, 60, 240, 1",
+    "one/replica/shard-1/loads/running, 60, 240, none",
+    "one/replica/shard-1/loads/running, 65, 12, none"
   })
   void aStateGivesWayToTheShardsDataAndToNothingThatPasses(
       String taker, long gib, int seconds, String left, @TempDir Path nodes) throws IOException {
     Path folder = nodes.resolve("one/replica/shard-0/kept");
     segment(folder.resolve("1-1"), "old", 30 * GIB);
     segment(nodes.resolve(taker), "0", gib * GIB);
+    if (taker.endsWith("finished")) {
+      Files.createFile(nodes.resolve(taker).resolve("applied"));
+    }
     assertEquals(left, keptAfter(seconds, folder, (70 - gib) * GIB));
   }
 

@@ -1,7 +1,6 @@
 package dev.hindsight.storage;
 
 import java.io.File;
-import java.nio.file.Path;
 import java.time.Duration;
 
 /**
@@ -23,8 +22,7 @@ public final class DiskReserve {
   }
 
   /** What is free beyond the reserve. */
-  public static long spareBytes(Path folder) {
-    File disk = folder.toFile();
+  public static long spareBytes(File disk) {
     return Math.max(0, disk.getUsableSpace() - bytes(disk.getTotalSpace()));
   }
 }

@@ -6,6 +6,7 @@ import dev.hindsight.core.Clock;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -78,7 +79,12 @@ public final class ShardStore implements AutoCloseable {
   }
 
   private static ShardStore open(Path directory, Residence residence, Supplier<List<Path>> onDisk) {
-    LongSupplier free = () -> DiskReserve.spareBytes(directory);
+    return open(directory, residence, onDisk, directory.toFile());
+  }
+
+  static ShardStore open(
+      Path directory, Residence residence, Supplier<List<Path>> onDisk, File disk) {
+    LongSupplier free = () -> DiskReserve.spareBytes(disk);
     return open(
         directory, residence, new PastVersions(directory, residence, Clock::nanos, free, onDisk));
   }

@@ -10,6 +10,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -188,6 +189,34 @@ class GracePeriodTest {
     assertTrue(pastBytes() <= free.get() / 4);
     assertGone(4);
     assertHolds(3);
+  }
+
+  @Test
+  void oldVersionsTakeNothingOfTheDisksReserve() throws IOException {
+    store.close();
+    File disk =
+        new File("disk") {
+          @Override
+          public long getTotalSpace() {
+            return 100L << 30;
+          }
+
+          @Override
+          public long getUsableSpace() {
+            return free.get();
+          }
+        };
+    store = ShardStore.open(scratch.resolve("shard"), Residence.BUDGETED, List::of, disk);
+    free.set(4L << 30);
+    load(1, MANY);
+    assertHolds(3);
+
+    free.set(3L << 30);
+    store.flush();
+
+    assertEquals(List.of(), pastFiles());
+    assertGone(3);
+    assertHolds(MANY);
   }
 
   /** They know each other only by their folders, as those of different processes do. */

@@ -14,6 +14,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardChange;
+import dev.hindsight.writer.protocol.BulkMark;
 import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.ShardBatch;
 import dev.hindsight.writer.protocol.WritePart;
@@ -53,7 +54,7 @@ final class SplitWrite {
     final List<SegmentFile> subtracted = new ArrayList<>();
     final List<SegmentFile> added = new ArrayList<>();
 
-    boolean bulk;
+    BulkMark bulk = BulkMark.NEVER;
     private @Nullable WritePart batch;
 
     /** Only once the draft is complete. */
@@ -61,9 +62,7 @@ final class SplitWrite {
       if (batch == null) {
         Encoder change = new Encoder(256);
         ShardChange.of(cleared, deletes, inserts).encode(change);
-        if (bulk) {
-          change.bool(true);
-        }
+        bulk.encode(change);
         batch = new WritePart(change.toBytes(), subtracted, added);
       }
       return batch;
@@ -77,6 +76,9 @@ final class SplitWrite {
   private final CommitRecordBuilder record = CommitRecord.builder();
   private final Map<Integer, Draft> drafts = new TreeMap<>();
   private final Set<Term> homeless = new LinkedHashSet<>();
+
+  /** The mask of the stores of which it clears a number of quads that it does not know. */
+  private long uncounted;
 
   SplitWrite(Catalog catalog, Write write) {
     this.catalog = catalog;
@@ -115,6 +117,8 @@ final class SplitWrite {
       }
       if ((stores.bulk() & store.mask()) != 0) {
         bulk(store.id());
+      } else if (!stores.cleared().containsKey(store.id())) {
+        uncounted |= store.mask();
       }
       if ((write.emptiedStores() & store.mask()) != 0) {
         record.empty(store.id());
@@ -147,7 +151,7 @@ final class SplitWrite {
       draft(shard).inserts.add(quad);
     }
     if (write.deletes().size() + write.inserts().size() >= Write.LEAST_BULK_QUADS
-        || !stores.cleared().isEmpty()) {
+        || (clearedStores | write.emptiedStores()) != 0) {
       markLargeChanges(Map.of());
     }
   }
@@ -224,8 +228,22 @@ final class SplitWrite {
                 layout.shard(shard).store(),
                 (long) draft.deletes.size() + draft.inserts.size(),
                 Long::sum));
+    storesIn(uncounted)
+        .forEach(
+            store ->
+                leaveToReplicas(store, Write.LEAST_BULK_QUADS - quads.getOrDefault(store, 0L)));
     quads.values().removeIf(count -> count < Write.LEAST_BULK_QUADS);
     quads.keySet().forEach(this::bulk);
+  }
+
+  /** Shards cannot add up their counts, so a store of several keeps its state in any case. */
+  private void leaveToReplicas(int store, long missing) {
+    List<Shard> shards = layout.shardsOf(store);
+    if (shards.size() == 1 && missing > 0) {
+      draft(shards.getFirst()).bulk = new BulkMark(missing);
+    } else {
+      bulk(store);
+    }
   }
 
   private boolean isAllCleared(Store store, Set<Term> cleared) {
@@ -274,7 +292,7 @@ final class SplitWrite {
 
   /** Has every shard of a store keep its state before this write, so that it can be rolled back. */
   private void bulk(int store) {
-    layout.shardsOf(store).forEach(shard -> draft(shard).bulk = true);
+    layout.shardsOf(store).forEach(shard -> draft(shard).bulk = BulkMark.ALWAYS);
   }
 
   /** Hears, once a load's segments are added, how many quads they hold for each store. */

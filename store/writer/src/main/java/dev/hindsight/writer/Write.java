@@ -41,7 +41,8 @@ public record Write(
    * @param emptied the mask of those whose graphs are all cleared, without being named
    * @param bulk the mask of those in which it is a bulk write however few its quads, if it changes
    *     them
-   * @param cleared by store, how many quads it clears, counted up to {@link #LEAST_BULK_QUADS}
+   * @param cleared by store, how many quads it clears, counted up to {@link #LEAST_BULK_QUADS}.
+   *     With no count, a store of one shard makes its own, and any other takes it for a bulk write
    * @param allowed the mask of those that it may change. Any other is {@code FORBIDDEN}
    */
   public record Stores(

@@ -3,6 +3,7 @@ package dev.hindsight.gateway.write;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Counts what a write clears, as far as that decides whether it is a bulk write. The replicas are
  * asked, since the catalog's counts are estimates. A count that is too low for that is a read like
  * any other: the write commits only if nothing has been added since.
+ *
+ * <p>A store of one shard is left out. Its replicas count as they apply the write, so no other
+ * write can be in its way.
  */
 final class Clearings {
   /** As the stores of a read, it lets deletions pass, which cannot make a count too low. */
@@ -46,6 +50,7 @@ final class Clearings {
     cleared.remove(GraphHomes.NONE);
     BitSet emptied = BitSet.valueOf(new long[] {write.emptiedStores()});
     emptied.stream().forEach(store -> cleared.put(store, Dataset.EVERYTHING));
+    cleared.keySet().removeIf(this::countsForItself);
     Map<Integer, Long> quads = new HashMap<>();
     cleared.forEach(
         (store, dataset) ->
@@ -54,17 +59,27 @@ final class Clearings {
                 (large >>> store & 1) != 0
                     ? Write.LEAST_BULK_QUADS
                     : count(store, dataset, patienceMillis)));
-    emptied.stream().forEach(store -> watch(pending, null, quads.getOrDefault(store, 0L)));
+    emptied.stream().forEach(store -> watch(pending, null, store, quads));
     for (Term graph : graphs) {
-      watch(pending, graph, quads.getOrDefault(call.catalog().home(graph), 0L));
+      int home = call.catalog().home(graph);
+      String given = home == GraphHomes.NONE ? write.homes().get(graph) : null;
+      Store newHome = given == null ? null : call.catalog().layout().store(given);
+      if (newHome != null && !countsForItself(newHome.id())) {
+        quads.putIfAbsent(newHome.id(), 0L);
+      }
+      watch(pending, graph, home, quads);
       Fiber.breathe();
     }
     return write.clearing(quads);
   }
 
+  private boolean countsForItself(int store) {
+    return store != GraphHomes.NONE && call.catalog().layout().shardsOf(store).size() == 1;
+  }
+
   /** Notes a read of a graph, or of all for null, unless the count is high enough already. */
-  private void watch(Pending pending, @Nullable Term graph, long counted) {
-    if (counted < Write.LEAST_BULK_QUADS) {
+  private void watch(Pending pending, @Nullable Term graph, int store, Map<Integer, Long> quads) {
+    if (!countsForItself(store) && quads.getOrDefault(store, 0L) < Write.LEAST_BULK_QUADS) {
       pending.read(ReadSet.Entry.of(null, null, null), graph, call.catalog(), NO_DELETIONS);
     }
   }

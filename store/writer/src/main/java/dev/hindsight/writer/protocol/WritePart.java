@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 /**
  * One write's part for one shard.
  *
- * @param change an encoded {@code storage.ShardChange}, which stays encoded until it is applied.
- *     One more byte after it marks a bulk write, before which the replica keeps its state
+ * @param change an encoded {@code storage.ShardChange}, which stays encoded until it is applied. A
+ *     {@link BulkMark} follows it
  * @param subtracted segments whose quads are deleted
  * @param added segments whose quads are inserted
  */

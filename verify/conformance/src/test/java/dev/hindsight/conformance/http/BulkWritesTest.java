@@ -3,6 +3,8 @@ package dev.hindsight.conformance.http;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Folders;
 import dev.hindsight.ledger.Command;
@@ -12,12 +14,13 @@ import dev.hindsight.wire.LocalNetworks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -25,11 +28,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only what the manual calls a bulk write takes one of a store's five places for a rollback. */
 @Timeout(180)
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class BulkWritesTest {
   private static final String QUADS = "application/n-quads";
   private static final String TRIPLES = "application/n-triples";
@@ -40,13 +48,19 @@ class BulkWritesTest {
           .mapToObj(i -> "<urn:s%d> <urn:p> \"%s\" .\n".formatted(i, "x".repeat(500_000)))
           .collect(Collectors.joining());
 
+  @Parameter int shardsOfB;
   @TempDir Path folder;
   private SmallCluster cluster;
   private Client client;
 
   @BeforeEach
   void start() {
-    cluster = new SmallCluster(folder);
+    Layout layout =
+        Layout.EMPTY
+            .with(new LayoutChange.AddStore("a", Collections.nCopies(2, List.of("a"))))
+            .with(new LayoutChange.AddStore("b", Collections.nCopies(shardsOfB, List.of("b"))));
+    cluster = new SmallCluster(folder, SmallCluster.NODES, layout);
+    cluster.awaitLedger();
     client = cluster.gateway();
   }
 
@@ -65,7 +79,7 @@ class BulkWritesTest {
         .collect(Collectors.joining());
   }
 
-  /** Store b has one shard, on one node. */
+  /** Those of store b's first shard. */
   private int statesOfB() throws IOException {
     cluster.awaitApplied("b");
     Path kept = folder.resolve("b/shard-2/kept");
@@ -116,6 +130,8 @@ class BulkWritesTest {
     "DROP SILENT GRAPH <urn:g>, urn:g, 1990, 2010, 1",
     "DROP SILENT GRAPH <urn:g>, urn:g, 900, 2100, 1",
     "DROP SILENT GRAPH <urn:g>, urn:g, 1, 10, 0",
+    "DROP SILENT GRAPH <urn:g>, urn:g, 1998, 1999, 0",
+    "DROP SILENT GRAPH <urn:g>, urn:g, 1999, 2000, 1",
     "DROP SILENT GRAPH <urn:g>, urn:g, 1, 20000, 2",
     "DROP SILENT GRAPH <urn:doc:1>, urn:doc:1, 0, 3000, 2",
     "DROP ALL, urn:doc:1, 1, 3000, 2"
@@ -140,15 +156,37 @@ class BulkWritesTest {
     assertEquals(1, statesOfB());
   }
 
-  /** The loads commit while the clear is on its way to the ledger. */
-  private void clearJustAfter(String clear, List<String> loads) {
-    AtomicBoolean overtaken = new AtomicBoolean();
+  @Test
+  void anInsertHasAClearRunAgainOnlyIfItsStoreHasSeveralShards() {
+    client.send("POST", "/load?store=b", QUADS, quads(1, "urn:g")).ok();
+
+    int attempts = clearJustAfter("DROP SILENT GRAPH <urn:g>", List.of(quads(1, 2, "urn:g")));
+
+    assertEquals(shardsOfB == 1 ? 1 : 2, attempts);
+  }
+
+  @Test
+  void aClearCountsNeitherOtherGraphsNorWhatWasDeleted() throws IOException {
+    client.send("POST", "/load?store=b", QUADS, quads(1500, "urn:other")).ok();
+    client.send("POST", "/load?store=b", QUADS, quads(1500, "urn:g")).ok();
+    client.send("POST", "/load?delete=true", QUADS, quads(1000, "urn:g")).ok();
+    client.send("POST", "/load", QUADS, quads(1500, 2500, "urn:g")).ok();
+
+    client.update("DROP SILENT GRAPH <urn:store:b>").ok();
+    client.update("DROP GRAPH <urn:g>").ok();
+
+    assertEquals(0, statesOfB());
+  }
+
+  /** The loads commit while the clear is on its way to the ledger. Returns its attempts. */
+  private int clearJustAfter(String clear, List<String> loads) {
+    AtomicInteger attempts = new AtomicInteger();
     cluster.toLedger =
         network ->
             LocalNetworks.filtered(
                 network,
                 (_, _, request) -> {
-                  if (commitsAClear(request) && !overtaken.getAndSet(true)) {
+                  if (commitsAClear(request) && attempts.getAndIncrement() == 0) {
                     loads.forEach(more -> client.send("POST", "/load?store=b", QUADS, more).ok());
                   }
                   return true;
@@ -156,8 +194,9 @@ class BulkWritesTest {
 
     cluster.gateway().update(clear).ok();
 
-    assertTrue(overtaken.get());
+    assertTrue(attempts.get() > 0);
     assertEquals(List.of(), client.rows("SELECT ?s { ?s ?p ?o }"));
+    return attempts.get();
   }
 
   private static boolean commitsAClear(byte[] request) {

@@ -84,6 +84,10 @@ final class SmallCluster implements AutoCloseable {
 
   /** Starts the replicas of these stores only. */
   SmallCluster(Path folder, List<String> running) {
+    this(folder, running, LAYOUT);
+  }
+
+  SmallCluster(Path folder, List<String> running, Layout layout) {
     this.folder = folder;
     NettyNetwork hub = networks.start("hub");
     member =
@@ -95,7 +99,7 @@ final class SmallCluster implements AutoCloseable {
                 hub.loops().next(),
                 HUB,
                 NODES,
-                LAYOUT,
+                layout,
                 _ -> {}));
     keep(PlannerServer.start(folder.resolve("planner"), HUB, hub)).ready().join();
     running.forEach(this::startReplica);
