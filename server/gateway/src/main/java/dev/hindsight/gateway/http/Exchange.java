@@ -302,7 +302,8 @@ public final class Exchange {
 
   /**
    * Most DELETEs have neither a length nor a body, but Node.js sends a body with no length. A proxy
-   * passes on only the head of that, so a header that describes a body is taken for one.
+   * passes on only the head of that, so a header that describes a body is taken for one, and so is
+   * a head as bare as that of Node.js.
    */
   private boolean isDeleteWithHiddenBody() {
     return method().equals("DELETE")
@@ -310,7 +311,15 @@ public final class Exchange {
         && (!mediaType().isEmpty()
             || header(HttpHeaderNames.CONTENT_ENCODING) != null
             || HttpUtil.is100ContinueExpected(request)
+            || isBareAndProxied()
             || connection.isFollowedByStrayBytes());
+  }
+
+  /** The clients that always give a body's length all send one of these two headers unasked. */
+  private boolean isBareAndProxied() {
+    return request.headers().contains("X-Forwarded-For")
+        && header(HttpHeaderNames.USER_AGENT) == null
+        && header(HttpHeaderNames.ACCEPT_ENCODING) == null;
   }
 
   /** Waits for the whole body, which must be within the limit of a query's or update's text. */
@@ -322,7 +331,7 @@ public final class Exchange {
       connection.closeAfterResponse();
       throw new HindsightException(
           ErrorCode.BAD_REQUEST,
-          "this DELETE seems to have a body, and takes none; if it has none, send it with Content-Length: 0, or with no Content-Type");
+          "this DELETE may have a body, and takes none; if it has none, send it with Content-Length: 0");
     }
     return text.read(HttpUtil.getContentLength(request, 0L), scratch);
   }
