@@ -101,6 +101,9 @@ final class RdfXmlParser extends XmlDocument {
       // Its elements could be read as classes and properties.
       throw bad("it is a web page, and not RDF/XML");
     }
+    if (root && namespace.equals("http://www.w3.org/2005/sparql-results#")) {
+      throw bad("it is the result of a SELECT or an ASK, and not RDF/XML; export with CONSTRUCT");
+    }
     if (namespace.equals(OWL) && isOfOwlXml(local, attributes)) {
       throw bad(ForeignFormat.OWL_XML.problem());
     }

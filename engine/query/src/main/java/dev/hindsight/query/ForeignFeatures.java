@@ -37,7 +37,23 @@ public final class ForeignFeatures {
           """,
           Pattern.COMMENTS);
 
+  /** Those of GraphDB, Stardog, RDF4J and Neptune. */
+  private static final Pattern PSEUDO_GRAPH =
+      Pattern.compile(
+          """
+          http://www\\.ontotext\\.com/(?:explicit|implicit|disable-sameAs|skip-redundant-implicit|distinct|count)
+          | tag:stardog:api:context:\\w+
+          | http://(?:www\\.openrdf\\.org/schema/sesame|rdf4j\\.org/schema/rdf4j)\\#nil
+          | http://aws\\.amazon\\.com/neptune/vocab/v01/DefaultNamedGraph
+          """,
+          Pattern.COMMENTS);
+
   private ForeignFeatures() {}
+
+  /** Whether another engine reads, under this name, data that was never put in such a graph. */
+  public static boolean isPseudoGraph(Term graph) {
+    return PSEUDO_GRAPH.matcher(graph.text()).matches();
+  }
 
   /** The predicates of a shape that name such a feature. */
   public static List<Term> in(Outline outline) {

@@ -31,9 +31,9 @@ final class Bindings {
     this.terms = terms;
   }
 
-  /** Null unless it is a bound variable. */
+  /** Null unless it is a bound variable. Jena's own, for blank nodes and aggregates, never are. */
   @Nullable Term term(Node node) {
-    Term term = node.isVariable() ? terms.get(node.getName()) : null;
+    Term term = Var.isNamedVar(node) ? terms.get(node.getName()) : null;
     if (term != null) {
       used.add(node.getName());
     }

@@ -19,6 +19,7 @@ import dev.hindsight.gateway.results.GraphAnswer;
 import dev.hindsight.gateway.results.SolutionAnswer;
 import dev.hindsight.gateway.write.Updates;
 import dev.hindsight.learning.Learner;
+import dev.hindsight.query.ForeignFeatures;
 import dev.hindsight.query.Query;
 import dev.hindsight.rdf.TermRules;
 import dev.hindsight.sparql.ParsedQuery;
@@ -27,6 +28,7 @@ import dev.hindsight.sparql.QueryText;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -179,7 +181,26 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
 
   private static Dataset datasetOf(Call call, ParsedQuery parsed) {
     Dataset given = call.dataset("default-graph-uri", "named-graph-uri");
-    return given != null ? given : parsed.dataset();
+    Dataset dataset = given != null ? given : parsed.dataset();
+    List<Term> graphs = dataset.defaultGraphs();
+    if (graphs != null
+        && !graphs.isEmpty()
+        && graphs.stream().allMatch(it -> isForeign(call, it))) {
+      throw new HindsightException(
+          ErrorCode.UNSUPPORTED,
+          graphs.getFirst()
+              + " is another engine's pseudo-graph, and no graph here; a query with no FROM reads all graphs");
+    }
+    return dataset;
+  }
+
+  /** A graph that is hidden from the caller counts as missing. */
+  private static boolean isForeign(Call call, Term graph) {
+    if (!ForeignFeatures.isPseudoGraph(graph)) {
+      return false;
+    }
+    int home = call.readCatalog().home(graph);
+    return home < 0 || (call.readStores() >>> home & 1) == 0;
   }
 
   /** A forwarded query's plan is its holder's. */

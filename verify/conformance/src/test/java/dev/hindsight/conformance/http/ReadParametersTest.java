@@ -136,6 +136,26 @@ class ReadParametersTest extends OnSmallCluster {
   }
 
   @Test
+  void neitherAnAggregateNorABlankNodeOfTheQueryCanBeBound() {
+    for (String name : List.of("$.0", "$?0")) {
+      Client.Reply reply = ask(client, "SELECT (COUNT(*) AS ?n) { [] a :Drug }", name + "=<urn:a>");
+      assertEquals("400 BAD_REQUEST", reply.problem());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http://www.ontotext.com/explicit", "tag:stardog:api:context:all"})
+  void anotherEnginesNameForAllItsDataIsRefusedUnlessAGraphHasIt(String graph) {
+    String query = "SELECT ?d FROM <" + graph + "> { ?d a :Drug }";
+    assertEquals("400 UNSUPPORTED", ask(client, query, "").problem());
+    assertEquals("400 UNSUPPORTED", ask(client, DRUGS, "default-graph-uri=" + graph).problem());
+    assertEquals("b", rows(ask(client, query.replace("FROM", "FROM <urn:store:b> FROM"), "")));
+
+    client.update(PREFIX + "INSERT DATA { GRAPH <" + graph + "> { :c a :Drug } }").ok();
+    assertEquals("c", rows(ask(client, query, "")));
+  }
+
+  @Test
   void aServiceIsSentTheTerm() {
     Client caller = cluster.gateway(null, List.of(), List.of(client.url() + "/sparql"));
     String query = "SELECT ?d ?n { SERVICE <" + client.url() + "/sparql> { %s } }";
