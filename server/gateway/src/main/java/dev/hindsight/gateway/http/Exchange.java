@@ -315,9 +315,12 @@ public final class Exchange {
             || connection.isFollowedByStrayBytes());
   }
 
-  /** The clients that always give a body's length all send one of these two headers unasked. */
+  /**
+   * Node.js adds only Connection, which the supplied balancers pass on under another name. The
+   * clients that always give a body's length add one of the other two.
+   */
   private boolean isBareAndProxied() {
-    return request.headers().contains("X-Forwarded-For")
+    return request.headers().contains("X-Forwarded-Connection")
         && header(HttpHeaderNames.USER_AGENT) == null
         && header(HttpHeaderNames.ACCEPT_ENCODING) == null;
   }

@@ -46,11 +46,11 @@ class UnframedBodiesTest {
     assertEquals(List.of("200"), statuses(head + "Content-Length: 0\r\n\r\n"));
   }
 
-  /** Node.js adds no header of its own. Python's http.client, Java and curl do. */
+  /** Node.js adds only Connection. Python's http.client, Java and curl add more. */
   @ParameterizedTest
   @ValueSource(strings = {"Content-Length: 0", "Accept-Encoding: identity", "User-Agent: curl"})
   void soIsOneOfWhichAProxyHasLeftABareHead(String sign) throws IOException {
-    String head = HEAD + "X-Forwarded-For: 127.0.0.1\r\nConnection: close\r\n";
+    String head = HEAD + "X-Forwarded-Connection: close\r\nConnection: close\r\n";
     assertEquals(List.of("400"), statuses(head + "\r\n"));
     assertEquals(List.of("200"), statuses(head + sign + "\r\n\r\n"));
   }
