@@ -26,6 +26,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.gateway.access.Tokens;
@@ -377,7 +378,7 @@ class LostHistoryTest {
     Command.Fork fork =
         new Command.Fork(
             new Ancestry(1, 100, List.of()), Roster.of(Layout.EMPTY, 0), Map.of(), List.of());
-    old.execute(new Command.Begin(1, fork), 1);
+    old.execute(new Command.Begin(1, Release.FIRST_LEVEL, fork), 1);
 
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client client = cluster.gateway();
