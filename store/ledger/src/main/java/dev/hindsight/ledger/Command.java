@@ -110,6 +110,12 @@ public sealed interface Command {
   record Barrier(int store) implements Command {}
 
   /**
+   * The same for a dropped shard. Gives {@link Outcome.Done} if the keepers that its store had then
+   * have held the drop, and else a refusal. Those of a later store of that name cannot stand in.
+   */
+  record DropBarrier(int shard) implements Command {}
+
+  /**
    * Takes over the keys of a {@link KeyTable}, whose writes have been restored. It takes a version.
    */
   record Remember(byte[] keys) implements Command {}

@@ -1,6 +1,5 @@
 package dev.hindsight.replica;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Catalog;
@@ -106,9 +105,13 @@ final class Hosting implements AutoCloseable {
   }
 
   private void run() {
+    long waitMillis = LAYOUT_WAIT_MILLIS;
     for (long pause = 0; !HostedShard.completes(closed, pause); pause = RETRY_MILLIS) {
       try {
-        Layout layout = Fiber.await(world.ledger().layout(epoch(), LAYOUT_WAIT_MILLIS));
+        Layout layout = Fiber.await(world.ledger().layout(epoch(), waitMillis));
+        // A store mostly holds a change a moment after it is made, and then folders can go.
+        waitMillis =
+            layout.epoch() > epoch() ? RETRY_MILLIS : Math.min(4 * waitMillis, LAYOUT_WAIT_MILLIS);
         if (keeper.notes() == null) {
           Fiber.await(keeper.open());
         }
@@ -207,7 +210,7 @@ final class Hosting implements AutoCloseable {
       if (succeeded || !isHere(shard)) {
         stop(shard.id());
       }
-      if (succeeded && folders.has(shard.id()) && mayTouch(shard, catalog)) {
+      if (succeeded && folders.has(shard.id())) {
         dispose(shard, catalog);
       }
     }
@@ -223,46 +226,19 @@ final class Hosting implements AutoCloseable {
     }
   }
 
-  /** Nothing is touched on the word of another history, or while its store is out of service. */
-  private boolean mayTouch(Shard shard, Catalog catalog) {
-    Provenance found = folders.of(shard.id()).provenance();
-    String store =
-        found == null ? catalog.layout().store(shard.store()).name() : found.shard().store();
-    return Admission.objection(keeper.notes(), store, catalog.history().name()).isEmpty()
-        && !catalog.outages().covers(shard.store());
-  }
-
   private void dispose(Shard shard, Catalog catalog) throws IOException {
     int id = shard.id();
+    Disposal disposal = new Disposal(world, catalog, shard, folders.of(id).provenance());
+    if (!disposal.mayTouch()) {
+      return;
+    }
     if (shard.isSalvaged()
         || folders.isLeftBehind(id, catalog.layout(), catalog.history())
         || folders.lastCommit(id) > catalog.lastCommit(id)) {
       unlessClosed(() -> folders.setAside(id));
-    } else if (isHeld(shard, catalog)) {
+    } else if (Fiber.await(disposal.mayDelete())) {
       LOG.info("deleting shard {}, which this node no longer holds", id);
       unlessClosed(() -> folders.delete(id));
-    }
-  }
-
-  /**
-   * Whether the shard's store holds all that led to a catalog, so that no forced start undoes it.
-   */
-  private boolean isHeld(Shard shard, Catalog catalog) {
-    if (shard.isDropped()) {
-      // Its other keepers may be gone for good, so only this node's is waited for.
-      return !requireNonNull(keeper.notes())
-          .keeps()
-          .contains(catalog.layout().store(shard.store()));
-    }
-    try {
-      Fiber.await(world.barriers().pass(shard.store()));
-      Catalog after = Fiber.await(world.ledger().snapshot());
-      return after.history().name() == catalog.history().name()
-          && after.layout().shard(shard.id()).equals(shard)
-          && mayTouch(shard, after);
-    } catch (HindsightException unheld) {
-      LOG.debug("shard {} stays for now: {}", shard.id(), unheld.getMessage());
-      return false;
     }
   }
 

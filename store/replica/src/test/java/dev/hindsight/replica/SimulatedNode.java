@@ -254,34 +254,14 @@ public final class SimulatedNode implements Replicas {
       if (succeeded || !isHere(shard)) {
         stop(shard.id());
       }
-      if (succeeded
-          && mayTouch(shard, catalog)
-          && !(shard.isDropped() && notes().keeps().contains(followed.store(shard.store())))) {
+      Platter platter = platters().getOrDefault(shard.id(), new Platter());
+      Disposal disposal = new Disposal(surroundings, catalog, shard, platter.provenance);
+      if (succeeded && disposal.mayTouch()) {
         deletions.add(
-            surroundings
-                .barriers()
-                .pass(shard.store())
-                .thenCompose(_ -> surroundings.ledger().snapshot())
-                .thenAccept(
-                    after -> {
-                      if (after.history().name() == catalog.history().name()
-                          && after.layout().shard(shard.id()).equals(shard)
-                          && mayTouch(shard, after)) {
-                        platters().remove(shard.id());
-                      }
-                    }));
+            disposal.mayDelete().thenApply(may -> may ? platters().remove(shard.id()) : null));
       }
     }
     return CompletableFuture.allOf(deletions.toArray(CompletableFuture<?>[]::new));
-  }
-
-  private boolean mayTouch(Shard shard, Catalog catalog) {
-    return Admission.objection(
-                keeper.notes(),
-                catalog.layout().store(shard.store()).name(),
-                catalog.history().name())
-            .isEmpty()
-        && !catalog.outages().covers(shard.store());
   }
 
   boolean isLeftBehind(int shard, Layout layout, History history) {

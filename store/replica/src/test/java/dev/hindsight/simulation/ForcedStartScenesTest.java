@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts below the quorum, and the meeting of their branches. */
 class ForcedStartScenesTest extends Scene {
@@ -211,7 +210,6 @@ class ForcedStartScenesTest extends Scene {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void soDoesItsShardOnANodeThatKeepsNoLog() {
     begin("a b,c");
     starve("b");
@@ -225,6 +223,46 @@ class ForcedStartScenesTest extends Scene {
     amend(new LayoutChange.DropStore("B"));
 
     assertTrue(answered);
+  }
+
+  @Test
+  void soItDoesThoughAStoreOfItsNameWasAddedElsewhere() {
+    begin("a b,c");
+    starve("b");
+    amend(new LayoutChange.DropStore("B"), new LayoutChange.AddStore("B", List.of(List.of("a"))));
+    simulator.run(10_000);
+    kill("a");
+    loseLedger();
+    waive("A");
+
+    assertTrue(answers(GATEWAY, 2, "c"));
+  }
+
+  @Test
+  void aDroppedStoresDisksAreFreedOnceItsKeepersAreBack() {
+    begin("a b,c");
+    kill("b");
+    amend(new LayoutChange.DropStore("B"));
+    simulator.run(10_000);
+    assertTrue(cluster.node("c").disk().lastCommit(2) > 0);
+    start("b");
+
+    awaitStanding("b", Standing.RETIRED);
+    await(
+        () -> cluster.node("b").disk().lastCommit(1) + cluster.node("c").disk().lastCommit(2) == 0);
+  }
+
+  @Test
+  void aStoreThatIsGoneForGoodIsDroppedAndAddedAgain() {
+    begin("a b,c");
+    kill("b");
+    amend(new LayoutChange.DropStore("B"));
+    assertEquals(List.of(), cluster.chronicle.newest().keeping().leaving(cluster.layout()));
+    amend(new LayoutChange.AddStore("B", List.of(List.of("c"))));
+    simulator.run(3_000);
+
+    write("B");
+    assertTrue(cluster.chronicle.newest().keeping().handovers().isEmpty());
   }
 
   @Test

@@ -87,7 +87,6 @@ final class StoreCommands {
       Set<String> nodes = new TreeSet<>();
       changer.shards(name, null).forEach(shard -> nodes.addAll(shard.nodes()));
       changer.amend(new LayoutChange.DropStore(name));
-      nodes.forEach(changer::awaitHandover);
       Mirrors.forget(
           each -> each.store().equals(name) || each.host().equals(name), changer.operator());
       Mirrors.complete(changer);

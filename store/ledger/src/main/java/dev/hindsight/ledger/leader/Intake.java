@@ -86,6 +86,12 @@ final class Intake {
         }
       }
     }
+    if (one.command instanceof Command.DropBarrier(int shard)) {
+      // Nodes may ask for ever, which should cost no entries.
+      view.keeping()
+          .objectionToDeleting(shard)
+          .ifPresent(why -> finding.add(Presence.Verdict.NO, () -> why));
+    }
     if (finding.verdict == Presence.Verdict.YES && one.sinceMicros > settlingMicros) {
       weighSettling(one, view, finding);
     }

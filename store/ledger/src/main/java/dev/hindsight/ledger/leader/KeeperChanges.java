@@ -73,12 +73,9 @@ final class KeeperChanges {
         .forEach(
             (store, open) -> {
               List<String> heirs = Roster.keepersOf(view.layout(), store);
-              // A store that is dropped may be dead.
-              if (heirs.isEmpty()
-                  || Stream.of(open.former(), heirs)
-                      .allMatch(
-                          some ->
-                              Roster.reachedByMajority(some, shipping::reached) >= open.index())) {
+              if (Stream.of(open.former(), heirs)
+                  .allMatch(
+                      some -> Roster.reachedByMajority(some, shipping::reached) >= open.index())) {
                 propose(new Command.HandedOver(store, open.index()));
               }
             });

@@ -62,6 +62,7 @@ public final class Codec {
       }
       case Command.CaughtUp(String node) -> out.number(73).string(node);
       case Command.HandedOver(int store, long index) -> out.number(74).number(store).number(index);
+      case Command.DropBarrier(int shard) -> out.number(79).number(shard);
       case Command.Rejoin(int store) -> out.number(75).number(store);
       case Command.Fence(int store, Position lost, boolean minority) ->
           lost.encode(out.number(76).number(store)).bool(minority);
@@ -104,6 +105,7 @@ public final class Codec {
       case 74 -> new Command.HandedOver(store(in), in.number());
       case 75 -> new Command.Rejoin(store(in));
       case 76 -> new Command.Fence(store(in), Position.decode(in), in.bool());
+      case 79 -> new Command.DropBarrier(in.natural());
       default -> throw Decoder.malformed("unknown ledger command");
     };
   }

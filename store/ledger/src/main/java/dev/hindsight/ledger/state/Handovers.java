@@ -39,7 +39,10 @@ final class Handovers implements KeeperRules {
     Set<String> awaited = new TreeSet<>();
     for (int store : changed(now, next)) {
       List<String> heirs = Roster.keepersOf(next, store);
-      if (books.keeping.handovers().containsKey(store) && !heirs.isEmpty()) {
+      // A store whose keepers are gone for good can still be dropped, and added again.
+      if (books.keeping.handovers().containsKey(store)
+          && !heirs.isEmpty()
+          && !Roster.keepersOf(now, store).isEmpty()) {
         return new Outcome.Refused(
             Outcome.Reason.KEEPERS_CHANGING,
             "the last change of the replicas of store %s is not complete: it needs a majority of the old ones, and of the new"
@@ -73,19 +76,26 @@ final class Handovers implements KeeperRules {
         draft -> {
           now.shards().forEach(shard -> draft.known.addAll(shard.nodes()));
           for (int store : changed(before, now)) {
-            // A store may be dropped amid a change, and those who were leaving it keep on till the
-            // end.
             Set<String> former = new LinkedHashSet<>(Roster.keepersOf(before, store));
-            Optional.ofNullable(draft.handovers.get(store))
-                .ifPresent(open -> former.addAll(open.former()));
+            if (now.shardsOf(store).isEmpty()) {
+              // It may be dropped amid a change, and those who were leaving keep on till the end.
+              Optional.ofNullable(draft.handovers.get(store))
+                  .ifPresent(open -> former.addAll(open.former()));
+              drop(store, before, draft);
+            }
             draft.handovers.put(store, new Keeping.Handover(List.copyOf(former), books.index));
             Roster.keepersOf(now, store).forEach(draft.candidates::remove);
-            if (now.shardsOf(store).isEmpty()) {
-              draft.waived.remove(store);
-              draft.fenced.remove(store);
-            }
           }
         });
+  }
+
+  private void drop(int store, Layout before, Keeping.Draft draft) {
+    before.shards().stream()
+        .filter(shard -> shard.store() == store && !shard.isDropped())
+        .forEach(shard -> draft.unheld.put(shard.id(), books.index));
+    draft.waived.remove(store);
+    draft.fenced.remove(store);
+    age(draft);
   }
 
   private static List<Integer> changed(Layout before, Layout after) {
@@ -108,9 +118,17 @@ final class Handovers implements KeeperRules {
       books.keep(
           draft -> {
             draft.handovers.remove(store);
-            draft.young &= !draft.handovers.isEmpty();
+            draft.unheld.values().removeIf(drop -> drop == index);
+            age(draft);
           });
     }
+  }
+
+  private void age(Keeping.Draft draft) {
+    draft.young &=
+        books.catalog.layout().liveStores().stream()
+            .map(Store::id)
+            .anyMatch(draft.handovers::containsKey);
   }
 
   void tick() {

@@ -13,6 +13,7 @@ import dev.hindsight.ledger.log.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
  * @param known every node that a layout has ever had
  * @param candidates nodes that are sent the log so that they can be made keepers
  * @param handovers by store, the change of its keepers that is not complete
+ * @param unheld by shard, the index of its drop, until the keepers that it then had hold that
  * @param waived by store, each set of keepers that must be heard before it rejoins
  * @param waivedIn by store, the name of the history in which its last waiver began
  * @param salvaged by store, the logs of other branches that an operator has dealt with
@@ -35,12 +37,14 @@ public record Keeping(
     Set<String> known,
     Map<String, Candidate> candidates,
     Map<Integer, Handover> handovers,
+    Map<Integer, Long> unheld,
     Map<Integer, List<List<String>>> waived,
     Map<Integer, Long> waivedIn,
     Map<Integer, Fencing> fenced,
     Map<Integer, List<Lineage>> salvaged) {
   public static final Keeping NONE =
-      new Keeping(true, Set.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+      new Keeping(
+          true, Set.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
 
   /** It is forgotten after some ticks, since its operator may have given up. */
   public record Candidate(boolean caughtUp, int ticksLeft) {}
@@ -67,6 +71,7 @@ public record Keeping(
     final Set<String> known;
     final Map<String, Candidate> candidates;
     final Map<Integer, Handover> handovers;
+    final Map<Integer, Long> unheld;
     final Map<Integer, List<List<String>>> waived;
     final Map<Integer, Long> waivedIn;
     final Map<Integer, Fencing> fenced;
@@ -78,6 +83,7 @@ public record Keeping(
       known = new TreeSet<>(of.known);
       candidates = new TreeMap<>(of.candidates);
       handovers = new TreeMap<>(of.handovers);
+      unheld = new TreeMap<>(of.unheld);
       waived = new TreeMap<>(of.waived);
       waivedIn = new TreeMap<>(of.waivedIn);
       fenced = new TreeMap<>(of.fenced);
@@ -93,6 +99,7 @@ public record Keeping(
         next.known,
         next.candidates,
         next.handovers,
+        next.unheld,
         next.waived,
         next.waivedIn,
         next.fenced,
@@ -103,15 +110,21 @@ public record Keeping(
     return new Outages(Store.maskOf(waived.keySet()), Store.maskOf(fenced.keySet()));
   }
 
-  /** The nodes that a store has lost as keepers, by a change that is not complete. */
+  /** The nodes that a live store has lost as keepers, by a change that is not complete. */
   public List<String> leaving(Layout layout) {
     return handovers.entrySet().stream()
+        .filter(open -> !layout.shardsOf(open.getKey()).isEmpty())
         .flatMap(
             open ->
                 open.getValue().former.stream()
                     .filter(node -> !Roster.keepersOf(layout, open.getKey()).contains(node)))
         .distinct()
         .toList();
+  }
+
+  /** Why a dropped shard's files must stay, or nothing. */
+  public Optional<String> objectionToDeleting(int shard) {
+    return Optional.ofNullable(unheld.get(shard)).map(_ -> "its store's keepers lack the drop");
   }
 
   public boolean isSalvaged(int store, Position lost) {
@@ -155,6 +168,7 @@ public record Keeping(
                     .number(each.getValue().ticksLeft));
     ById.encode(
         out, handovers, (_, open) -> out.list(open.former, Encoder::string).number(open.index));
+    ById.encode(out, unheld, Encoder::number);
     ById.encode(Codec.waived(out, waived), waivedIn, Encoder::number);
     ById.encode(out, fenced, (_, fencing) -> out.number(fencing.ordinal()));
     ById.encode(out, salvaged, (_, logs) -> out.list(logs, (_, log) -> log.encode(out)));
@@ -170,6 +184,7 @@ public record Keeping(
           }
           read.handovers.putAll(
               ById.decode(in, _ -> new Handover(in.list(Decoder::string), in.number())));
+          read.unheld.putAll(ById.decode(in, Decoder::number));
           read.waived.putAll(Codec.waived(in));
           read.waivedIn.putAll(ById.decode(in, Decoder::number));
           read.fenced.putAll(ById.decode(in, _ -> in.oneOf(Fencing.values())));

@@ -112,6 +112,8 @@ public final class LedgerState {
       case Command.Applied(Command.Holder replica, long version) ->
           books.shards.applied(catalog().layout(), replica, version);
       case Command.Barrier _ -> DONE;
+      case Command.DropBarrier(int shard) ->
+          keeping().objectionToDeleting(shard).<Outcome>map(Outcome.Refused::invalid).orElse(DONE);
       case Command.Tick _ -> done(this::tick);
       case Command.Begin begin -> done(() -> recovery.begin(begin));
       case Command.CaughtUp(String node) -> done(() -> handovers.caughtUp(node));
