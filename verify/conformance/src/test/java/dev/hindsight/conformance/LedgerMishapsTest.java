@@ -37,7 +37,7 @@ class LedgerMishapsTest {
 
     assertEquals(0, run.status(), run.out() + run.error());
     for (String step :
-        List.of("loss=OLD", "cluster split", "two-rebuilds", "--without", "ledger-waive")) {
+        List.of("loss=OLD", "cluster split", "two-rebuilds", "--without", "--waive=beta")) {
       assertTrue(run.out().contains(step), step + " is not in " + run.out());
     }
   }
