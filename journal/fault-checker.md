@@ -624,3 +624,55 @@ No answer was wrong and no acknowledged write was lost, in about 225,000 answers
 
 **It failed the promise of quick refusals.** 64 heavy queries got 504 on gateways that had finished none, which is [open](bugs/heavy-burst-times-out.md).
 The record has no `SERVICE`, console, copy groups, restores of one store or power cuts, and only 13 shapes of query.
+
+## The kept log
+
+A tester who wrote none of [the kept log](kept-log.md) held it to these promises, with this checker and with another tester's, which replays every write on a model.
+
+| About | Promise | Checked by |
+|---|---|---|
+| Snapshots | An answer is exact at one version, which has all that was acknowledged or seen before. Missing data gives a named error | Both |
+| Writes | Atomic across stores and serializable. An acknowledged one outlives a minority of each shard and the whole ledger; a refused one never shows; a key applies once | Both |
+| Service | A lost minority fails no request, and a dead store only those that need it. Replies come by the deadline, a 429 in a second | This one |
+| Tokens | One works until it is revoked or a start is forced, and never again. Its rights hold. Homes and backups outlive the ledger | This one; `RevokedRootTest` |
+| Recovery | Over half of the stores suffice for a cold start. Only the silent can be waived, and they rejoin by themselves. One with lost writes is fenced, and salvage brings them back | Both; fencing by this one alone |
+
+### What changed in the tests
+
+| Was | Is |
+|---|---|
+| `waive` waived every store | That must be refused; then just the silent are waived, and must return with no salvage |
+| `ledger-mishap` rebuilt again when a store returned | It salvages what is fenced: with `--discard` if a quorum was heard. The verdict excuses no loss. Chance seldom fences, so the new kind `fence` always does |
+| Any rebuild excused a lost token | Only a start that was asked to be forced, and said that it was |
+| `late-commit` and `unsynced-and-lost-ledger` met staged small writes | `StagedWriteFaultsTest` runs them with `--no-copy`, and demands that a query saw the write. At first none did: the leader refuses a write to killed voters. They are now paused |
+| Scenes of 0.3.0's bugs | `HalfHeardWriteTest`, `WaivedStoreTest`, `OrphanedWritesTest`, `RevokedRootTest` |
+
+### Runs
+
+On three or four cores of a busy machine, most with only the JVM's first compiler.
+
+| Checker, seed | Commit | Layout | Episodes | Answers | Writes | Result |
+|---|---|---|---|---|---|---|
+| This, 4101 | 38fe932a | 5 packed nodes | 7 | 27,922 | 5,365 | Held, with the old rule for tokens |
+| This, 4102 | b8bbb31d | A process for each replica | 3 | | | **Failed:** the second salvage got "no member of the ledger gives its log". d579e80f had just fixed that |
+| The same | after d579e80f | | 3 | 4,037 | 1,005 | Held; two stores fenced and salvaged |
+| This, 4103 | after d579e80f | 7 nodes, 2 shards, `--no-copy`, a mirror for one episode, loop disks | 16 | 21,255 | 6,037 | Held; power cuts, a full disk and 16 drains among them |
+| Model, 4201 | 38fe932a | 3 packed nodes | 14 | 11,329 | 7,613 | Held |
+| Model, 4202 | b8bbb31d | 12 nodes, a mirror, `--no-copy` | 9 | 20,854 | 3,999 | No wrong answer, but no last reading: the tester's last waiver forgot a store that the run had added, and was rightly refused |
+| Model, 4203 | after d579e80f | 18 processes, a mirror, `--no-copy` | 11 | 8,625 | 3,056 | Held |
+| This, 7687, chosen for mishaps below the quorum | after d579e80f | 2 stores, a process for each replica | 2 | 4,062 | 1,536 | Held; nothing was fenced, so the choice between `--load` and `--discard` has not run |
+
+Seed 4202 had a store dead for 65 s and then paused for 65 s, ten commands at once, two keepers that could not write, and a drain.
+By hand: 240,000 graph names came through a restart and a lost ledger with heaps of 256 MB on keepers and 400 MB on members. With TLS, a token for one store worked, and was told no other store's name, while one was down, waived and back.
+
+**Two runs broke the promises of time,** and none of safety. The seed of `LedgerMishapsTest` had 259 late replies and 164 late refusals. That of `StagedWriteFaultsTest` had 529 late or failed requests, all in 25 s before its first fault.
+Those were the same 25 s as the other's worst, on other cores. The virtual machine had lost much time to its host before then, and none when the first was repeated with a monitor, and held. So the host is the likely cause, but that was not measured. Both tests then passed once.
+
+### What is covered less, or not at all
+
+- No run drew from all kinds. Not run: clocks, relays, five members, slow disks, overload, learning, and load under TLS. No load passed about 40 writes a second.
+- The verdict knows no torn write, so `fence` stops other writes while it forks, and a mishap that must choose between a tear and a loss fails.
+- Where both histories wrote to a store, salvage keeps one side. `WaivedStoreTest` checks that it asks first, but it lists only a range of versions, from which nobody can tell what to send again.
+- After a fork, a write that a query saw but nobody was told of may be gone, a lost `drop-store` is not redone, and a refused write may apply. The tests of 0.3.0 asked for more; these follow from never merging.
+- The simulation runs 40 storms by default, of whole clusters. It ran 540 smaller ones, and took each rule out in turn, which is now done by editing the code.
+- `RestartScenesTest` has the scenes of the roll call and the start gate that had no successor. Those of renumbered commits went with that mechanism.
