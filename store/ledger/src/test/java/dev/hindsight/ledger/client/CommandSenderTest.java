@@ -102,6 +102,15 @@ final class CommandSenderTest {
   }
 
   @Test
+  void aCommandDoesNotWaitForAnEarlierCommit() {
+    Traffic traffic = new Traffic(1, 1, 0);
+    traffic.world.commitMicros = 60_000;
+    traffic.run(1_000, 1);
+
+    traffic.assertAllAnsweredWithin(80);
+  }
+
+  @Test
   void aSlowLeaderIsSentNothingTwice() {
     for (int relays : List.of(0, 6)) {
       Traffic traffic = new Traffic(1, 30, relays);
