@@ -18,6 +18,11 @@ final class Costs {
   private boolean nodesExcused;
   private boolean storeLost;
 
+  // After an operator's order, one member that has lost data may speak for the ledger. That takes a
+  // cold start before it has caught up.
+  private boolean nextStartMayLose;
+  private boolean nextStartMayFork;
+
   Costs(int members) {
     minority = members / 2;
   }
@@ -29,6 +34,8 @@ final class Costs {
 
   void memberCaughtUp(String member) {
     failedMembers.remove(member);
+    nextStartMayLose &= !failedMembers.isEmpty();
+    nextStartMayFork &= nextStartMayLose;
   }
 
   void nodeLostData(String node) {
@@ -45,11 +52,13 @@ final class Costs {
     weighMembers();
   }
 
-  /** After an operator's order, one member that has lost data may speak for the ledger. */
   private void weighMembers() {
-    if (failedMembers.size() > (majorityIsEnough ? 0 : minority)) {
+    if (failedMembers.size() > minority) {
       ledgerLost = true;
       forked |= forced;
+    } else if (majorityIsEnough && !failedMembers.isEmpty()) {
+      nextStartMayLose = true;
+      nextStartMayFork |= forced;
     }
   }
 
@@ -59,6 +68,8 @@ final class Costs {
   }
 
   void founded(boolean byForce) {
+    ledgerLost |= nextStartMayLose;
+    forked |= nextStartMayFork;
     forced |= byForce;
   }
 
