@@ -11,11 +11,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A long answer whose client reads none of its others is refused late](download-past-share-refused-late.md)
 - [A gateway kept running a plan that suited only another's queries](gateway-keeps-anothers-plan.md)
 - [A burst of heavy queries beside light ones was let in, and timed out](heavy-burst-times-out.md)
-- [A held write is torn if its shard's disks are replaced during the waiver](held-write-is-lost-with-its-disks.md)
-- [Two unacknowledged writes may change places in a waiver](held-write-passes-a-later-one.md)
 - [A very large `BIND` inside an `OPTIONAL` or a joined subquery breaks the answer off](large-bind-inside-optional-breaks-off.md)
 - [After longer queries, a slowed burst of shorter ones is refused though it would end in time](longer-history-refuses-shorter-burst.md)
-- [Two rebuilds that share no store may disagree](rebuilds-that-share-no-store-disagree.md)
 - [A dead store's copy can still be lost when a store with a prefix is replaced](restart-after-replace-drops-dead-stores-copy.md)
 
 ## Not reproduced
@@ -25,6 +22,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ## Fixed
 
+- [A held write is torn if its shard's disks are replaced during the waiver](held-write-is-lost-with-its-disks.md)
+- [Two unacknowledged writes may change places in a waiver](held-write-passes-a-later-one.md)
+- [Two rebuilds that share no store may disagree](rebuilds-that-share-no-store-disagree.md)
 - [A write was acknowledged because its replicas had passed its version](ack-by-a-later-commit.md)
 - [Commands side by side gave two nodes one name](add-node-twice-at-once.md)
 - [No cold start heeded the note of a store being added](add-store-note-is-never-heeded.md)
