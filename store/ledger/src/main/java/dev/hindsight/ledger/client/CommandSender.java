@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Limits are counted in ticks, so a pause of this process uses none of them.
  */
 public final class CommandSender {
-  private static final int MAX_OPEN_BUNCHES = 4;
+  private static final int MAX_OPEN_BUNCHES = 16;
+  private static final long GAP_MICROS_PER_OPEN_BUNCH = 1_000;
   private static final int MAX_COMMANDS = 20_000;
   private static final long MAX_BYTES = 64 << 20;
 
@@ -194,16 +195,19 @@ public final class CommandSender {
       return;
     }
     departing = true;
+    // Or all that may be open would leave at once, and the next would wait for a whole commit.
+    long dueMicros = sentMicros + Math.max(gapMicros, GAP_MICROS_PER_OPEN_BUNCH * openAt(route));
+    home.after(Math.max(0, dueMicros - home.nowMicros()), this::depart);
+  }
 
-    home.after(Math.max(0, sentMicros + gapMicros - home.nowMicros()), this::depart);
+  private long openAt(CommandTarget to) {
+    return open.values().stream().filter(bunch -> bunch.route.equals(to)).count();
   }
 
   private void depart() {
     departing = false;
     CommandTarget to = route;
-    if (to == null
-        || open.values().stream().filter(bunch -> bunch.route.equals(to)).count()
-            >= MAX_OPEN_BUNCHES) {
+    if (to == null || openAt(to) >= MAX_OPEN_BUNCHES) {
       return;
     }
     Encoder request = to.begin(LedgerRequest.SUBMIT);

@@ -115,10 +115,14 @@ final class Journal implements AutoCloseable {
         .append(entries.stream().map(entry -> new LogRecord.Logged(entry).toBytes()).toList());
   }
 
-  /** The index that a new image should reach, or 0 if the log has not outgrown its present one. */
-  long wantedImage(long leastBytes) {
+  /**
+   * The index that a new image should reach, or 0 if the log has not outgrown its present one.
+   *
+   * @param scale of the size at which it has
+   */
+  long wantedImage(long leastBytes, double scale) {
     return log == null
-            || log.bytes() < Math.max(leastBytes, BYTES_PER_IMAGE_BYTE * log.imageBytes())
+            || log.bytes() < scale * Math.max(leastBytes, BYTES_PER_IMAGE_BYTE * log.imageBytes())
         ? 0
         : (log.imageIndex() + 3 * last().index()) / 4;
   }

@@ -243,11 +243,17 @@ public final class Keeper implements Network.Handler {
     return last.era() == keep.era() && keep.committed() < Math.max(newestWord, last.index());
   }
 
+  /**
+   * All keepers' logs grow alike, so each has its own limit, or all would copy an image at once. A
+   * member takes no entry while it makes one, so the leader is asked only if it is alone.
+   */
   private void renewImage(Journal journal, Keep keep) throws IOException {
-    long wanted = journal.wantedImage(logBytes);
+    long wanted = journal.wantedImage(logBytes, 1 + 0.5 * life / Long.MAX_VALUE);
     if (wanted > 0 && journal.last().index() >= restsUntilIndex) {
       restsUntilIndex = journal.last().index() + ENTRIES_PER_TRY;
-      copy(journal, keep, members.get(random.nextInt(members.size())), wanted);
+      List<String> sources =
+          members.stream().filter(one -> members.size() == 1 || !one.equals(keep.leader())).toList();
+      copy(journal, keep, sources.get(random.nextInt(sources.size())), wanted);
     }
   }
 
