@@ -30,6 +30,9 @@ public final class AuditLog implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
   private static final Duration LAST_WORDS = Duration.ofSeconds(2);
 
+  /** Lines that come this soon after others share a sync, and need not wake the thread. */
+  private static final Duration GATHERING = Duration.ofMillis(10);
+
   /** Anyone can be refused, and must not be able to push the other lines out of the files. */
   static final int REFUSALS_PER_MINUTE = 600;
 
@@ -106,6 +109,7 @@ public final class AuditLog implements AutoCloseable {
           countRefusals();
         }
         write(waiting.poll(PAUSE.toMillis(), TimeUnit.MILLISECONDS));
+        Thread.sleep(GATHERING);
       } while (!closed);
       countRefusals();
       write(waiting.poll());
