@@ -2,6 +2,7 @@ package dev.hindsight.ledger.leader;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.keeper.Fence;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class Shipping {
   private static final long HEARTBEAT_MICROS = 500_000;
   private static final long HEARTBEAT_MICROS_PER_NODE = 5_000;
+  private static final long SPARE_MICROS = 200_000;
+  private static final long SLOW_MICROS = 25_000;
   private static final long RETRY_MICROS = 100_000;
   private static final long ANSWER_MILLIS = 10_000;
 
@@ -52,6 +55,10 @@ final class Shipping {
     long restsUntilMicros = Long.MIN_VALUE;
     long heartbeatMicros = Long.MIN_VALUE;
     boolean busy;
+    long sentMicros;
+
+    /** The shards that it votes for, if each has a majority of other keepers that are not spare. */
+    List<Shard> spareFor = List.of();
 
     Cursor(String node) {
       this.node = node;
@@ -161,8 +168,39 @@ final class Shipping {
     for (Cursor cursor : cursors.values()) {
       if (!cursor.busy
           && nowMicros >= cursor.restsUntilMicros
-          && (nowMicros >= cursor.heartbeatMicros || hasNews(cursor, view))) {
+          && (nowMicros >= cursor.heartbeatMicros || hasNews(cursor, view))
+          && !mayWait(cursor, nowMicros)) {
         send(cursor, view);
+      }
+    }
+  }
+
+  /** A spare keeper gets several entries at a time, while the others are prompt. */
+  private boolean mayWait(Cursor cursor, long nowMicros) {
+    return !cursor.spareFor.isEmpty()
+        && cursor.reached > 0
+        && nowMicros - cursor.sentMicros < SPARE_MICROS
+        && cursor.spareFor.stream()
+            .allMatch(shard -> Roster.isMajority(shard.voters(), voter -> isPrompt(voter, nowMicros) && presence.serves(voter, shard.id())));
+  }
+
+  private boolean isPrompt(String node, long nowMicros) {
+    Cursor cursor = cursors.get(node);
+    return cursor != null && cursor.spareFor.isEmpty() && cursor.reached > 0
+        && (!cursor.busy || nowMicros - cursor.sentMicros < SLOW_MICROS);
+  }
+
+  private void chooseSpares(View view) {
+    Set<String> prompt = new TreeSet<>(keepers().toList());
+    for (Cursor cursor : cursors.values()) {
+      cursor.spareFor = List.of();
+      if (view.keeping().handovers().isEmpty() && prompt.remove(cursor.node)) {
+        List<Shard> own = view.layout().shards().stream().filter(shard -> !shard.retired() && shard.voters().contains(cursor.node)).toList();
+        if (!own.isEmpty() && own.stream().allMatch(shard -> Roster.isMajority(shard.voters(), prompt::contains))) {
+          cursor.spareFor = own;
+        } else {
+          prompt.add(cursor.node);
+        }
       }
     }
   }
@@ -197,6 +235,7 @@ final class Shipping {
       count(cursor);
     }
     keepers = audience.size();
+    chooseSpares(view);
   }
 
   private static boolean hasLog(Cursor cursor) {
@@ -263,6 +302,7 @@ final class Shipping {
             cursor.freshIndex,
             stepFor(cursor, view));
     cursor.busy = true;
+    cursor.sentMicros = setup.home().nowMicros();
     setup
         .atHome(
             LogOwner.keeper(cursor.node)
