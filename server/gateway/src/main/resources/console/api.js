@@ -29,6 +29,7 @@ export async function call(path, { headers = {}, ...options } = {}) {
   throw Object.assign(new Error(problem.detail + code + advice), {
     status: response.status,
     code: problem.code,
+    reason: problem.reason,
     outcome: problem.outcome,
   });
 }

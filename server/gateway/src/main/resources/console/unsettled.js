@@ -61,7 +61,7 @@ export async function settle(update) {
     // A proxy's sign-in page is a success too, but is not JSON.
     (response) => response.json().then(() => false),
     (failure) => {
-      if (failure.code === "BAD_REQUEST" && failure.message.includes("used for another request")) return true;
+      if (failure.reason === "IDEMPOTENCY_KEY_USED") return true;
       throw failure;
     },
   );

@@ -23,6 +23,13 @@ final class TokenKind {
   private static final List<String> FOREIGN_CLAIMS =
       List.of("at_hash", "c_hash", "s_hash", "events");
 
+  /** ID tokens without a nonce still have one of these: Auth0's the first, Entra's the second. */
+  private static final List<String> SIGN_IN_CLAIMS = List.of("sid", "uti");
+
+  /** The claims in which access tokens name the client that they were given to. */
+  private static final List<String> CLIENT_CLAIMS =
+      List.of("client_id", "azp", "appid", "cid", "applicationId");
+
   private TokenKind() {}
 
   static void requireAccess(Header header, JWTClaimsSet claims) throws BadJWTException {
@@ -44,10 +51,18 @@ final class TokenKind {
       }
     }
     // Some providers copy the nonce into access tokens, which then have scopes.
-    if (claims.getClaim("nonce") != null
-        && Memberships.SCOPES.stream().allMatch(name -> claims.getClaim(name) == null)) {
+    if (claims.getClaim("nonce") != null && !hasAny(claims, Memberships.SCOPES)) {
       throw otherKind("it has a nonce and no scope, like an ID token");
     }
+    if (hasAny(claims, SIGN_IN_CLAIMS)
+        && !hasAny(claims, Memberships.SCOPES)
+        && !hasAny(claims, CLIENT_CLAIMS)) {
+      throw otherKind("it has a sid or uti but names no scope or client, like an ID token");
+    }
+  }
+
+  private static boolean hasAny(JWTClaimsSet claims, List<String> names) {
+    return names.stream().anyMatch(name -> claims.getClaim(name) != null);
   }
 
   private static BadJWTException otherKind(String sign) {

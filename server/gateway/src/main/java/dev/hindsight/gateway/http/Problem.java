@@ -17,6 +17,9 @@ final class Problem {
       Pattern.compile("(?i)line (\\d{1,18})(?:, column (\\d{1,9}))?");
   private static final int MAX_DETAIL_CHARACTERS = 4000;
 
+  /** The ledger sends this refusal with no mark but its words. */
+  private static final String KEY_USED = "this Idempotency-Key was used for another request";
+
   private record Written(HindsightException failure, byte[] body) {}
 
   /** A lane refuses with one exception over and over, so a surge's bodies are written once. */
@@ -53,6 +56,9 @@ final class Problem {
       if (place.group(2) != null) {
         problem.put("column", Long.parseLong(place.group(2)));
       }
+    }
+    if (status == 400 && detail.startsWith(KEY_USED)) {
+      problem.put("reason", "IDEMPOTENCY_KEY_USED");
     }
     if (outcome != null) {
       problem.put("outcome", outcome.name());

@@ -30,6 +30,16 @@ class ConsoleUpdatesTest extends InBrowser {
   }
 
   @Test
+  void onlyTheRefusalOfAUsedKeyIsMarkedAsThat() {
+    Client keyed = client.with("Idempotency-Key", "marked");
+    assertFalse(keyed.update("INSERT nonsense").json().has("reason"));
+    keyed.update(UPDATE).ok();
+    Client.Reply refusal = keyed.update("INSERT DATA {}");
+    assertEquals("400 BAD_REQUEST", refusal.problem());
+    assertEquals("IDEMPOTENCY_KEY_USED", refusal.json().path("reason").asText(), refusal.body());
+  }
+
+  @Test
   void aDoubleClickRunsAnUpdateOnce() {
     write("INSERT DATA { [] <urn:p> 1 }");
     // The second click comes after the first has committed.

@@ -90,6 +90,12 @@ class SignOnTest extends OnSmallCluster {
           401 | "c_hash": "x"
           401 | "nonce": "x"
           401 | "events": {"http://schemas.openid.net/event/backchannel-logout": {}}
+          401 | "ver": "2.0", "tid": "t", "uti": "u"
+          401 | "sid": "s", "nickname": "ann"
+          200 | "ver": "2.0", "tid": "t", "uti": "u", "azp": "daemon"
+          200 | "ver": "1.0", "tid": "t", "uti": "u", "appid": "daemon"
+          200 | "sid": "s", "scope": "read"
+          200 | "sid": "s", "client_id": "app"
           200 | "typ": "Bearer", "nonce": "x"
           200 | "scp": "read", "nonce": "x"
           200 | "token_use": "access"
