@@ -8,7 +8,7 @@ The package `simulation`, in the tests of `store/replica`, runs whole clusters i
 |---|---|
 | `Member`, with its leader, cold start and machine | Raft: a small one with elections, slow deposed leaders, uncommitted tails and snapshots |
 | `Keeper` and its journal | Files in memory. Any change or sync can fail, and a power cut tears what was not synced |
-| `Replica`, `Admission`, `Provenance`, `CommonPast` | A shard's folder, and `Hosting` and `HostedShard`, which block and are copied by hand |
+| `Replica`, `Admission`, `Provenance`, `CommonPast`, `Disposal` | A shard's folder, and `Hosting` and `HostedShard`, which block and are copied by hand |
 | `Committer`, `CommandSender`, `ReadRound` | The gateway's gate and tokens, relays, loads, and the export of a salvage |
 
 Jimfs was not used, since it can neither fail a sync nor lose a write.
@@ -25,7 +25,7 @@ Each era's log is replayed from the cluster's first entry, beside the members, a
 - Once the faults end, everything serves within two minutes. The operator helps only after a forced start, or to mend a stale `cluster.json`.
 - Nothing throws but the project's own failures. The flight recorder shows also what a future swallows.
 
-`Costs` has the excuses. `RandomFaultsTest` runs 40 storms on twelve layouts; `-Dseeds=N -Dseed=FIRST` runs others. The 135 scenes are the models' traces, and the losses of the earlier design.
+`Costs` has the excuses. `RandomFaultsTest` runs 40 storms on twelve layouts; `-Dseeds=N -Dseed=FIRST` runs others. The 143 scenes are the models' traces, and the losses of the earlier design.
 
 ## What it found
 
@@ -40,21 +40,48 @@ Each era's log is replayed from the cluster's first entry, beside the members, a
 | Such a start then needed an operator, long after | Seeds 1897, 2014, 2245 | It is forgotten once a later era has passed it | `aForcedStartThatOnlyOneMemberTook…` |
 | With a stale `cluster.json`, an empty ledger beside retired keepers served an empty cluster | Reading, after seed 155 | A cluster with a retired keeper is not new | `anEmptyLedgerDoesNotStartAnew…` |
 | A node deleted a dropped store before its keeper had the drop | Reading | It waits for its keeper | `aStoreThatWasDroppedInALostBranch…` |
+| So did a node that had only a further shard of it | Seed 32559 | See [dropped stores](#dropped-stores) | `soDoesItsShard…` |
 | A store that a new cluster waived before it had ever run was fenced for its empty keepers | Seed 11169 | Its first keepers may be empty | `aStoreThatANewClusterWaived…` |
 | A log was damaged where it was set aside, so each salvage was followed by a new fence | Seeds 32121, 32224 | A salvage reports that, and also covers each fence's own entry | None yet |
 
 Each scene failed before its fix. The first 1,600 storms met none of these bugs, each of which needs three or more faults in one order. Storms now also aim at interrupted starts and at old tails.
 
-Of seeds 30,000 to 32,999, all passed but those two, 32559 (below), and one in which a writer with an old catalog threw and caught an unexpected exception. No full run has followed the last two fixes.
+| Seeds | Commit | Failed |
+|---|---|---|
+| 30,000 to 32,999 | Before 0eb3c5da | 32121, 32224, 32559, and one in which a writer with an old catalog threw and caught an unexpected exception |
+| 40,000 to 42,999 | 0eb3c5da, with the fix of 3f38edf0 | None |
+| 46,000 to 48,999 | 39ede27e, without the changes to bunches and images that came just before it | None |
+| 32559, and 40,000 to 42,999 | 39ede27e | 42584 |
+
+One storm in seven drops a store. In 42584 a keeper had not synced the move of a log to `aside/`. The simulated operator, who reads what a power cut would leave, salvaged without that log. A real keeper repeats the move when it starts.
+
+## Dropped stores
+
+A drop is a change of keepers like any other, complete once a majority of the former ones hold it. They are sent the log until then, so a store that comes back frees its disks.
+But they may be gone for good, so this change blocks neither adding the store again nor removing a node. `Keeping.unheld` lists the shards meanwhile, and `DropBarrier` answers by that.
+
+A barrier for the store would not do: once it is added again, its new keepers would pass it, and a forced start that leaves both entries behind hears the old ones. So such folders stay until an operator removes them, and so do their mirrors'.
+
+## A second reading
+
+| What | Verdict |
+|---|---|
+| `Notes.alsoKeeping` | It only adds fences |
+| `Keeping.waivedIn` | Stricter than K7. It orders histories by name, so keepers that came over to a sibling with a lower name may still vouch. That takes a fork, and the missing keeper fences the store when it returns. No scene has it |
+| `Candidates.hasHadALeader` | It asks for an operator more often |
+| `Candidates.isAborted` | An exception to K11's "never candidates again". The start is the one that would be made if those members were wiped, and a replica node that knows the history prevents it |
+| `Costs` | Too loose: after any operator's order, one member's lost disk counted as a lost ledger. Now a cold start must follow before it has caught up |
+| The excuses of reads for a fork and for `--without` | They last the whole storm, where the design ends them once the branches meet. The final check for lost writes has neither |
+| The operator | It chooses a history whenever asked after a forced start, so a needless request would pass. After a fork it restarts gateways, which the manual did not ask for |
 
 ## What remains
 
-All three need a forced start, and a loss of the ledger's data.
+Both need a forced start, and a loss of the ledger's data.
 
 - A refusal is an entry, and can be left behind like any other. If the ledger is lost, and a later forced start adopts the tail that was lost with it, a write that was answered `WRITE_NOT_APPLIED` may apply, once.
   Five of 700 storms met this, and exactly this is now excused. No disk tells that tail from an acknowledged one.
-- A node that only holds a further shard of a dropped store does not wait for the keepers, who may be gone. If the drop is left behind, that shard stays down until the store is dropped again.
-  Storms do not excuse this: seed 32559 fails, and `soDoesItsShardOnANodeThatKeepsNoLog` is expected to.
+  So the forced start must run it, and only the gateway could help, by saying less. To doubt refusals of a later era is not enough, since a deposed leader's tail can be adopted too.
+  It would have to doubt each one that follows an election, on an intact ledger as well. To wait until the write's stores hold the refusal fails when those are the ones waived. The manual lists this cost.
 - `CommonPast` has no id for a commit that a folder has only as flushed data. A mirror then refills. A store's own copy is kept, which is wrong only if that version was given twice and the fence ended without a load.
 
 ## With a rule taken out
