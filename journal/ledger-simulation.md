@@ -53,7 +53,7 @@ Each scene failed before its fix. The first 1,600 storms met none of these bugs,
 | 46,000 to 48,999 | 39ede27e, without the changes to bunches and images that came just before it | None |
 | 32559, and 40,000 to 42,999 | 39ede27e | 42584 |
 
-One storm in seven drops a store. In 42584 a keeper had not synced the move of a log to `aside/`. The simulated operator, who reads what a power cut would leave, salvaged without that log. A real keeper repeats the move when it starts.
+One storm in seven drops a store. In 42584 a keeper had not synced the move of a log to `aside/`. The simulated operator, who reads what a power cut would leave, salvaged without that log. A real keeper repeats the move when it starts, and now syncs it too.
 
 ## Dropped stores
 

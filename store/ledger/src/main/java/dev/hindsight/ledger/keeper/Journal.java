@@ -191,6 +191,8 @@ final class Journal implements AutoCloseable {
 
   private void setAside(long replaced) throws IOException {
     Path kept = Files.move(pathOf(replaced), aside.resolve(Long.toString(replaced)));
+    Folders.sync(aside);
+    Folders.sync(logs);
     LOG.warn("A log that the ledger has gone on without is kept in {}", kept);
   }
 
