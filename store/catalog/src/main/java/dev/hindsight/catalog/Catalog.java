@@ -156,6 +156,11 @@ public final class Catalog {
     return layout.stores().stream().anyMatch(store -> emptiedVersion(store.id()) > earlier);
   }
 
+  /** The same since an earlier catalog. It is quick if this one was derived from that. */
+  public boolean wasEmptiedAfter(Catalog earlier) {
+    return emptyings != earlier.emptyings && wasEmptiedAfter(earlier.version);
+  }
+
   /** Whether release 0.2.0 emptied a store, which could leave it quads of graphs with no home. */
   public boolean mayHoldStrays(int store) {
     return emptiedVersion(store) > 0 && !emptyings.isTidy(store);

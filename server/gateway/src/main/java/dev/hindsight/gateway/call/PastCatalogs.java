@@ -40,7 +40,7 @@ public final class PastCatalogs implements CommitListener {
     heard = to;
     if (before != null
         && (to.layout().shards().size() != before.layout().shards().size()
-            || (to.settings() != before.settings() && to.wasEmptiedAfter(before.version())))) {
+            || to.wasEmptiedAfter(before))) {
       kept.put(before.version(), before);
       EXPIRY.execute(() -> kept.remove(before.version(), before));
     }
