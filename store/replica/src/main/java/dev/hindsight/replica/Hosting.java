@@ -232,11 +232,14 @@ final class Hosting implements AutoCloseable {
     if (!disposal.mayTouch()) {
       return;
     }
+    // The shard ran on after the catalog was read, so a later commit waits for a later catalog.
+    long commit = folders.lastCommit(id);
+    boolean covered = commit <= catalog.version();
     if (shard.isSalvaged()
         || folders.isLeftBehind(id, catalog.layout(), catalog.history())
-        || folders.lastCommit(id) > catalog.lastCommit(id)) {
+        || (covered && commit > catalog.lastCommit(id))) {
       unlessClosed(() -> folders.setAside(id));
-    } else if (Fiber.await(disposal.mayDelete())) {
+    } else if (covered && Fiber.await(disposal.mayDelete())) {
       LOG.info("deleting shard {}, which this node no longer holds", id);
       unlessClosed(() -> folders.delete(id));
     }
