@@ -75,3 +75,7 @@ A write waits 18 ms for its tick on average, which is most of the 23 ms by which
 - The gateway's lane of writes was suspected of the writes' p99. It is unchanged, and most of that p99 has gone.
 - The compilers of 72 small processes cost nearly two cores, but did so before too.
 - Gateways seemed to cost 5% more for each query. In six pairs it is 1 to 5%, which includes all else that changed between the commits. Its cause was not found.
+
+## The trials that were turned down
+
+7bcbc11d feeds each store's third keeper lazily, and 0f2110c6 delays the audit's sync. The first saves 0.7 cores, but leaves an acknowledged write on two of three disks for 200 ms, and had no fault test on real processes.
