@@ -676,3 +676,10 @@ Those were the same 25 s as the other's worst, on other cores. The virtual machi
 - After a fork, a write that a query saw but nobody was told of may be gone, a lost `drop-store` is not redone, and a refused write may apply. The tests of 0.3.0 asked for more; these follow from never merging.
 - The simulation runs 40 storms by default, of whole clusters. It ran 540 smaller ones, and took each rule out in turn, which is now done by editing the code.
 - `RestartScenesTest` has the scenes of the roll call and the start gate that had no successor. Those of renumbered commits went with that mechanism.
+
+### Repeated on 6352a8dd
+
+The model's checker held with all faults on three packed nodes, with five members, and with relays (seeds 5301 to 5303): 56 faults and 98,050 answers.
+
+This checker, with seed 5304, its default kinds and three minutes, had 117,324 answers, none wrong, and **broke two checks.** "No plan is learned" fails in the same way on 0.3.0.
+The other is not traced: during and after `misleading`, the join's median was 1,085 to 1,129 µs, against the baseline's 1,001 to 1,018. That ran beside other clusters on other cores; 0.3.0, alone on the machine, kept the promise.
