@@ -30,6 +30,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -302,8 +303,7 @@ public final class Exchange {
 
   /**
    * Most DELETEs have neither a length nor a body, but Node.js sends a body with no length. A proxy
-   * passes on only the head of that, so a header that describes a body is taken for one, and so is
-   * a head as bare as that of Node.js.
+   * passes on only the head of that, which then looks like any other. So both are refused.
    */
   private boolean isDeleteWithHiddenBody() {
     return method().equals("DELETE")
@@ -311,18 +311,13 @@ public final class Exchange {
         && (!mediaType().isEmpty()
             || header(HttpHeaderNames.CONTENT_ENCODING) != null
             || HttpUtil.is100ContinueExpected(request)
-            || isBareAndProxied()
+            || isProxied()
             || connection.isFollowedByStrayBytes());
   }
 
-  /**
-   * Node.js adds only Connection, which the supplied balancers pass on under another name. The
-   * clients that always give a body's length add one of the other two.
-   */
-  private boolean isBareAndProxied() {
-    return request.headers().contains("X-Forwarded-Connection")
-        && header(HttpHeaderNames.USER_AGENT) == null
-        && header(HttpHeaderNames.ACCEPT_ENCODING) == null;
+  /** Whether a proxy says that it has passed this request on. */
+  boolean isProxied() {
+    return Stream.of("X-Forwarded-For", "Forwarded", "Via").anyMatch(request.headers()::contains);
   }
 
   /** Waits for the whole body, which must be within the limit of a query's or update's text. */

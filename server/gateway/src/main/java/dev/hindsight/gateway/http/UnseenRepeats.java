@@ -3,7 +3,6 @@ package dev.hindsight.gateway.http;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import java.util.stream.Stream;
 
 /**
  * When an answer is lost, a browser sends any request again, and a proxy a PUT or a DELETE, and
@@ -24,10 +23,7 @@ final class UnseenRepeats {
     boolean fromBrowser = exchange.header(HttpHeaderNames.ORIGIN) != null;
     return switch (exchange.method()) {
       case "POST" -> fromBrowser;
-      case "PUT", "DELETE" ->
-          fromBrowser
-              || Stream.of("X-Forwarded-For", "Forwarded", "Via")
-                  .anyMatch(name -> exchange.header(name) != null);
+      case "PUT", "DELETE" -> fromBrowser || exchange.isProxied();
       default -> false;
     };
   }

@@ -46,13 +46,12 @@ class UnframedBodiesTest {
     assertEquals(List.of("200"), statuses(head + "Content-Length: 0\r\n\r\n"));
   }
 
-  /** Node.js adds only Connection. Python's http.client, Java and curl add more. */
   @ParameterizedTest
-  @ValueSource(strings = {"Content-Length: 0", "Accept-Encoding: identity", "User-Agent: curl"})
-  void soIsOneOfWhichAProxyHasLeftABareHead(String sign) throws IOException {
-    String head = HEAD + "X-Forwarded-Connection: close\r\nConnection: close\r\n";
+  @ValueSource(strings = {"X-Forwarded-For: 10.0.0.1", "Forwarded: for=10.0.0.1", "Via: 1.1 proxy"})
+  void soIsAnyWithNoLengthThatAProxyPassesOn(String sign) throws IOException {
+    String head = HEAD + sign + "\r\nUser-Agent: mine\r\nConnection: close\r\n";
     assertEquals(List.of("400"), statuses(head + "\r\n"));
-    assertEquals(List.of("200"), statuses(head + sign + "\r\n\r\n"));
+    assertEquals(List.of("200"), statuses(head + "Content-Length: 0\r\n\r\n"));
   }
 
   @Test

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The supplied balancers' files, without their TLS, when an answer is lost on its way back. */
 class BalancerFilesTest extends OnSmallCluster {
@@ -154,13 +153,15 @@ class BalancerFilesTest extends OnSmallCluster {
 
   /** What the balancer passes on is just what Java's client sends for a plain DELETE. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aDeletesBodyIsNoticedThoughItsOnlyHeaderIsAUserAgent() throws IOException {
     client.update("INSERT DATA { GRAPH <urn:g> { <urn:s> <urn:p> 1 } }").ok();
     int port = TestCluster.freePorts();
     try (var _ = start("haproxy", port, URI.create(client.url()).getPort())) {
       String head = "DELETE /data?graph=urn:g HTTP/1.1\r\nHost: localhost\r\nUser-Agent: mine\r\n";
       assertEquals("400", status(port, head + "\r\n<urn:s> <urn:p> 2 ."));
+      assertEquals(List.of("s,p,1,g"), client.quads());
+      assertEquals("200", status(port, head + "Content-Length: 0\r\n\r\n"));
+      assertEquals(List.of(), client.quads());
     }
   }
 
