@@ -15,4 +15,10 @@ public interface CommitListener {
    * The catalog has jumped over changes that will never be heard. The first call is always this.
    */
   void jumped(Catalog to);
+
+  /**
+   * Ends a run of changes that arrived together, also one with a jump in it. No snapshot shows any
+   * of them before this call, so work may be put off until here.
+   */
+  default void blockEnded(Catalog after) {}
 }

@@ -87,8 +87,22 @@ public final class CatalogCopy {
         tell(listener, vague ? null : change, current);
       }
     }
+    if (current != catalog) {
+      for (CommitListener listener : listeners) {
+        endBlock(listener, current);
+      }
+    }
     feed.learn(new News(current.version(), news.base(), news.changes()));
     catalog = current;
+  }
+
+  private static void endBlock(CommitListener listener, Catalog after) {
+    try {
+      listener.blockEnded(after);
+    } catch (RuntimeException failure) {
+      LOG.error("A listener failed at version {}", after.version(), failure);
+      tell(listener, null, after);
+    }
   }
 
   /** A listener that fails on a change has missed it, so it is told of a jump. */
