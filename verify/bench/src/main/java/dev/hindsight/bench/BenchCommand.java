@@ -2,12 +2,13 @@ package dev.hindsight.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.bench.dashboard.Dashboards;
 import dev.hindsight.bench.driver.Driver;
 import dev.hindsight.bench.driver.Load;
 import dev.hindsight.bench.driver.Loader;
 import dev.hindsight.bench.driver.Processes;
 import dev.hindsight.bench.graph.Graph;
-import dev.hindsight.bench.graph.Slice;
+import dev.hindsight.bench.graph.Part;
 import dev.hindsight.bench.report.Chart;
 import dev.hindsight.bench.report.Report;
 import dev.hindsight.bench.report.Summary;
@@ -24,7 +25,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -43,6 +46,8 @@ import picocli.CommandLine.Spec;
     description = "Generate workloads, drive them against SPARQL endpoints and check the answers.",
     subcommands = {
       RunCommand.class,
+      DashboardsCommand.class,
+      WritesCommand.class,
       GoodputCommand.class,
       LadderCommand.class,
       GainCommand.class,
@@ -99,8 +104,7 @@ public final class BenchCommand {
       throw new IllegalArgumentException(
           "--part is like 2/8, and --parallel and --slice are at least 1");
     }
-    List<Slice> slices =
-        Slice.of(options.create().graph(), false, fraction[0] - 1, fraction[1], units);
+    var slices = options.create().firstLoad(fraction[0] - 1, fraction[1], units);
     send(slices, Loader.gateways(server.endpoints(), false), parallel);
   }
 
@@ -118,7 +122,7 @@ public final class BenchCommand {
     Workload workload = options.create();
     Graph graph = workload.graph();
     send(
-        bulk ? workload.bulkFile() : Slice.of(graph, false, 0, 1, graph.units()),
+        bulk ? workload.bulkFile() : workload.firstLoad(0, 1, graph.units()),
         Loader.folder(folder),
         Runtime.getRuntime().availableProcessors());
   }
@@ -131,18 +135,26 @@ public final class BenchCommand {
       @Mixin WorkloadOptions options,
       @Parameters(paramLabel = "NAME") @Nullable List<String> names) {
     Workload workload = options.create();
-    List<String> known = workload.shapes().stream().map(Shape::name).toList();
-    if (names != null && !known.containsAll(names)) {
-      throw new IllegalArgumentException(
-          "shapes have names such as " + known.getFirst() + "; not all of these do: " + names);
-    }
-    SplittableRandom random = new SplittableRandom(options.seed);
-    for (Shape shape : workload.shapes()) {
-      long[] row = workload.constants().draw(shape, 0.5, random);
-      if (names == null || names.contains(shape.name())) {
-        out().printf("# %s%n%s%n", shape.name(), QueryText.of(workload.graph(), shape, row));
+    Map<String, String> texts =
+        workload.reports().map(Dashboards::examples).orElseGet(LinkedHashMap::new);
+    if (texts.isEmpty()) {
+      SplittableRandom random = new SplittableRandom(options.seed);
+      for (Shape shape : workload.shapes()) {
+        long[] row = workload.constants().draw(shape, 0.5, random);
+        texts.put(shape.name(), QueryText.of(workload.graph(), shape, row));
       }
     }
+    if (names != null && !texts.keySet().containsAll(names)) {
+      throw new IllegalArgumentException(
+          "shapes have names such as %s; not all of these do: %s"
+              .formatted(texts.keySet().iterator().next(), names));
+    }
+    texts.forEach(
+        (name, text) -> {
+          if (names == null || names.contains(name)) {
+            out().printf("# %s%n%s%n", name, text);
+          }
+        });
     out().flush();
   }
 
@@ -259,7 +271,8 @@ public final class BenchCommand {
     }
   }
 
-  private void send(List<Slice> slices, Loader.Destination to, int threads) throws IOException {
+  private void send(List<? extends Part> slices, Loader.Destination to, int threads)
+      throws IOException {
     long start = System.nanoTime();
     PrintWriter err = requireNonNull(spec).commandLine().getErr();
     long[] shown = {0};

@@ -8,7 +8,6 @@ import dev.hindsight.bench.driver.Load;
 import dev.hindsight.bench.report.Chart;
 import dev.hindsight.bench.report.Report;
 import dev.hindsight.bench.report.Summary;
-import dev.hindsight.bench.report.Tallies;
 import dev.hindsight.bench.report.Tally;
 import dev.hindsight.bench.traffic.FolderTraffic;
 import dev.hindsight.bench.traffic.ModelTraffic;
@@ -121,7 +120,7 @@ abstract class DrivingCommand implements Callable<Integer> {
       }
     }
     List<Endpoint> endpoints = server.endpoints();
-    Traffic traffic = shapesFolder != null ? new FolderTraffic(shapesFolder) : modelTraffic();
+    Traffic traffic = traffic();
     var options =
         new Driver.Options(
             connections,
@@ -137,7 +136,10 @@ abstract class DrivingCommand implements Callable<Integer> {
     return 0;
   }
 
-  private Traffic modelTraffic() throws IOException {
+  Traffic traffic() throws IOException {
+    if (shapesFolder != null) {
+      return new FolderTraffic(shapesFolder);
+    }
     return prepared == null
         ? new ModelTraffic(workload(), trafficOptions())
         : ModelTraffic.prepared(workload(), trafficOptions(), prepared);
@@ -164,9 +166,13 @@ abstract class DrivingCommand implements Callable<Integer> {
     PrintWriter err = requireNonNull(spec).commandLine().getErr();
     return (second, tallies) -> {
       if (!quiet) {
-        Tally queries = tallies.get(Tallies.QUERIES);
-        err.printf("%4d s %s  %s%n", second, Summary.line(queries), Summary.served(queries))
-            .flush();
+        List<String> shown = Summary.mainSeries(tallies);
+        for (String series : shown) {
+          Tally tally = tallies.get(series);
+          String name = shown.size() > 1 ? "%-8s".formatted(series) : "";
+          err.printf("%4d s %s%s  %s%n", second, name, Summary.line(tally), Summary.served(tally));
+        }
+        err.flush();
       }
     };
   }

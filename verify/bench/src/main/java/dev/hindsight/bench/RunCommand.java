@@ -5,9 +5,7 @@ import dev.hindsight.bench.driver.Load;
 import dev.hindsight.bench.report.Chart;
 import dev.hindsight.bench.report.Report;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -15,7 +13,7 @@ import picocli.CommandLine.Option;
     name = "run",
     mixinStandardHelpOptions = true,
     description = "Send checked traffic at a fixed rate, or in a closed loop to find the peak.")
-final class RunCommand extends DrivingCommand {
+final class RunCommand extends TimedCommand {
   @Option(
       names = "--rate",
       description = "Queries a second, in an open loop. Without it the loop is closed.")
@@ -25,20 +23,6 @@ final class RunCommand extends DrivingCommand {
   int clients = 256;
 
   @Option(
-      names = "--duration",
-      paramLabel = "TIME",
-      converter = Seconds.class,
-      description = "Default: 30s.")
-  int seconds = 30;
-
-  @Option(
-      names = "--warmup",
-      paramLabel = "TIME",
-      converter = Seconds.class,
-      description = "Checked, but not measured. Default: 5s.")
-  int warmupSeconds = 5;
-
-  @Option(
       names = "--baseline",
       paramLabel = "SHARE",
       arity = "0..1",
@@ -46,17 +30,10 @@ final class RunCommand extends DrivingCommand {
       description = "Send all queries, or this share, with planner=baseline.")
   double baselineShare;
 
-  @Option(
-      names = "--start-at",
-      paramLabel = "EPOCH_SECONDS",
-      description = "Start then, together with drivers on other machines.")
-  @Nullable Long startAt;
-
   @Override
   List<Report> drive(Driver driver) throws IOException {
     Load load = load(rate, clients, warmupSeconds, seconds).withBaseline(baselineShare);
-    Report report =
-        driver.run(load, startAt == null ? null : Instant.ofEpochSecond(startAt), progress());
+    Report report = driver.run(load, start(), progress());
     publish(report, new Chart("Run", report));
     if (report.queries().answered() == 0) {
       throw new IOException("no query was answered");

@@ -10,7 +10,7 @@ final class WorkloadOptions {
   @Option(
       names = "--workload",
       paramLabel = "NAME",
-      description = "standin (the default), hostile or hubs.")
+      description = "standin (the default), hostile, hubs or dashboards.")
   String name = "standin";
 
   @Option(
@@ -28,9 +28,10 @@ final class WorkloadOptions {
           case "standin" -> Workload.Name.STANDIN;
           case "hostile" -> Workload.Name.HOSTILE;
           case "hubs" -> Workload.Name.HUBS;
+          case "dashboards" -> Workload.Name.DASHBOARDS;
           default ->
               throw new IllegalArgumentException(
-                  "--workload is standin, hostile or hubs, not " + name);
+                  "--workload is standin, hostile, hubs or dashboards, not " + name);
         };
     return Workload.of(workload, count(edges), seed);
   }

@@ -54,6 +54,7 @@ final class Judge implements AutoCloseable {
   private final Map<String, String> answers = new HashMap<>();
   private final ExecutorService threads = Executors.newFixedThreadPool(2);
   private final HttpServer server;
+  private long version;
 
   Judge() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -88,11 +89,18 @@ final class Judge implements AutoCloseable {
     if (fault == Fault.REFUSE) {
       reply(exchange, 429, "{}");
     } else if (fields.containsKey("query")) {
-      String json = remembered(fields.get("query"));
+      String json;
+      synchronized (this) {
+        json = remembered(fields.get("query"));
+        exchange.getResponseHeaders().set("Hindsight-Version", "" + version);
+      }
       reply(exchange, 200, fault == Fault.CUT_SHORT ? json.substring(0, json.length() - 1) : json);
     } else {
-      if (fault != Fault.FORGET_WRITES) {
-        update(fields.get("update"));
+      synchronized (this) {
+        if (fault != Fault.FORGET_WRITES) {
+          Stream.of(fields.get("update").split(";\n")).forEach(this::update);
+        }
+        exchange.getResponseHeaders().set("Hindsight-Version", "" + ++version);
       }
       reply(exchange, 200, "{}");
     }

@@ -19,7 +19,7 @@ class LoaderTest {
     Semaphore socket = new Semaphore(0);
     Loader.Destination destination =
         (slice, _) -> {
-          if (slice.store() == 1) {
+          if (slice.equals(slices.get(1))) {
             throw new IOException("refused");
           }
           socket.acquireUninterruptibly();

@@ -4,7 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.Locale;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Folds the cells of an answer, row by row, into an {@link Answer}. */
 public final class Fingerprint {
@@ -17,10 +22,35 @@ public final class Fingerprint {
   /** The qualifier of a plain string. */
   public static final long STRING = 2;
 
+  private static final String XSD = "http://www.w3.org/2001/XMLSchema#";
+  private static final long INTEGER = hash(XSD + "integer");
+  private static final long DECIMAL = hash(XSD + "decimal");
+  private static final long[] OTHER_NUMBERS =
+      Stream.of("int", "long", "double", "float").mapToLong(name -> hash(XSD + name)).toArray();
+
+  /** Engines spell computed numbers in different ways, and round quotients differently. */
+  private static final int COMPARED_DECIMALS = 9;
+
+  /** How numbers are compared. */
+  public enum Numbers {
+    AS_WRITTEN,
+    BY_TYPE_AND_VALUE,
+    BY_VALUE
+  }
+
+  private final Numbers numbers;
   private long row;
   private int rows;
   private long bag;
   private long sequence;
+
+  public Fingerprint() {
+    this(Numbers.AS_WRITTEN);
+  }
+
+  public Fingerprint(Numbers numbers) {
+    this.numbers = numbers;
+  }
 
   public static long hash(byte[] utf8, int offset, int length) {
     return HASHER.hashBytesToLong(utf8, offset, length);
@@ -45,6 +75,30 @@ public final class Fingerprint {
   /** Adds a bound cell to the current row, from the hashes of its variable's name and its text. */
   public void cell(long variable, long text, long qualifier) {
     row += HASHER.hashLongLongLongToLong(variable, text, qualifier);
+  }
+
+  /** Adds a cell with an integer or a decimal that is compared by value. */
+  public void number(long variable, BigDecimal value, boolean integer) {
+    BigInteger fixed = value.setScale(COMPARED_DECIMALS, RoundingMode.HALF_EVEN).unscaledValue();
+    long text = HASHER.hashLongLongToLong(fixed.longValue(), fixed.shiftRight(64).longValue());
+    cell(variable, text, integer && numbers != Numbers.BY_VALUE ? INTEGER : DECIMAL);
+  }
+
+  /** Adds a cell with a literal, whose text is in a range of bytes. */
+  void literal(long variable, byte[] utf8, int offset, int length, long qualifier) {
+    if (numbers != Numbers.AS_WRITTEN && isNumber(qualifier)) {
+      number(
+          variable, new BigDecimal(new String(utf8, offset, length, UTF_8)), qualifier == INTEGER);
+    } else {
+      cell(variable, hash(utf8, offset, length), qualifier);
+    }
+  }
+
+  private boolean isNumber(long qualifier) {
+    return qualifier == INTEGER
+        || qualifier == DECIMAL
+        || (numbers == Numbers.BY_VALUE
+            && LongStream.of(OTHER_NUMBERS).anyMatch(it -> it == qualifier));
   }
 
   public void endRow() {

@@ -21,13 +21,14 @@ public final class JsonResults {
 
   private final byte[] json;
   private final int end;
-  private final Fingerprint fingerprint = new Fingerprint();
+  private final Fingerprint fingerprint;
   private int position;
   private boolean sawBindings;
   private int textStart;
   private int textEnd;
 
-  private JsonResults(byte[] json, int end) {
+  private JsonResults(byte[] json, int end, Fingerprint.Numbers numbers) {
+    this.fingerprint = new Fingerprint(numbers);
     this.json = json;
     this.end = end;
   }
@@ -37,7 +38,11 @@ public final class JsonResults {
    * one complete result.
    */
   public static @Nullable Answer read(byte[] json, int length) {
-    JsonResults reader = new JsonResults(json, length);
+    return read(json, length, Fingerprint.Numbers.AS_WRITTEN);
+  }
+
+  public static @Nullable Answer read(byte[] json, int length, Fingerprint.Numbers numbers) {
+    JsonResults reader = new JsonResults(json, length, numbers);
     try {
       reader.document();
     } catch (IllegalArgumentException malformed) {
@@ -79,7 +84,8 @@ public final class JsonResults {
   }
 
   private void cell(long variable) {
-    long text = 0;
+    int start = 0;
+    int length = -1;
     long language = 0;
     long qualifier = Fingerprint.STRING;
     byte type = 0;
@@ -88,17 +94,25 @@ public final class JsonResults {
       byte initial = json[textStart];
       string();
       switch (initial) {
-        case 'v' -> text = textHash();
+        case 'v' -> {
+          start = textStart;
+          length = textEnd - textStart;
+        }
         case 't' -> type = json[textStart];
         case 'd' -> qualifier = Fingerprint.typed(textHash());
         case 'x' -> language = lowerCaseHash();
         default -> throw malformed();
       }
     }
+    if (length < 0) {
+      throw malformed();
+    }
     switch (type) {
-      case 'u' -> fingerprint.cell(variable, text, Fingerprint.IRI);
+      case 'u' ->
+          fingerprint.cell(variable, Fingerprint.hash(json, start, length), Fingerprint.IRI);
       // "literal", or the "typed-literal" of SPARQL 1.0.
-      case 'l', 't' -> fingerprint.cell(variable, text, language != 0 ? language : qualifier);
+      case 'l', 't' ->
+          fingerprint.literal(variable, json, start, length, language != 0 ? language : qualifier);
       // A blank node's label means nothing outside its answer.
       case 'b' -> fingerprint.cell(variable, 0, 0);
       default -> throw malformed();

@@ -126,14 +126,31 @@ public final class Driver implements AutoCloseable {
 
   /** Does beforehand all that these loads need, so that each can start the moment another ends. */
   public List<Prepared> prepare(List<Load> loads) {
-    traffic.prepare(
-        loads.stream()
-            .mapToLong(it -> (long) (it.rate() * (it.warmupSeconds() + it.seconds())))
-            .sum());
+    if (loads.stream().anyMatch(load -> load.rate() == 0 && load.clients() == 0)) {
+      throw new IllegalArgumentException("the rate or the number of clients must be above 0");
+    }
+    return prepare(loads, null);
+  }
+
+  /** Prepares a run of dashboards beside a load, which may send nothing. */
+  public Prepared prepare(Load load, Viewing viewing) {
+    return prepare(List.of(load), viewing).getFirst();
+  }
+
+  private List<Prepared> prepare(List<Load> loads, @Nullable Viewing viewing) {
+    traffic.prepare(loads.stream().mapToLong(Load::queries).sum());
     List<Prepared> prepared = new ArrayList<>();
     for (Load load : loads) {
-      List<Sender> senders = pools.stream().map(it -> new Sender(it, traffic, bulk, load)).toList();
-      prepared.add((startAt, listener) -> run(load, senders, startAt, listener));
+      List<Sender> senders =
+          pools.stream().map(it -> new Sender(it, traffic, bulk, load, viewing)).toList();
+      prepared.add(
+          (startAt, listener) -> {
+            Report report = run(load, senders, startAt, listener);
+            if (viewing != null) {
+              viewing.dashboards().finish(report);
+            }
+            return report;
+          });
     }
     // What was prepared is long-lived; moving it now keeps that work out of the measured time.
     System.gc();
@@ -150,8 +167,7 @@ public final class Driver implements AutoCloseable {
     }
     long start = System.nanoTime() + wait.toNanos();
     for (int i = 0; i < senders.size(); i++) {
-      int clients = (load.clients() + i) / senders.size();
-      senders.get(i).start(start, load.rate() / senders.size(), clients);
+      senders.get(i).start(start, i, senders.size());
     }
     Report report = new Report();
     Map<String, Double> cpuBefore = Map.of();
@@ -166,7 +182,7 @@ public final class Driver implements AutoCloseable {
     }
     report.cpuSeconds.putAll(processes.cpuSecondsByRole());
     cpuBefore.forEach((role, used) -> report.cpuSeconds.merge(role, -used, Double::sum));
-    senders.forEach(sender -> report.add(sender.finished.join()));
+    senders.forEach(sender -> report.add(sender.finished().join()));
     report.timeline.getLast().add(drain(senders));
     report.seconds = load.seconds();
     report.offeredRate = load.rate();

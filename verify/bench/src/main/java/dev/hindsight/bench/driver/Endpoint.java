@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.bench.answer.Answer;
 import dev.hindsight.bench.answer.JsonResults;
+import dev.hindsight.bench.dashboard.Server;
 import dev.hindsight.bench.traffic.Query;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
@@ -16,7 +17,9 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -112,6 +115,22 @@ public final class Endpoint {
                   out.write(moreFields.getBytes(UTF_8));
                 }));
     return JsonResults.read(body, body.length);
+  }
+
+  /** Posts each form to the next of the endpoints. */
+  public static Server inTurn(List<Endpoint> endpoints) {
+    AtomicInteger turn = new AtomicInteger();
+    return form -> {
+      Endpoint endpoint = endpoints.get(Math.floorMod(turn.getAndIncrement(), endpoints.size()));
+      HttpURLConnection connection = endpoint.open(endpoint.address);
+      connection.setReadTimeout(QUERY_MILLIS);
+      byte[] body = whole(send(connection, FORM, out -> out.write(form)));
+      return new Server.Reply(version(connection.getHeaderField("Hindsight-Version")), body);
+    };
+  }
+
+  static long version(@Nullable String header) {
+    return header == null ? Server.NO_VERSION : Long.parseLong(header);
   }
 
   /** Streams a body to a path beside the query path, such as {@code load?store=a}. */

@@ -22,8 +22,11 @@ public record Load(
     boolean cacheOff,
     boolean copiesOff,
     Map<String, String> groups) {
+  /** The share of writes in a load without queries, whose rate and clients are those of writes. */
+  public static final double ONLY_WRITES = Double.POSITIVE_INFINITY;
+
   public Load {
-    if (!(rate > 0 || (rate == 0 && clients > 0)) || rate > 10_000_000) {
+    if (!(rate >= 0 && clients >= 0) || rate > 10_000_000) {
       throw new IllegalArgumentException("the rate or the number of clients must be above 0");
     }
     if (seconds < 1 || warmupSeconds < 0) {
@@ -32,10 +35,21 @@ public record Load(
     if (!(baselineShare >= 0 && baselineShare <= 1)) {
       throw new IllegalArgumentException("a share is from 0 to 1");
     }
-    if (!(writeShare >= 0 && (writeShare <= 1 || (rate > 0 && rate * writeShare <= 10_000_000)))) {
+    if (writeShare != ONLY_WRITES
+        && !(writeShare >= 0
+            && (writeShare <= 1 || (rate > 0 && rate * writeShare <= 10_000_000)))) {
       throw new IllegalArgumentException(
           "the writes for each query are from 0 to 1, or more at a fixed rate");
     }
+  }
+
+  boolean writesOnly() {
+    return writeShare == ONLY_WRITES;
+  }
+
+  /** The queries that it sends at its fixed rate. */
+  long queries() {
+    return writesOnly() ? 0 : (long) (rate * (warmupSeconds + seconds));
   }
 
   public Load at(double newRate) {

@@ -2,7 +2,7 @@ package dev.hindsight.bench.driver;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.bench.graph.Slice;
+import dev.hindsight.bench.graph.Part;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -23,7 +23,7 @@ public final class Loader {
   /** Where a slice goes. */
   @FunctionalInterface
   public interface Destination {
-    void receive(Slice slice, Endpoint.Body triples) throws IOException;
+    void receive(Part slice, Endpoint.Body triples) throws IOException;
   }
 
   private Loader() {}
@@ -52,14 +52,15 @@ public final class Loader {
    * Sends the slices and returns the number of triples, counting one in two stores twice. The
    * calling thread tells {@code progress} that number so far, a few times a second.
    */
-  public static long send(List<Slice> slices, Destination to, int threads, LongConsumer progress)
+  public static long send(
+      List<? extends Part> slices, Destination to, int threads, LongConsumer progress)
       throws IOException {
     LongAdder sent = new LongAdder();
     // Not closed, which would keep a failure untold until the loads under way had ended.
     ExecutorService pool =
         Executors.newFixedThreadPool(threads, Thread.ofPlatform().daemon().factory());
-    List<Future<Slice>> tasks = new ArrayList<>();
-    for (Slice slice : slices) {
+    List<Future<Part>> tasks = new ArrayList<>();
+    for (Part slice : slices) {
       tasks.add(
           pool.submit(
               () -> {
@@ -72,7 +73,7 @@ public final class Loader {
       boolean finished;
       do {
         finished = pool.awaitTermination(250, TimeUnit.MILLISECONDS);
-        for (Future<Slice> task : tasks) {
+        for (Future<Part> task : tasks) {
           if (task.isDone()) {
             task.get();
           }

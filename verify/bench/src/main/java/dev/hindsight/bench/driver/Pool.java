@@ -47,6 +47,11 @@ final class Pool {
     return loop;
   }
 
+  /** Runs the task on the loop, at a time of {@link System#nanoTime}. */
+  void at(long nanos, Runnable task) {
+    loop.schedule(task, nanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+  }
+
   /** Opens one more connection. Any thread may call this. */
   ChannelFuture connect(Connection.Frame frame) {
     return connect(frame, false);

@@ -26,73 +26,67 @@ import org.jspecify.annotations.Nullable;
 
 /** One event loop's part of one run: it sends what is due, and checks and counts what returns. */
 final class Sender {
-  /** Requests that fall due within this time share one wake-up. Their wait counts as latency. */
-  private static final long LEAST_SLEEP_NANOS = 250_000;
-
   /** How long a closed-loop client rests after an error, so that it does not spin. */
   private static final long REST_NANOS = 5_000_000;
 
-  private static final int MOST_ERROR_EXAMPLES = 2;
   private static final AsciiString PLAN = AsciiString.cached("hindsight-plan");
   private static final AsciiString PLAN_SOURCE = AsciiString.cached("hindsight-plan-source");
-  private static final AsciiString SERVED = AsciiString.cached("hindsight-served");
-  private static final byte[] NO_FIELDS = {};
-
-  /** Completes once the time is up and every request has its outcome. */
-  final CompletableFuture<Report> finished = new CompletableFuture<>();
 
   private final Pool pool;
   private final Traffic traffic;
   private final @Nullable Writes writes;
   private final BulkFile bulk;
   private final Load load;
+  private final @Nullable Viewing viewing;
   private final byte[] learnedFields;
   private final byte[] baselineFields;
   private final SplittableRandom random =
       new SplittableRandom(ThreadLocalRandom.current().nextLong());
-  private final Report report = new Report();
-  private Tallies second = new Tallies();
-  private long measureFrom;
-  private long end;
-  private long nextDue;
-  private int inFlight;
-  private int errorExamples;
-  private boolean sending = true;
+  private final Score score = new Score();
 
-  Sender(Pool pool, Traffic traffic, BulkFile bulk, Load load) {
+  Sender(Pool pool, Traffic traffic, BulkFile bulk, Load load, @Nullable Viewing viewing) {
     this.pool = pool;
     this.traffic = traffic;
     this.writes = load.writeShare() > 0 ? traffic.writes().orElse(null) : null;
     this.bulk = bulk;
     this.load = load;
+    this.viewing = viewing;
     this.learnedFields = load.fields(false).getBytes(UTF_8);
     this.baselineFields = load.fields(true).getBytes(UTF_8);
   }
 
-  /** Starts at the given time, with this loop's share of the rate or of the clients. */
-  void start(long startNanos, double rate, int clients) {
-    measureFrom = startNanos + TimeUnit.SECONDS.toNanos(load.warmupSeconds());
-    end = measureFrom + TimeUnit.SECONDS.toNanos(load.seconds());
-    nextDue = startNanos;
-    if (rate > 0) {
-      at(startNanos, () -> tick(1e9 / rate / Math.max(1, load.writeShare())));
-      return;
-    }
-    for (int client = 0; client < clients; client++) {
-      at(startNanos, this::nextInClosedLoop);
-    }
-    at(end, this::stop);
+  /** Starts at the given time, with the share of the loop that has this index among so many. */
+  void start(long startNanos, int index, int loops) {
+    score.measureFrom = startNanos + TimeUnit.SECONDS.toNanos(load.warmupSeconds());
+    score.end = score.measureFrom + TimeUnit.SECONDS.toNanos(load.seconds());
+    pool.at(
+        startNanos,
+        () -> {
+          score.begin();
+          pool.at(score.end, score::finish);
+          if (load.rate() > 0) {
+            double rate =
+                load.rate() / loops * (load.writesOnly() ? 1 : Math.max(1, load.writeShare()));
+            Arrivals.poisson(pool, score, rate, random, this::send).start(startNanos);
+          } else {
+            for (int client = (load.clients() + index) / loops; client > 0; client--) {
+              nextInClosedLoop();
+            }
+          }
+          if (viewing != null) {
+            new PanelSender(pool, score, viewing, random).start(startNanos, index, loops);
+          }
+        });
+  }
+
+  /** Completes once the time is up and every request has its outcome. */
+  CompletableFuture<Report> finished() {
+    return score.finished;
   }
 
   /** Hands over what has ended since the last call. */
   CompletableFuture<Tallies> drain() {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          Tallies drained = second;
-          second = new Tallies();
-          return drained;
-        },
-        pool.loop());
+    return CompletableFuture.supplyAsync(score::drain, pool.loop());
   }
 
   /** The queries that check this loop's writes, once it has finished. */
@@ -100,30 +94,17 @@ final class Sender {
     return writes == null ? List.of() : writes.audit();
   }
 
-  /** Poisson arrivals, on a schedule that nothing the server does can delay. */
-  private void tick(double meanGapNanos) {
-    long now = System.nanoTime();
-    while (nextDue - now <= 0 && nextDue - end < 0) {
-      send(nextDue);
-      nextDue += (long) (random.nextExponential() * meanGapNanos);
-    }
-    if (nextDue - end < 0) {
-      at(Math.max(nextDue, now + LEAST_SLEEP_NANOS), () -> tick(meanGapNanos));
-    } else {
-      stop();
-    }
-  }
-
   private void nextInClosedLoop() {
     long now = System.nanoTime();
-    if (now - end < 0) {
+    if (now - score.end < 0) {
       send(now);
     }
   }
 
   /** An arrival always brings the more frequent of a query and a write, and sometimes the other. */
   private void send(long due) {
-    if (load.writeShare() <= 1 || random.nextDouble() * load.writeShare() < 1) {
+    if (!load.writesOnly()
+        && (load.writeShare() <= 1 || random.nextDouble() * load.writeShare() < 1)) {
       boolean baseline = random.nextDouble() < load.baselineShare();
       String series = baseline && load.baselineShare() < 1 ? Tallies.BASELINE : Tallies.QUERIES;
       pool.submit(new Read(due, series, traffic.next(random), baseline));
@@ -133,110 +114,37 @@ final class Sender {
     }
   }
 
-  private void stop() {
-    sending = false;
-    finishIfIdle();
-  }
+  /** A request after which, in a closed loop, its client may send the next. */
+  private abstract class Turn extends Request {
+    private boolean answered = true;
 
-  private void finishIfIdle() {
-    if (!sending && inFlight == 0) {
-      finished.complete(report);
-    }
-  }
-
-  private void at(long nanos, Runnable task) {
-    pool.loop().schedule(task, nanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-  }
-
-  private abstract class Request implements Call {
-    private final long due;
-    final String series;
-
-    Request(long due, String series) {
-      this.due = due;
-      this.series = series;
-      inFlight++;
-    }
-
-    /** Takes a successful response, and returns what to count for it beside its latency. */
-    abstract Consumer<Tally> succeeded(HttpResponse head, byte[] body, int length);
-
-    @Override
-    public long due() {
-      return due;
+    Turn(long due, String series, byte[] form, byte[] fields) {
+      super(Sender.this.score, due, series, form, fields);
     }
 
     @Override
-    public void responded(HttpResponse head, byte[] body, int length, long sentNanos) {
-      long now = System.nanoTime();
-      long micros = Math.max(0, now - due) / 1000;
-      int status = head.status().code();
-      if (status / 100 == 2) {
-        end(succeeded(head, body, length).andThen(tally -> tally.answered(micros)), true);
-      } else if (status == 429) {
-        count(tally -> tally.answered(micros), Tallies.REFUSALS);
-        count(tally -> tally.answered((now - sentNanos) / 1000), Tallies.REFUSALS_ONCE_SENT);
-        end(tally -> tally.count(Count.REFUSED, 1), false);
-      } else {
-        failed(Endpoint.excerpt(status, body, length));
+    void unanswered(boolean refused) {
+      answered = false;
+    }
+
+    void next() {
+      if (load.rate() == 0 && answered) {
+        nextInClosedLoop();
+      } else if (load.rate() == 0) {
+        pool.at(System.nanoTime() + REST_NANOS, Sender.this::nextInClosedLoop);
       }
     }
-
-    @Override
-    public void failed(String cause) {
-      if (errorExamples++ < MOST_ERROR_EXAMPLES) {
-        report.problem(series + ": " + cause);
-      }
-      end(tally -> tally.count(Count.FAILED, 1), false);
-    }
-
-    @Override
-    public void resent() {
-      count(tally -> tally.count(Count.FAILED, 1), Tallies.RESENT);
-    }
-
-    void count(Consumer<Tally> outcome, String name) {
-      outcome.accept(second.get(name));
-      if (isMeasured()) {
-        outcome.accept(report.totals.get(name));
-      }
-    }
-
-    boolean isMeasured() {
-      return due - measureFrom >= 0;
-    }
-
-    void end(Consumer<Tally> outcome, boolean answered) {
-      count(outcome, series);
-      inFlight--;
-      finishIfIdle();
-    }
   }
 
-  private final class Read extends Request {
+  private final class Read extends Turn {
     private final Query query;
     private final boolean baseline;
     private final int sentPhase = bulk.phase();
 
     Read(long due, String series, Query query, boolean baseline) {
-      super(due, series);
+      super(due, series, query.form(), baseline ? baselineFields : learnedFields);
       this.query = query;
       this.baseline = baseline;
-    }
-
-    @Override
-    public byte[] form() {
-      return query.form();
-    }
-
-    @Override
-    public byte[] fields() {
-      return baseline ? baselineFields : learnedFields;
-    }
-
-    @Override
-    public boolean isUpdate() {
-      return false;
     }
 
     @Override
@@ -244,7 +152,7 @@ final class Sender {
       Answer answer = JsonResults.read(body, length);
       Verdict verdict = query.judge(answer, bulk.since(sentPhase));
       if (verdict == Verdict.WRONG) {
-        report.problem(Report.WRONG + query.describe(answer));
+        score.report.problem(Report.WRONG + query.describe(answer));
       }
       String plan = head.headers().get(PLAN);
       boolean changed = plan != null && !baseline && query.changedPlan(plan);
@@ -263,61 +171,51 @@ final class Sender {
     }
 
     @Override
-    void end(Consumer<Tally> outcome, boolean answered) {
-      if (!series.equals(Tallies.PROBES)) {
-        boolean main = series.equals(Tallies.QUERIES);
-        if (isMeasured()) {
-          outcome.accept((main ? report.shapes : report.baselineShapes).get(query.shape()));
-        }
-        String group = load.groups().get(query.shape());
-        if (group != null && main) {
-          count(outcome, group);
-        }
-        if (load.rate() == 0 && answered) {
-          nextInClosedLoop();
-        } else if (load.rate() == 0) {
-          at(System.nanoTime() + REST_NANOS, Sender.this::nextInClosedLoop);
-        }
+    void ended(Consumer<Tally> outcome) {
+      if (series.equals(Tallies.PROBES)) {
+        return;
       }
-      super.end(outcome, answered);
+      boolean main = series.equals(Tallies.QUERIES);
+      if (isMeasured()) {
+        Report report = score.report;
+        outcome.accept((main ? report.shapes : report.baselineShapes).get(query.shape()));
+      }
+      String group = load.groups().get(query.shape());
+      if (group != null && main) {
+        count(outcome, group);
+      }
+      next();
     }
   }
 
-  private final class Update extends Request {
+  private final class Update extends Turn {
     private final Writes stream;
     private final Writes.Write write;
-    private final byte[] form;
 
     Update(long due, Writes stream, Writes.Write write) {
-      super(due, Tallies.WRITES);
+      super(due, Tallies.WRITES, stream.form(write), NO_FIELDS);
       this.stream = stream;
       this.write = write;
-      this.form = stream.form(write);
-    }
-
-    @Override
-    public byte[] form() {
-      return form;
-    }
-
-    @Override
-    public byte[] fields() {
-      return NO_FIELDS;
-    }
-
-    @Override
-    public boolean isUpdate() {
-      return true;
     }
 
     @Override
     Consumer<Tally> succeeded(HttpResponse head, byte[] body, int length) {
+      if (viewing != null) {
+        viewing.dashboards().history().acknowledged(version(head));
+      }
       // The probe takes the next free connection, which is often to another gateway.
       stream
           .acknowledged(write, random)
           .ifPresent(
               probe -> pool.submit(new Read(System.nanoTime(), Tallies.PROBES, probe, false)));
       return _ -> {};
+    }
+
+    @Override
+    void ended(Consumer<Tally> outcome) {
+      if (load.writesOnly()) {
+        next();
+      }
     }
   }
 }

@@ -15,7 +15,8 @@ import java.util.stream.IntStream;
  *
  * @param bulk whether this is the later bulk file instead of the first load
  */
-public record Slice(Graph graph, int store, int firstUnit, int endUnit, boolean bulk) {
+public record Slice(Graph graph, int store, int firstUnit, int endUnit, boolean bulk)
+    implements Part {
   private static final int FLUSH_BYTES = 1 << 16;
   private static final byte[] LINE_END = " .\n".getBytes(UTF_8);
 
@@ -38,11 +39,12 @@ public record Slice(Graph graph, int store, int firstUnit, int endUnit, boolean 
     return slices;
   }
 
+  @Override
   public String storeName() {
     return graph.schema().stores().get(store);
   }
 
-  /** Writes the triples as N-Triples, tells how many each write holds, and returns their number. */
+  @Override
   public long writeTo(OutputStream out, LongConsumer progress) throws IOException {
     Lines lines = new Lines(graph, out, progress);
     for (Link link : graph.schema().links()) {

@@ -112,7 +112,7 @@ public final class Report {
   /** Wrong answers, stale reads and failed audits, those of the warm-up included. */
   public long wrong() {
     return totals.get(Tallies.AUDIT).count(Count.WRONG)
-        + Stream.of(Tallies.QUERIES, Tallies.BASELINE, Tallies.PROBES)
+        + Stream.of(Tallies.QUERIES, Tallies.BASELINE, Tallies.PROBES, Tallies.PANELS)
             .mapToLong(series -> during(series, 0, timeline.size()).count(Count.WRONG))
             .sum();
   }
@@ -124,17 +124,22 @@ public final class Report {
 
   /** Whether the offered rate counts as goodput. The writes must have kept up too. */
   public boolean sustained() {
-    Tally queries = queries();
+    List<Tally> reads = List.of(queries(), totals.get(Tallies.PANELS));
     return correct()
-        && queries.requests() > 0
-        && queries.millis(99) <= P99_LIMIT_MILLIS
-        && Double.isFinite(queries.millis(99.9))
-        && Double.isFinite(totals.get(Tallies.WRITES).millis(99.9));
+        && reads.stream().anyMatch(it -> it.requests() > 0)
+        && reads.stream()
+            .allMatch(it -> it.millis(99) <= P99_LIMIT_MILLIS && Double.isFinite(it.millis(99.9)))
+        && Stream.of(Tallies.WRITES, Tallies.REPORT_WRITES)
+            .allMatch(series -> Double.isFinite(totals.get(series).millis(99.9)));
   }
 
   /** The CPU time of all the server's roles for each answered query, or 0 if it is unknown. */
   public double serverCpuMillisPerQuery() {
+    return 1000 * serverCpuSeconds() / Math.max(1, queries().answered());
+  }
+
+  double serverCpuSeconds() {
     double all = cpuSeconds.values().stream().mapToDouble(Double::doubleValue).sum();
-    return 1000 * (all - cpuSeconds.getOrDefault(DRIVER, 0.0)) / Math.max(1, queries().answered());
+    return all - cpuSeconds.getOrDefault(DRIVER, 0.0);
   }
 }

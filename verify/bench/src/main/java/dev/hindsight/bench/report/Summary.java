@@ -6,6 +6,7 @@ import java.io.PrintWriter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -40,15 +41,65 @@ public final class Summary {
         .collect(Collectors.joining(", "));
   }
 
+  /** The series that a run is about: queries or panels, or writes if it has neither. */
+  public static List<String> mainSeries(Tallies tallies) {
+    Set<String> counted = tallies.all().keySet();
+    List<String> reads =
+        Stream.of(Tallies.QUERIES, Tallies.PANELS).filter(counted::contains).toList();
+    if (!reads.isEmpty()) {
+      return reads;
+    }
+    return List.of(counted.contains(Tallies.WRITES) ? Tallies.WRITES : Tallies.QUERIES);
+  }
+
   public static void print(Report report, PrintWriter out) {
+    List<String> main = mainSeries(report.totals);
+    long answered = 0;
+    for (String series : main) {
+      Tally tally = series.equals(Tallies.QUERIES) ? report.queries() : report.totals.get(series);
+      answered += tally.answered();
+      double offered =
+          series.equals(Tallies.PANELS) ? tally.requests() / report.seconds : report.offeredRate;
+      out.printf(
+          "%,.0f %s/s answered over %.0f s, %s%n",
+          tally.answered() / report.seconds,
+          series,
+          report.seconds,
+          offered > 0 ? "%,.0f offered".formatted(offered) : "closed loop");
+    }
+    report.totals.all().forEach((name, tally) -> out.printf("  %-10s %s%n", name, line(tally)));
+    if (main.contains(Tallies.QUERIES)) {
+      printQueries(report, out);
+    }
+    if (main.contains(Tallies.PANELS)) {
+      printPanels(report.totals.get(Tallies.PANELS), out);
+    }
+    String unit =
+        main.size() > 1
+            ? "query or panel"
+            : main.getFirst().replaceAll("ies$", "y").replaceAll("s$", "");
+    printCosts(report, Math.max(1, answered), unit, out);
+    printProblems(report, out);
+    if (main.contains(Tallies.PANELS)
+        || (report.offeredRate > 0 && main.contains(Tallies.QUERIES))) {
+      out.println("  counts as goodput: " + (report.sustained() ? "yes" : "no"));
+    }
+    out.flush();
+  }
+
+  private static void printPanels(Tally panels, PrintWriter out) {
+    double answered = Math.max(1, panels.answered());
+    out.printf(
+        "  panels: %.1f%% right at a fresh version; %.1f KB each%n",
+        100 * panels.count(Count.VERIFIED) / answered, panels.count(Count.BYTES) / answered / 1000);
+    if (!served(panels).isEmpty()) {
+      out.println("  panels served by: " + served(panels));
+    }
+  }
+
+  private static void printQueries(Report report, PrintWriter out) {
     Tally queries = report.queries();
     double answered = Math.max(1, queries.answered());
-    out.printf(
-        "%,.0f queries/s answered over %.0f s, %s%n",
-        report.throughput(),
-        report.seconds,
-        report.offeredRate > 0 ? "%,.0f offered".formatted(report.offeredRate) : "closed loop");
-    report.totals.all().forEach((name, tally) -> out.printf("  %-10s %s%n", name, line(tally)));
     out.printf(
         "  answers: %.1f%% compared with the expected one, the rest with their first; %.1f KB each%n",
         100 * queries.count(Count.VERIFIED) / answered,
@@ -63,6 +114,9 @@ public final class Summary {
     if (!served(queries).isEmpty()) {
       out.println("  served by: " + served(queries));
     }
+  }
+
+  private static void printCosts(Report report, long answered, String unit, PrintWriter out) {
     slowest(report).stream()
         .limit(3)
         .forEach(
@@ -73,11 +127,16 @@ public final class Summary {
     report.cpuSeconds.forEach(
         (role, used) ->
             out.printf(
-                "  CPU of %-8s %7.3f ms a query, %5.2f cores%n",
-                role, 1000 * used / answered, used / report.seconds));
+                "  CPU of %-8s %7.3f ms a %s, %5.2f cores%n",
+                role, 1000 * used / answered, unit, used / report.seconds));
     if (report.cpuSeconds.size() > 1) {
-      out.printf("  CPU of the server in all: %.3f ms a query%n", report.serverCpuMillisPerQuery());
+      out.printf(
+          "  CPU of the server in all: %.3f ms a %s%n",
+          1000 * report.serverCpuSeconds() / answered, unit);
     }
+  }
+
+  private static void printProblems(Report report, PrintWriter out) {
     List<String> wrong =
         Stream.of(report.shapes, report.baselineShapes)
             .flatMap(shapes -> shapes.all().entrySet().stream())
@@ -89,10 +148,6 @@ public final class Summary {
       out.println("  shapes with wrong answers: " + String.join(" ", wrong));
     }
     report.problems.forEach(problem -> out.println("  problem: " + problem));
-    if (report.offeredRate > 0) {
-      out.println("  counts as goodput: " + (report.sustained() ? "yes" : "no"));
-    }
-    out.flush();
   }
 
   private static List<Map.Entry<String, Tally>> slowest(Report report) {

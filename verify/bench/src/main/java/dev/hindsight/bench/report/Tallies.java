@@ -16,6 +16,12 @@ public final class Tallies {
 
   public static final String WRITES = "writes";
 
+  /** The dashboards' queries. */
+  public static final String PANELS = "panels";
+
+  /** The writes that change the panels' answers. */
+  public static final String REPORT_WRITES = "edits";
+
   /** The queries that check a write right after its acknowledgement. */
   public static final String PROBES = "probes";
 

@@ -37,7 +37,8 @@ public final class Tally {
     COPY,
     FORWARDED,
     MIXED,
-    STORES;
+    STORES,
+    VIEW;
 
     private static final Served[] ALL = values();
 

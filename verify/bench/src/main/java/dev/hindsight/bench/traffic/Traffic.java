@@ -6,6 +6,20 @@ import java.util.SplittableRandom;
 
 /** A source of queries. */
 public interface Traffic {
+  /** For a run that sends no query. */
+  Traffic NONE =
+      new Traffic() {
+        @Override
+        public Query next(SplittableRandom random) {
+          throw new IllegalStateException("this traffic has no queries");
+        }
+
+        @Override
+        public List<Query> examples(int each) {
+          return List.of();
+        }
+      };
+
   /** The next query. It costs no more than an array lookup, as it runs on the driver's loops. */
   Query next(SplittableRandom random);
 

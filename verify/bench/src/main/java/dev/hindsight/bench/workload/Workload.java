@@ -1,13 +1,16 @@
 package dev.hindsight.bench.workload;
 
+import dev.hindsight.bench.dashboard.Reports;
 import dev.hindsight.bench.graph.Graph;
 import dev.hindsight.bench.graph.Link;
+import dev.hindsight.bench.graph.Part;
 import dev.hindsight.bench.graph.Slice;
 import dev.hindsight.bench.shape.Constants;
 import dev.hindsight.bench.shape.Outcomes;
 import dev.hindsight.bench.shape.Shape;
 import dev.hindsight.bench.shape.Zipf;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,9 +31,12 @@ public final class Workload {
   public enum Name {
     STANDIN,
     HOSTILE,
-    HUBS
+    HUBS,
+    /** The stand-in, and adverse-event reports beside it. */
+    DASHBOARDS
   }
 
+  private final Name name;
   private final Graph graph;
   private final Constants constants;
   private final Outcomes outcomes;
@@ -40,11 +46,13 @@ public final class Workload {
   private @Nullable List<Shape> shapes;
 
   private Workload(
+      Name name,
       Graph graph,
       Outcomes outcomes,
       List<String> mirrors,
       Supplier<List<Shape>> recurring,
       Function<SplittableRandom, Shape> oneOffs) {
+    this.name = name;
     this.graph = graph;
     this.constants = new Constants(graph);
     this.outcomes = outcomes;
@@ -63,6 +71,7 @@ public final class Workload {
     if (name == Name.HOSTILE) {
       HostileSchema data = new HostileSchema();
       return new Workload(
+          name,
           new Graph(data.schema, seed, 1, 1).resized(edges),
           outcomes,
           HostileSchema.MIRRORS,
@@ -72,6 +81,7 @@ public final class Workload {
     if (name == Name.HUBS) {
       HubSchema data = new HubSchema();
       return new Workload(
+          name,
           new Graph(data.schema, seed, 1, 1).resized(edges),
           outcomes,
           List.of(),
@@ -81,14 +91,19 @@ public final class Workload {
     Graph reference = new Graph(DrugSchema.create(), seed, REFERENCE_UNITS, 1);
     StandInShapes shapes = new StandInShapes(reference, outcomes);
     return new Workload(
-        reference.resized(edges), outcomes, DrugSchema.MIRRORS, shapes::ranked, shapes::oneOff);
+        name,
+        reference.resized(edges),
+        outcomes,
+        DrugSchema.MIRRORS,
+        shapes::ranked,
+        shapes::oneOff);
   }
 
   /**
    * This workload with so many copies of each entity, which is how it grows past a million edges.
    */
   public Workload inUnits(int units) {
-    return new Workload(graph.inUnits(units), outcomes, mirrors, recurring, oneOffs);
+    return new Workload(name, graph.inUnits(units), outcomes, mirrors, recurring, oneOffs);
   }
 
   /** How traffic is spread over so many shapes. */
@@ -98,6 +113,18 @@ public final class Workload {
 
   public Graph graph() {
     return graph;
+  }
+
+  /** The reports that dashboards read, if this workload has them. */
+  public Optional<Reports> reports() {
+    return name == Name.DASHBOARDS ? Optional.of(new Reports(graph)) : Optional.empty();
+  }
+
+  /** Part {@code part} out of {@code parts} of the first load, in pieces of so many units. */
+  public List<? extends Part> firstLoad(int part, int parts, int mostUnits) {
+    List<Slice> slices = Slice.of(graph, false, part, parts, mostUnits);
+    Reports reports = reports().orElse(null);
+    return reports == null ? slices : slices.stream().map(reports::addedTo).toList();
   }
 
   public boolean hasBulkFile() {
