@@ -55,6 +55,24 @@ final class Lexer {
         && text.regionMatches(true, start, token, 0, token.length());
   }
 
+  /**
+   * Whether a token starts here whatever text follows. Only white space ends the look ahead from an
+   * angle bracket, which may open an IRI.
+   */
+  static boolean alwaysStartsToken(String text, int index) {
+    int word = index;
+    while (word > 0 && text.charAt(word - 1) > ' ') {
+      word--;
+    }
+    return word == index
+        || ("({,=>".indexOf(text.charAt(index - 1)) >= 0 && text.indexOf('<', word, index) < 0);
+  }
+
+  Token nextFrom(int index) {
+    end = index;
+    return next();
+  }
+
   Token next() {
     while (at(end) == ' ' || at(end) == '\n' || at(end) == '\t' || at(end) == '\r') {
       end++;

@@ -65,6 +65,16 @@ final class Stencil {
     for (KnownCall call : calls) {
       call.replacing(term -> fill(term, terms)).check();
     }
+    if (marked.form() == ParsedQuery.Form.SELECT) {
+      return new ParsedQuery(
+          marked.shape(),
+          parameters,
+          marked.form(),
+          marked.variables(),
+          List.of(),
+          List.of(),
+          marked.dataset());
+    }
     List<TemplateTriple> template = new ArrayList<>(marked.template());
     template.replaceAll(
         it ->

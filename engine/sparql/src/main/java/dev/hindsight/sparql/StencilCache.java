@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * second finds the {@link Stencil} for the text of the other holes (predicates, limits) and for the
  * kinds of the open ones and the equalities among them. It is learned by parsing with markers in
  * the open holes alone. The parser thus decides every role, and this class knows no grammar.
+ *
+ * <p>Both need every token of the text. So the outcome is also kept as a {@link Wording}, which the
+ * next text need only be compared with.
  */
 final class StencilCache {
   private static final int MAX_WEIGHT_BYTES = 16 << 20;
@@ -34,6 +37,8 @@ final class StencilCache {
 
   /** Learning takes two parses, which a query that comes only once would not repay. */
   private final Sightings sightings = new Sightings();
+
+  private final Wordings wordings = new Wordings();
 
   private record Roles(String outline, BitSet open, Map<String, String> prefixes) {}
 
@@ -50,15 +55,17 @@ final class StencilCache {
 
   /** What the full parser would give, or null if it must be asked. It also reports any error. */
   @Nullable ParsedQuery parse(String text, String base) {
-    Skeleton skeleton = Skeleton.of(text, base);
     try {
-      return skeleton == null ? null : parse(skeleton, base);
+      int hint = Wordings.hint(text);
+      ParsedQuery worded = wordings.parse(hint, text, base);
+      Skeleton skeleton = worded == null ? Skeleton.of(text, base) : null;
+      return skeleton == null ? worded : parse(skeleton, base, hint);
     } catch (HindsightException atAnotherLineOrColumn) {
       return null;
     }
   }
 
-  private @Nullable ParsedQuery parse(Skeleton skeleton, String base) {
+  private @Nullable ParsedQuery parse(Skeleton skeleton, String base, int hint) {
     Roles known = roles.getIfPresent(skeleton.outline());
     if (known == null) {
       if (!sightings.again(skeleton.outline().hashCode())) {
@@ -100,7 +107,13 @@ final class StencilCache {
       }
       stencils.put(variant, stencil);
     }
-    return stencil.fill(terms);
+    ParsedQuery parsed = stencil.fill(terms);
+    if (parsed != null) {
+      Stencil found = stencil;
+      Map<String, String> prefixes = known.prefixes;
+      wordings.offer(hint, () -> Wording.of(skeleton, base, prefixes, terms, firstEqual, found));
+    }
+    return parsed;
   }
 
   private static Roles learnRoles(Skeleton skeleton, String base) {

@@ -1,7 +1,9 @@
 package dev.hindsight.sparql;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Quad;
@@ -160,6 +162,37 @@ class FastPathFuzzTest {
       }
     }
     assertTrue(answered > CASES / 10, "only " + answered + " took the fast path");
+  }
+
+  @Test
+  void aKnownWordingIsNotTrustedWhereAConstantChangesItsTokens() {
+    for (List<String> pair :
+        List.of(
+            List.of("ASK { FILTER(?s <(\"a\")&&?s>1) }", "ASK { FILTER(?s <('a')&&?s>1) }"),
+            List.of("ASK { ?s ?p'a' }", "ASK { ?s ?ptrue }"),
+            List.of("ASK { ?s ?p 1, 2 }", "ASK { ?s ?p 1, 1 }"),
+            List.of("ASK { ?s ?p 1, 1 }", "ASK { ?s ?p 1, 2 }"),
+            List.of("ASK { ?s ?p 1 }", "ASK { ?s ?p 1 } LIMIT 0"),
+            List.of("ASK { ?s ?p ?o FILTER(?o = 'a') }", "ASK { ?s ?p ?o FILTER(?o = true) }"))) {
+      StencilCache cache = new StencilCache();
+      cache.parse(pair.getFirst(), Queries.DEFAULT_BASE);
+      assertNotNull(cache.parse(pair.getFirst(), Queries.DEFAULT_BASE), pair.getFirst());
+      ParsedQuery fast = cache.parse(pair.getLast(), Queries.DEFAULT_BASE);
+      if (fast != null) {
+        assertEquals(parts(Queries.parseInFull(pair.getLast(), Queries.DEFAULT_BASE)), parts(fast));
+      }
+    }
+  }
+
+  @Test
+  void aWordingHoldsForItsOwnBaseAlone() {
+    StencilCache cache = new StencilCache();
+    for (String base : List.of("http://a/", "http://b/")) {
+      cache.parse("ASK { <s> ?p 1 }", base);
+      assertEquals(
+          parts(Queries.parseInFull("ASK { <s> ?p 1 }", base)),
+          parts(requireNonNull(cache.parse("ASK { <s> ?p 1 }", base))));
+    }
   }
 
   @Test
