@@ -65,6 +65,7 @@ public final class Call implements AutoCloseable {
   private final AtomicLong neededStores = new AtomicLong();
   private final AtomicInteger fetches = new AtomicInteger();
   private @Nullable UploadWatch watch;
+  private RunningCalls.@Nullable Entry listing;
   private volatile String text = "";
   private volatile String shape = "";
   private volatile boolean cancelled;
@@ -199,7 +200,9 @@ public final class Call implements AutoCloseable {
   private void begin(String description, Runnable check) {
     deadline = exchange.limitTo(TimeUnit.NANOSECONDS.toMillis(timeoutNanos()));
     text = description;
-    backend.running().add(this);
+    if (listing == null) {
+      listing = backend.running().add(this);
+    }
     check.run();
   }
 
@@ -418,8 +421,9 @@ public final class Call implements AutoCloseable {
 
   @Override
   public void close() {
-    if (deadline != null) {
-      backend.running().remove(this);
+    if (listing != null) {
+      listing.remove();
+      listing = null;
     }
     if (watch != null) {
       watch.close();

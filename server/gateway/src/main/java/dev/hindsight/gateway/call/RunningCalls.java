@@ -3,35 +3,81 @@ package dev.hindsight.gateway.call;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Clock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The queries, updates and loads that one gateway is working on. */
 public final class RunningCalls {
-  private final Set<Call> calls = ConcurrentHashMap.newKeySet(1024);
+  /** Each thread has a ring of its own, so that loops do not fight over one table's memory. */
+  private final List<Entry> rings = new CopyOnWriteArrayList<>();
 
-  void add(Call call) {
-    calls.add(call);
+  @SuppressWarnings("ThreadLocalUsage") // One for each gateway, which lives as long as its loops.
+  private final ThreadLocal<Entry> own = ThreadLocal.withInitial(this::newRing);
+
+  /** A place in a ring. The first has no call, and is the lock of all. */
+  static final class Entry {
+    private final Entry first;
+    private final @Nullable Call call;
+    private Entry before = this;
+    private Entry after = this;
+
+    private Entry(@Nullable Entry first, @Nullable Call call) {
+      this.first = first == null ? this : first;
+      this.call = call;
+    }
+
+    void remove() {
+      synchronized (first) {
+        before.after = after;
+        after.before = before;
+      }
+    }
   }
 
-  void remove(Call call) {
-    calls.remove(call);
+  private Entry newRing() {
+    Entry first = new Entry(null, null);
+    rings.add(first);
+    return first;
+  }
+
+  Entry add(Call call) {
+    Entry first = own.get();
+    Entry entry = new Entry(first, call);
+    synchronized (first) {
+      entry.before = first;
+      entry.after = first.after;
+      first.after.before = entry;
+      first.after = entry;
+    }
+    return entry;
+  }
+
+  private List<Call> calls() {
+    List<Call> calls = new ArrayList<>();
+    for (Entry first : rings) {
+      synchronized (first) {
+        for (Entry entry = first.after; entry.call != null; entry = entry.after) {
+          calls.add(entry.call);
+        }
+      }
+    }
+    return calls;
   }
 
   public int size() {
-    return calls.size();
+    return calls().size();
   }
 
   /** The snapshots that the calls of at least this age read. */
   List<Catalog> snapshotsReadFor(Duration least) {
     long arrivedBy = System.nanoTime() - Clock.realNanos(least);
-    return calls.stream()
+    return calls().stream()
         .filter(call -> call.exchange().arrivalNanos() - arrivedBy <= 0)
         .flatMap(call -> Stream.ofNullable(call.queried()))
         .toList();
@@ -40,7 +86,7 @@ public final class RunningCalls {
   /** By id, oldest first: those of the caller with this identity, or with null, everyone's. */
   public Map<String, Call> of(@Nullable String owner) {
     Map<String, Call> visible = new LinkedHashMap<>();
-    calls.stream()
+    calls().stream()
         .filter(call -> owner == null || call.caller().identity().equals(owner))
         .sorted(Comparator.comparingLong(call -> call.exchange().arrivalNanos()))
         .forEach(call -> visible.put(call.id(), call));

@@ -42,6 +42,9 @@ final class ClientConnection extends ChannelDuplexHandler {
 
   private static final int MAX_PIPELINED_BYTES = 256 << 10;
 
+  /** Reading stops long before, but what has been read is decoded. */
+  private static final int MAX_PIPELINED_REQUESTS = 4096;
+
   /** Closing an idle connection loses a request that is on its way, so a busy client goes first. */
   private static final int LAST_CALL_MILLIS = 1000;
 
@@ -51,6 +54,7 @@ final class ClientConnection extends ChannelDuplexHandler {
   private static final long LINE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   final Channel channel;
+  final ConnectionTimer timer;
   long refusedNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
 
   private final ConnectionMemory memory;
@@ -58,6 +62,7 @@ final class ClientConnection extends ChannelDuplexHandler {
   private final Consumer<Exchange> handler;
   private final ArrayDeque<Object> pipelined = new ArrayDeque<>();
   private long pipelinedBytes;
+  private int pipelinedRequests;
   private boolean holdsTooMuch;
   private @Nullable Exchange current;
   private boolean started;
@@ -82,6 +87,7 @@ final class ClientConnection extends ChannelDuplexHandler {
     this.lag = lag;
     unacceptedNanos = listenerLag.nanos(System.nanoTime());
     this.channel = channel;
+    timer = new ConnectionTimer(channel.eventLoop());
     this.memory = memory;
     this.handler = handler;
   }
@@ -112,7 +118,11 @@ final class ClientConnection extends ChannelDuplexHandler {
     holdsTooMuch |= !memory.decoded(message);
     if (pipelined.isEmpty() && canTake()) {
       take(message);
+    } else if (pipelinedRequests >= MAX_PIPELINED_REQUESTS) {
+      ReferenceCountUtil.release(message);
+      channel.close();
     } else {
+      pipelinedRequests += message instanceof HttpRequest ? 1 : 0;
       pipelined.add(message);
       pipelinedBytes += ConnectionMemory.bytesOf(message);
       adjustReading();
@@ -220,6 +230,7 @@ final class ClientConnection extends ChannelDuplexHandler {
   private void takePipelined() {
     while (!pipelined.isEmpty() && canTake()) {
       pipelinedBytes -= ConnectionMemory.bytesOf(pipelined.element());
+      pipelinedRequests -= pipelined.element() instanceof HttpRequest ? 1 : 0;
       take(pipelined.remove());
     }
     proceed();
@@ -340,6 +351,7 @@ final class ClientConnection extends ChannelDuplexHandler {
     if (watch != null) {
       watch.cancel(false);
     }
+    timer.disarmIfClear();
     pipelined.forEach(ReferenceCountUtil::release);
     pipelined.clear();
     interrupt(new HindsightException(ErrorCode.CANCELLED, "the client has gone"));

@@ -21,12 +21,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -64,7 +63,7 @@ public final class Exchange {
   private @Nullable HindsightException interruption;
   private @Nullable CompletableFuture<?> awaited;
   private @Nullable Deadline deadline;
-  private @Nullable Future<?> timer;
+  private @Nullable String mediaType;
   private @Nullable ErrorCode outcome;
   private @Nullable ErrorCode failed;
   private @Nullable InetAddress forwardedClient;
@@ -186,15 +185,22 @@ public final class Exchange {
 
   /** All the lines of a header that holds a list, joined. */
   public String headerList(CharSequence name) {
-    List<String> lines = request.headers().getAll(name);
-    return lines.size() == 1 ? lines.getFirst() : String.join(",", lines);
+    Iterator<? extends CharSequence> lines = request.headers().valueCharSequenceIterator(name);
+    String first = lines.hasNext() ? lines.next().toString() : "";
+    return lines.hasNext() ? String.join(",", request.headers().getAll(name)) : first;
   }
 
   /** The body's media type in lower case without its parameters, or the empty string. */
   public String mediaType() {
-    String type = request.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
-    int end = type.indexOf(';');
-    return (end < 0 ? type : type.substring(0, end)).strip().toLowerCase(Locale.ROOT);
+    if (mediaType == null) {
+      String type = request.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
+      int end = type.indexOf(';');
+      mediaType =
+          type.equals(FORM)
+              ? FORM
+              : (end < 0 ? type : type.substring(0, end)).strip().toLowerCase(Locale.ROOT);
+    }
+    return mediaType;
   }
 
   /** The peer, unless that is a trusted proxy. */
@@ -357,7 +363,9 @@ public final class Exchange {
   public Deadline limitTo(long millis) {
     long left = millis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos);
     deadline = Deadline.afterMillis(left);
-    timer = loop().schedule(() -> interrupt(pastDeadline(millis)), left, TimeUnit.MILLISECONDS);
+    connection.timer.set(
+        arrivalNanos + TimeUnit.MILLISECONDS.toNanos(millis),
+        () -> interrupt(pastDeadline(millis)));
     return deadline;
   }
 
@@ -463,8 +471,9 @@ public final class Exchange {
   }
 
   void release() {
-    if (timer != null) {
-      timer.cancel(false);
+    connection.timer.clear();
+    if (connection.isClosing()) {
+      connection.timer.disarmIfClear();
     }
     answerWith(() -> {});
     memory.close();

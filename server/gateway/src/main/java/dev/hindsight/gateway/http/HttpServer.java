@@ -6,6 +6,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Loops;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -17,7 +18,10 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
@@ -34,12 +38,16 @@ public final class HttpServer implements AutoCloseable {
   static final int MAX_HEADER_BYTES = 64 << 10;
 
   private static final int MAX_CONNECTIONS = 50_000;
-  private static final int MAX_PIPELINED = 4096;
+
   private static final int BACKLOG = 8192;
   private static final int MAX_CHUNK_BYTES = 256 << 10;
   private static final WriteBufferWaterMark UNSENT_BYTES =
       new WriteBufferWaterMark(128 << 10, 512 << 10);
 
+  /** A smaller buffer would take a usual request in two system calls, and its body in pieces. */
+  private static final int LEAST_READ_BYTES = 2 << 10;
+
+  private static final int MOST_READ_BYTES = 64 << 10;
   private static final Duration LAST_ACCEPT = Duration.ofMillis(100);
   private static final Duration LAST_WORDS = Duration.ofSeconds(4);
 
@@ -84,6 +92,10 @@ public final class HttpServer implements AutoCloseable {
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.RECVBUF_ALLOCATOR, Loops.acceptAll())
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(
+                    LEAST_READ_BYTES, LEAST_READ_BYTES, MOST_READ_BYTES))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -107,7 +119,7 @@ public final class HttpServer implements AutoCloseable {
                         .pipeline()
                         .addLast(
                             memory,
-                            new HttpServerCodec(limits, MAX_PIPELINED),
+                            new RequestDecoder(limits),
                             new ClientConnection(
                                 channel, memory, lagOf(channel), lagOf(channel.parent()), noting));
                   }
@@ -122,6 +134,19 @@ public final class HttpServer implements AutoCloseable {
               .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()));
     }
     listener = bound.channel();
+  }
+
+  private static final class RequestDecoder extends HttpRequestDecoder {
+    RequestDecoder(HttpDecoderConfig limits) {
+      super(limits);
+    }
+
+    /** A proxy may have seen the body end elsewhere, so nothing after it is a request. */
+    @Override
+    protected void handleTransferEncodingChunkedWithContentLength(HttpMessage request) {
+      super.handleTransferEncodingChunkedWithContentLength(request);
+      request.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    }
   }
 
   private LoopLag lagOf(Channel channel) {

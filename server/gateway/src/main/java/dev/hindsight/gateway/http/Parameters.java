@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Parameters {
   private static final int SHORT_FIELD_BYTES = 128;
+
+  private static final int DIGIT_SHIFT = 8;
+  private static final int NO_DIGIT_BIT = 12;
+  private static final int PERCENT_BIT = 13;
+
+  /** For each byte what it stands for outside an escape, and above that what it is inside one. */
+  private static final int[] MEANINGS =
+      IntStream.range(0, 256).map(Parameters::meaningOf).toArray();
 
   private final List<String> namesAndValues = new ArrayList<>(6);
 
@@ -51,33 +60,49 @@ public final class Parameters {
     return new Parameters();
   }
 
-  /** Adds URL-encoded pairs, decoding them in place. */
+  /**
+   * Adds URL-encoded pairs, decoding them in place. In a query every few characters are escaped, at
+   * no pattern that a processor could learn, so only the end of a field takes a branch.
+   */
   void add(byte[] encoded, int start) {
-    int out = start;
-    int field = start;
     String name = null;
-    for (int at = start; at <= encoded.length; at++) {
-      byte unit = at == encoded.length ? (byte) '&' : encoded[at];
-      if (unit == '&') {
-        String text = text(encoded, field, out - field);
+    for (int field = start; field <= encoded.length; ) {
+      int nameEnd = name == null ? '=' : '&';
+      int out = field;
+      int percents = 0; // A bit for each byte so far, the latest lowest.
+      int digits = 0;
+      int faults = 0;
+      int at = field;
+      for (; at < encoded.length && encoded[at] != '&' && encoded[at] != nameEnd; at++) {
+        int meaning = MEANINGS[encoded[at] & 0xff];
+        percents = percents << 1 | meaning >>> PERCENT_BIT;
+        digits = digits << 4 | (meaning >>> DIGIT_SHIFT & 0xf);
+        faults |= percents & 0b110 & -(meaning >>> NO_DIGIT_BIT & 1);
+        int escaped = -(percents >>> 2 & 1);
+        encoded[out] = (byte) ((digits & escaped) | (meaning & ~escaped));
+        out += ~(percents | percents >>> 1) & 1;
+      }
+      if ((faults | (percents & 0b11)) != 0) {
+        throw bad("a parameter is not URL-encoded: '%' needs two hexadecimal digits");
+      }
+      String text = text(encoded, field, out - field);
+      if (name == null && at < encoded.length && encoded[at] == '=') {
+        name = text;
+      } else {
         namesAndValues.add(name == null ? text : name);
         namesAndValues.add(name == null ? "" : text);
         name = null;
-        field = out;
-      } else if (unit == '=' && name == null) {
-        name = text(encoded, field, out - field);
-        field = out;
-      } else if (unit != '%') {
-        encoded[out++] = unit == '+' ? (byte) ' ' : unit;
-      } else if (at + 2 < encoded.length
-          && HexFormat.isHexDigit(encoded[at + 1])
-          && HexFormat.isHexDigit(encoded[at + 2])) {
-        int high = HexFormat.fromHexDigit(encoded[++at]);
-        encoded[out++] = (byte) (high << 4 | HexFormat.fromHexDigit(encoded[++at]));
-      } else {
-        throw bad("a parameter is not URL-encoded: '%' needs two hexadecimal digits");
       }
+      field = at + 1;
     }
+  }
+
+  private static int meaningOf(int unit) {
+    return (unit == '+' ? ' ' : unit)
+        | (HexFormat.isHexDigit(unit)
+            ? HexFormat.fromHexDigit(unit) << DIGIT_SHIFT
+            : 1 << NO_DIGIT_BIT)
+        | (unit == '%' ? 1 << PERCENT_BIT : 0);
   }
 
   static String text(byte[] bytes, int start, int length) {
@@ -115,6 +140,9 @@ public final class Parameters {
   }
 
   public List<String> all(String name) {
+    if (!namesAndValues.contains(name)) {
+      return List.of();
+    }
     List<String> values = new ArrayList<>();
     for (int at = 0; at < namesAndValues.size(); at += 2) {
       if (namesAndValues.get(at).equals(name)) {

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.RequestMemory;
@@ -7,20 +8,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.DefaultLastHttpContent;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AsciiString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -37,6 +31,11 @@ public final class Response {
   private static final AsciiString NO_SNIFF_NAME = AsciiString.cached("x-content-type-options");
   private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
 
+  private static final byte[] NOTHING = {};
+  private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
+  private static final byte[] LINE_END = "\r\n".getBytes(US_ASCII);
+  private static final byte[] LAST_CHUNK = "0\r\n\r\n".getBytes(US_ASCII);
+
   private enum State {
     UNSENT,
     HOLDING,
@@ -48,7 +47,7 @@ public final class Response {
   private final Channel channel;
   private final HttpRequest request;
   private final RequestMemory memory;
-  private final HttpHeaders headers = DefaultHttpHeadersFactory.headersFactory().newHeaders();
+  private final ResponseHead headers = new ResponseHead();
   private State state = State.UNSENT;
 
   private boolean continued;
@@ -65,17 +64,18 @@ public final class Response {
   }
 
   public Response header(CharSequence name, Object value) {
-    headers.set(name, value);
+    headers.set(AsciiString.of(name), value);
     return this;
   }
 
   /** One header for each value. */
-  public void headers(CharSequence name, Iterable<String> values) {
-    headers.set(name, values);
+  public void headers(AsciiString name, Iterable<String> values) {
+    headers.remove(name);
+    values.forEach(value -> headers.add(name, value));
   }
 
   public @Nullable String header(CharSequence name) {
-    return headers.get(name);
+    return headers.get(AsciiString.of(name));
   }
 
   /** Sets what runs each wait for a slow client. */
@@ -120,17 +120,17 @@ public final class Response {
     if (state == State.HOLDING) {
       hold(bytes, length, false);
     } else if (state == State.STREAMING) {
-      stream(encode(bytes, length, false));
+      stream(chunk(bytes, length, false));
     }
   }
 
   private void beginStreaming() {
-    channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers));
+    channel.write(Unpooled.wrappedBuffer(headers.encode(200)), channel.voidPromise());
     state = State.STREAMING;
   }
 
   private void stream(ByteBuf part) {
-    channel.writeAndFlush(new DefaultHttpContent(part), channel.voidPromise());
+    channel.writeAndFlush(part, channel.voidPromise());
     connection.awaitWritable(stalled);
   }
 
@@ -145,7 +145,7 @@ public final class Response {
     headers.set(HttpHeaderNames.CONTENT_LENGTH, whole.bytes());
     beginStreaming();
     for (byte[] part = whole.poll(); part != null; part = whole.poll()) {
-      stream(Unpooled.wrappedBuffer(part));
+      stream(Unpooled.wrappedBuffer(wantsBody() ? part : NOTHING));
     }
   }
 
@@ -166,12 +166,12 @@ public final class Response {
 
   /** Sends the last part, or the whole response. It does nothing if the response has ended. */
   public void end(int status, byte[] bytes, int length) {
-    Object last;
+    ByteBuf last;
     if (state == State.HOLDING) {
       sendHeld(bytes, length);
-      last = LastHttpContent.EMPTY_LAST_CONTENT;
+      last = Unpooled.EMPTY_BUFFER;
     } else if (state == State.STREAMING) {
-      last = new DefaultLastHttpContent(encode(bytes, length, true));
+      last = chunk(bytes, length, true);
     } else if (state == State.ENDED) {
       return;
     } else {
@@ -179,15 +179,7 @@ public final class Response {
         succeeding.run();
       }
       prepare(status, length);
-      ByteBuf body = encode(bytes, length, true);
-      headers.setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
-      last =
-          new DefaultFullHttpResponse(
-              HttpVersion.HTTP_1_1,
-              HttpResponseStatus.valueOf(status),
-              body,
-              headers,
-              EmptyHttpHeaders.INSTANCE);
+      last = whole(status, bytes, length);
     }
     state = State.ENDED;
     if (connection.isClosing()) {
@@ -214,8 +206,7 @@ public final class Response {
   void inviteBody() {
     if (!continued && state == State.UNSENT && HttpUtil.is100ContinueExpected(request)) {
       continued = true;
-      channel.writeAndFlush(
-          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE));
     }
   }
 
@@ -231,8 +222,8 @@ public final class Response {
       headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
     }
     headers.set(NO_SNIFF_NAME, NO_SNIFF);
-    if (!headers.contains(HttpHeaderNames.CACHE_CONTROL)) {
-      headers.set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+    if (headers.get(HttpHeaderNames.CACHE_CONTROL) == null) {
+      headers.add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     }
     String encodings = request.headers().get(HttpHeaderNames.ACCEPT_ENCODING);
     if (encodings != null
@@ -244,10 +235,37 @@ public final class Response {
     }
   }
 
-  private ByteBuf encode(byte[] bytes, int length, boolean last) {
-    return gzip == null
-        ? channel.alloc().ioBuffer(length).writeBytes(bytes, 0, length)
-        : Unpooled.wrappedBuffer(gzip.compress(bytes, length, last));
+  private boolean wantsBody() {
+    return !request.method().equals(HttpMethod.HEAD);
+  }
+
+  /** The head and the body in one buffer, which leaves in one plain send and one TLS record. */
+  private ByteBuf whole(int status, byte[] bytes, int length) {
+    byte[] body = gzip == null ? bytes : gzip.compress(bytes, length, true);
+    int bodyLength = gzip == null ? length : body.length;
+    boolean hasBody = status != HttpResponseStatus.NO_CONTENT.code();
+    if (hasBody) {
+      headers.set(HttpHeaderNames.CONTENT_LENGTH, bodyLength);
+    }
+    byte[] head = headers.encode(status);
+    int sent = hasBody && wantsBody() ? bodyLength : 0;
+    return channel.alloc().ioBuffer(head.length + sent).writeBytes(head).writeBytes(body, 0, sent);
+  }
+
+  private ByteBuf chunk(byte[] bytes, int length, boolean last) {
+    byte[] part = gzip == null ? bytes : gzip.compress(bytes, length, last);
+    int partLength = gzip == null ? length : part.length;
+    if (!wantsBody()) {
+      return Unpooled.EMPTY_BUFFER;
+    }
+    byte[] size = (Integer.toHexString(partLength) + "\r\n").getBytes(US_ASCII);
+    ByteBuf chunk =
+        channel.alloc().ioBuffer(size.length + partLength + LINE_END.length + LAST_CHUNK.length);
+    // An empty chunk would end the answer.
+    if (partLength > 0) {
+      chunk.writeBytes(size).writeBytes(part, 0, partLength).writeBytes(LINE_END);
+    }
+    return last ? chunk.writeBytes(LAST_CHUNK) : chunk;
   }
 
   private static final class Gzip extends GZIPOutputStream {

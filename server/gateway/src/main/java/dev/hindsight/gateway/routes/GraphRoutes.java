@@ -126,13 +126,15 @@ final class GraphRoutes {
    */
   static boolean claims(Exchange exchange) {
     Parameters given = exchange.parameters();
-    Syntax syntax = exchange.method().equals("POST") ? Syntax.named(exchange.mediaType()) : null;
+    String type = exchange.mediaType();
+    if (type.equals(Exchange.FORM) || type.startsWith("application/sparql-")) {
+      return false;
+    }
+    Syntax syntax = exchange.method().equals("POST") ? Syntax.named(type) : null;
     boolean isDataset = syntax != null && syntax.namesGraphs();
     return (isDataset || given.one("graph") != null || given.one("default") != null)
         && given.one("query") == null
-        && given.one("update") == null
-        && !exchange.mediaType().equals(Exchange.FORM)
-        && !exchange.mediaType().startsWith("application/sparql-");
+        && given.one("update") == null;
   }
 
   void data(Call call) {

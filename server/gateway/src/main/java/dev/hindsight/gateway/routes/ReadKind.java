@@ -35,6 +35,9 @@ enum ReadKind {
   private static final Set<String> INFERRING =
       words("reasoning inference entailment ruleset schema");
 
+  /** These say how any request runs. They are common, and need no closer look. */
+  private static final Set<String> STEERING = words("cache copies planner timeout format");
+
   private static final Set<String> OFF = Set.of("", "0", "false", "off", "no", "none");
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
@@ -52,7 +55,7 @@ enum ReadKind {
   void check(Parameters parameters) {
     parameters.forEach(
         (name, value) -> {
-          if (!heeded.contains(name.startsWith("$") ? BINDING : name)) {
+          if (!STEERING.contains(name) && !heeded.contains(name.startsWith("$") ? BINDING : name)) {
             refuseIfItMatters(name, value);
           }
         });
