@@ -25,10 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Fiber extends Continuation {
   private static final ContinuationScope SCOPE = new ContinuationScope("fiber");
 
-  /** How long a fiber that is not yet a long one holds its loop before others get a turn. */
-  private static final long SLICE_NANOS = 500_000;
-
-  /** A fiber that breathes after computing for this long in all is a long one. */
+  /** A fiber that breathes after computing for this long in all says that it is a long one. */
   private static final long LONG_NANOS = 500_000_000;
 
   /**
@@ -42,17 +39,41 @@ public final class Fiber extends Continuation {
   /** Work on fewer items than this is over within about a slice. */
   private static final int MANY_ITEMS = 1 << 15;
 
-  private final EventExecutor loop;
-  private final long bornNanos = System.nanoTime();
+  /** Until it is in a loop's hands, a fiber has this share. */
+  private static final Share UNPLACED = new Share(new CpuAccount());
+
+  final EventExecutor loop;
+  final long bornNanos = System.nanoTime();
+  Share share = UNPLACED;
+  long usedNanos;
+
+  /**
+   * Of the {@link RunQueue}: since when it is ready, its place in line, its part of the backlog.
+   */
+  long readyNanos;
+
+  long lineNanos;
+  long expectedNanos;
 
   private boolean isLong;
   private boolean isPrompt;
+  private boolean isBorrowed;
+  private boolean isComingBack;
+  private boolean isGivingWay;
   private long wokenNanos;
-  private long usedNanos;
+  private long elsewhereNanos;
+  private long queuedNanos;
+
+  /** For how long it held the loop before it reached the last level. */
+  private long heldNanos;
 
   private Fiber(EventExecutor loop, Runnable body) {
     super(SCOPE, body);
     this.loop = loop;
+  }
+
+  static @Nullable Fiber current() {
+    return getCurrentContinuation(SCOPE) instanceof Fiber fiber ? fiber : null;
   }
 
   /** Runs the body on a loop: at once if called there from outside any fiber, else soon. */
@@ -72,12 +93,46 @@ public final class Fiber extends Continuation {
     return result;
   }
 
-  /** Waits behind the loop's other ready fibers, if they are more than one turn's work. */
+  /** Has the calling fiber take its turns, and be charged, as this share of its loop. */
+  public static void join(Share share) {
+    if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
+      fiber.share = share;
+    }
+  }
+
+  /** Makes the caller a long fiber that its loop does not count as work of its own. */
+  static void borrowFor(CpuAccount account) {
+    if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
+      fiber.share = new Share(account);
+      fiber.isBorrowed = true;
+      becomeLong();
+    }
+  }
+
+  /** Waits for its turn, unless the loop has time to spare. */
   public static void queueUp() {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber
-        && LoopShare.of(fiber.loop).isSpent()) {
-      LoopShare.of(fiber.loop).addReady(fiber.bornNanos, fiber::step);
-      Continuation.yield(SCOPE);
+        && !RunQueue.of(fiber.loop).mayRunNow(fiber)) {
+      fiber.giveWay();
+    }
+  }
+
+  /** Counts the caller in its loop's backlog during the next wait, which should be a short one. */
+  public static void willBeBack() {
+    if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
+      fiber.isComingBack = true;
+    }
+  }
+
+  /** Charges the calling fiber with time that other threads or nodes have computed for it. */
+  public static void charge(long nanos) {
+    if (nanos > 0 && getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
+      long now = System.nanoTime();
+      fiber.elsewhereNanos += nanos;
+      fiber.share.account.charge(nanos, now);
+      if (fiber.level() == RunQueue.LONG) {
+        RunQueue.of(fiber.loop).rest(nanos, now);
+      }
     }
   }
 
@@ -115,12 +170,24 @@ public final class Fiber extends Continuation {
   public static boolean isCrowded() {
     return getCurrentContinuation(SCOPE) instanceof Fiber fiber
         && fiber.isLong
-        && LoopShare.of(fiber.loop).hasShortWork(System.nanoTime());
+        && RunQueue.of(fiber.loop).hasLightWork(System.nanoTime());
   }
 
   /** For how long the calling fiber had computed when it last gave up its loop. */
   public static long usedNanos() {
     return getCurrentContinuation(SCOPE) instanceof Fiber fiber ? fiber.usedNanos : 0;
+  }
+
+  /** The same, with what it was {@linkplain #charge charged}. */
+  public static long chargedNanos() {
+    return getCurrentContinuation(SCOPE) instanceof Fiber fiber
+        ? fiber.usedNanos + fiber.elsewhereNanos
+        : 0;
+  }
+
+  /** For how long the calling fiber has been ready, and waited for its turn. */
+  public static long queuedNanos() {
+    return getCurrentContinuation(SCOPE) instanceof Fiber fiber ? fiber.queuedNanos : 0;
   }
 
   /** The event loop that the caller is on, if any. */
@@ -143,18 +210,14 @@ public final class Fiber extends Continuation {
 
   /**
    * Passes if the caller's slice is over. A computation that may be long calls this often, and
-   * comes to share the loop as {@link LoopShare} says.
+   * comes to share the loop as {@link RunQueue} says.
    */
   public static void breathe() {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
-      long heldNanos = System.nanoTime() - fiber.wokenNanos;
-      if (heldNanos > (fiber.isLong ? LoopShare.of(fiber.loop).sliceNanos() : SLICE_NANOS)) {
-        if (fiber.isLong || fiber.usedNanos > LONG_NANOS) {
-          becomeLong();
-        } else {
-          LoopShare.of(fiber.loop).addYoung(fiber.usedNanos + heldNanos, fiber::step);
-          Continuation.yield(SCOPE);
-        }
+      long now = System.nanoTime();
+      if (now - fiber.wokenNanos > RunQueue.of(fiber.loop).sliceNanos(fiber.level(), now)) {
+        fiber.isLong |= fiber.usedNanos > LONG_NANOS;
+        fiber.giveWay();
       }
     }
   }
@@ -164,9 +227,24 @@ public final class Fiber extends Continuation {
    * caller waits, so the work may use what is the caller's alone.
    */
   public static <T> T inOneGo(long items, Supplier<T> work) {
-    return items >= MANY_ITEMS && getCurrentContinuation(SCOPE) != null
-        ? await(CompletableFuture.supplyAsync(work))
-        : work.get();
+    if (items < MANY_ITEMS || getCurrentContinuation(SCOPE) == null) {
+      return work.get();
+    }
+    long[] coreNanos = {0};
+    try {
+      return await(
+          CompletableFuture.supplyAsync(
+              () -> {
+                long before = THREADS.getCurrentThreadCpuTime();
+                try {
+                  return work.get();
+                } finally {
+                  coreNanos[0] = THREADS.getCurrentThreadCpuTime() - before;
+                }
+              }));
+    } finally {
+      charge(coreNanos[0]);
+    }
   }
 
   /** Lets the loop read its sockets and run other work, then goes on. */
@@ -177,11 +255,11 @@ public final class Fiber extends Continuation {
   public static void sleepNanos(long nanos) {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
       if (nanos == 0 && fiber.isLong) {
-        LoopShare.of(fiber.loop).add(fiber::step);
+        fiber.giveWay();
       } else {
         fiber.loop.schedule(fiber::wake, nanos, TimeUnit.NANOSECONDS);
+        Continuation.yield(SCOPE);
       }
-      Continuation.yield(SCOPE);
     } else {
       // A park may end early, as when the thread was woken once too often before.
       long end = System.nanoTime() + nanos;
@@ -201,29 +279,58 @@ public final class Fiber extends Continuation {
     }
   }
 
+  int level() {
+    return isLong ? RunQueue.LONG : RunQueue.levelOf(usedNanos + elsewhereNanos);
+  }
+
+  /** It is queued once its step is over and charged, at the level that it has then. */
+  private void giveWay() {
+    isGivingWay = true;
+    Continuation.yield(SCOPE);
+  }
+
   private void wake() {
-    LoopShare turns = LoopShare.of(loop);
-    if (isLong) {
-      turns.add(this::step);
-    } else if (usedNanos > 0 && !isPrompt && turns.isSpent()) {
-      turns.addReady(bornNanos, this::step);
+    RunQueue queue = RunQueue.of(loop);
+    if (share == UNPLACED) {
+      share = queue.common;
+      step(queue, System.nanoTime());
+    } else if (isPrompt || queue.mayRunNow(this)) {
+      step(queue, System.nanoTime());
     } else {
-      step();
+      queue.add(this);
     }
   }
 
-  private void step() {
-    long coreBefore =
-        usedNanos > METERED_NANOS && usedNanos <= LONG_NANOS
-            ? THREADS.getCurrentThreadCpuTime()
-            : -1;
-    wokenNanos = System.nanoTime();
+  void stepInTurn() {
+    long now = System.nanoTime();
+    queuedNanos += now - readyNanos;
+    step(RunQueue.of(loop), now);
+  }
+
+  private void step(RunQueue queue, long fromNanos) {
+    int level = level();
+    long coreBefore = usedNanos > METERED_NANOS ? THREADS.getCurrentThreadCpuTime() : -1;
+    queue.forget(this);
+    wokenNanos = fromNanos;
     run();
     long now = System.nanoTime();
-    usedNanos +=
+    long nanos =
         coreBefore < 0
-            ? now - wokenNanos
-            : Math.clamp(THREADS.getCurrentThreadCpuTime() - coreBefore, 0, now - wokenNanos);
-    LoopShare.of(loop).ran(wokenNanos, now, isLong);
+            ? now - fromNanos
+            : Math.clamp(THREADS.getCurrentThreadCpuTime() - coreBefore, 0, now - fromNanos);
+    share.account.charge(nanos, now);
+    // One pause of the process must not sink a light fiber to the bottom.
+    usedNanos += coreBefore < 0 ? Math.min(nanos, METERED_NANOS) : nanos;
+    heldNanos += level == RunQueue.LONG ? 0 : now - fromNanos;
+    queue.ran(level, isBorrowed, fromNanos, now);
+    if (isDone()) {
+      share.learn(Math.min(heldNanos, RunQueue.LONG_NANOS));
+    } else if (isGivingWay) {
+      queue.add(this);
+    } else if (isComingBack && level() < RunQueue.LONG) {
+      queue.expect(this);
+    }
+    isGivingWay = false;
+    isComingBack = false;
   }
 }

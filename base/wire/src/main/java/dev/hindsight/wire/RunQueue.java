@@ -1,0 +1,364 @@
+package dev.hindsight.wire;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+
+/**
+ * Shares one event loop among its fibers: a multilevel feedback queue.
+ *
+ * <p>A fiber sinks a level once it has computed for 1, 10 and 100 ms. Of the levels that have work,
+ * each gets twice the time of the next, and one that is alone gets all of it. Within a level,
+ * {@link Share}s take turns. A share's eldest fiber goes first, so that few are half done, but its
+ * long ones take turns.
+ *
+ * <p>A fiber of the first level runs at once while none waits. After a few milliseconds of those,
+ * the rest queue. So a loop that is behind still reads its sockets, and its backlog is here, where
+ * it can be counted.
+ *
+ * <p>Light queries also need cores in the kernel and in other processes. So on a machine that has
+ * none idle, long fibers rest, the more so the busier the loop is with light ones.
+ *
+ * <p>Only the loop's thread may call, unless a method says otherwise.
+ */
+public final class RunQueue {
+  static final int LEVELS = 4;
+  static final int LONG = LEVELS - 1;
+
+  /** A fiber that has computed for this long is at the last level. */
+  public static final long LONG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long TURN_NANOS = 4_000_000;
+
+  /** After this long between two fibers, the loop has most likely looked at its sockets. */
+  private static final long GAP_NANOS = 200_000;
+
+  private static final long SLICE_NANOS = 500_000;
+
+  /** A light query meets a slice under way at each of its steps. */
+  private static final long CROWDED_SLICE_NANOS = 150_000;
+
+  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Long fibers leave light ones so many times what those take of the loop itself. */
+  private static final double HEADROOM = 3;
+
+  private static final double LEAST_LONG_SHARE = 0.1;
+
+  /** With more light work than this, a loop has no core to lend. */
+  private static final double MOST_IDLE_LOAD = 0.2;
+
+  private static final FastThreadLocal<RunQueue> OWN = new FastThreadLocal<>();
+  private static final Map<EventExecutor, RunQueue> ALL = new ConcurrentHashMap<>();
+
+  /** Of the fibers that belong to no client. */
+  final Share common = new Share(new CpuAccount());
+
+  private final EventExecutor loop;
+  private final LongPredicate contended;
+  private final Runnable drain = this::drain;
+
+  private final List<ArrayDeque<Share>> turns =
+      Stream.generate(ArrayDeque<Share>::new).limit(LEVELS).toList();
+
+  /** The time that each level has had, times two to the level. The lowest goes next. */
+  private final long[] virtualNanos = new long[LEVELS];
+
+  /** That of the level that went last. One that was idle starts from here, with nothing saved. */
+  private long virtualNow;
+
+  private boolean drainDue;
+  private boolean restTimed;
+  private long spentNanos;
+  private long ranUntilNanos = System.nanoTime();
+
+  private int pending;
+  private long pendingNanos;
+  private int pendingShares;
+
+  private long windowNanos = ranUntilNanos;
+  private long lightNanos;
+  private long lightRanNanos = ranUntilNanos - WINDOW_NANOS;
+  private double lightLoad;
+  private long judgedNanos = lightRanNanos;
+  private double longShare = 1;
+  private long restUntilNanos = ranUntilNanos;
+
+  /** Until then the loop has work of its own, for all that other threads know. */
+  private volatile long busyUntilNanos = ranUntilNanos;
+
+  private RunQueue(EventExecutor loop, LongPredicate contended) {
+    this.loop = loop;
+    this.contended = contended;
+  }
+
+  /** That of the caller's own loop. */
+  public static RunQueue of(EventExecutor loop) {
+    RunQueue queue = OWN.getIfExists();
+    return queue != null ? queue : start(loop, new CoreContention()::isPresent);
+  }
+
+  static RunQueue start(EventExecutor loop, LongPredicate contended) {
+    RunQueue queue = new RunQueue(loop, contended);
+    OWN.set(queue);
+    ALL.keySet().removeIf(EventExecutor::isShuttingDown);
+    ALL.put(loop, queue);
+    return queue;
+  }
+
+  /** Whether a loop has lately had next to nothing of its own to do. Any thread may ask. */
+  static boolean isIdle(EventExecutor loop, long now) {
+    RunQueue queue = ALL.get(loop);
+    return queue == null || now - queue.busyUntilNanos >= 0;
+  }
+
+  static int levelOf(long usedNanos) {
+    return usedNanos < LONG_NANOS / 100
+        ? 0
+        : usedNanos < LONG_NANOS / 10 ? 1 : usedNanos < LONG_NANOS ? 2 : LONG;
+  }
+
+  /** How many fibers wait for the loop, or are about to. Long ones give way, and do not count. */
+  public int backlog() {
+    return pending;
+  }
+
+  /** The time that those are expected to take. */
+  public long backlogNanos() {
+    return pendingNanos;
+  }
+
+  /** How many of them would go before another of this share. */
+  public int aheadOf(Share share) {
+    return (int) Math.min(pending, (long) share.pending * pendingShares);
+  }
+
+  /** For how long that one would wait. */
+  public long waitNanos(Share share, long now) {
+    long fair = Math.min(pendingNanos, share.pendingNanos * pendingShares);
+    long limited = (long) ((double) share.pendingNanos / share.account.cores());
+    return Math.max(fair, limited + share.account.debtNanos(now));
+  }
+
+  /** The part of the loop's time that long fibers can expect just now. */
+  public double longShare(long now) {
+    judge(now);
+    return Math.max(LEAST_LONG_SHARE, Math.min(longShare, 1 - lightLoad));
+  }
+
+  boolean hasLightWork(long now) {
+    return now - lightRanNanos < WINDOW_NANOS;
+  }
+
+  long sliceNanos(int level, long now) {
+    return level == LONG && hasLightWork(now) ? CROWDED_SLICE_NANOS : SLICE_NANOS;
+  }
+
+  boolean mayRunNow(Fiber fiber) {
+    return fiber.level() == 0
+        && spentNanos <= TURN_NANOS
+        && turns.getFirst().isEmpty()
+        && fiber.share.account.debtNanos(ranUntilNanos) == 0;
+  }
+
+  /** Has the fiber take a step in its turn. */
+  void add(Fiber fiber) {
+    int level = fiber.level();
+    Share share = fiber.share;
+    fiber.readyNanos = System.nanoTime();
+    fiber.lineNanos = level == LONG ? fiber.readyNanos : fiber.bornNanos;
+    if (level < LONG) {
+      expect(fiber);
+    }
+    PriorityQueue<Fiber> line = share.ready.get(level);
+    line.add(fiber);
+    if (line.size() == 1) {
+      giveTurn(share, level);
+    }
+    drainSoon();
+  }
+
+  private void giveTurn(Share share, int level) {
+    if (turns.get(level).isEmpty()) {
+      virtualNanos[level] = Math.max(virtualNanos[level], virtualNow);
+    }
+    turns.get(level).add(share);
+  }
+
+  /** Counts the fiber in the backlog until its next step. One that has taken long will again. */
+  void expect(Fiber fiber) {
+    if (fiber.expectedNanos == 0) {
+      Share share = fiber.share;
+      long used = Math.max(1, fiber.usedNanos);
+      fiber.expectedNanos = Math.max(share.usualNanos - used, used);
+      count(share, 1, fiber.expectedNanos);
+    }
+  }
+
+  void forget(Fiber fiber) {
+    if (fiber.expectedNanos != 0) {
+      count(fiber.share, -1, -fiber.expectedNanos);
+      fiber.expectedNanos = 0;
+    }
+  }
+
+  private void count(Share share, int fibers, long nanos) {
+    pendingShares += Integer.signum(share.pending + fibers) - Integer.signum(share.pending);
+    share.pending += fibers;
+    share.pendingNanos += nanos;
+    pending += fibers;
+    pendingNanos += nanos;
+  }
+
+  /** Hears of a step, in its turn or out of it. */
+  void ran(int level, boolean borrowed, long fromNanos, long untilNanos) {
+    long nanos = untilNanos - fromNanos;
+    spentNanos = (fromNanos - ranUntilNanos > GAP_NANOS ? 0 : spentNanos) + nanos;
+    ranUntilNanos = untilNanos;
+    virtualNanos[level] =
+        Math.max(virtualNanos[level], virtualNow) + (Math.min(nanos, TURN_NANOS) << level);
+    // For fibers that have run out of turn, the other levels are owed one turn at most.
+    virtualNow = Math.max(virtualNow, virtualNanos[0] - TURN_NANOS);
+    if (level < LONG - 1) {
+      lightNanos += nanos;
+      lightRanNanos = untilNanos;
+    } else if (level == LONG) {
+      rest(nanos, fromNanos);
+    }
+    if (level >= LONG - 1 && !borrowed) {
+      busyUntilNanos = untilNanos + TURN_NANOS;
+    }
+    if (untilNanos - windowNanos > WINDOW_NANOS) {
+      endWindow(untilNanos);
+    }
+  }
+
+  private void endWindow(long now) {
+    double windows = (double) (now - windowNanos) / WINDOW_NANOS;
+    double load = (double) lightNanos / (double) (now - windowNanos);
+    lightLoad += (load - lightLoad) * Math.min(1, windows / 3);
+    windowNanos = now;
+    lightNanos = 0;
+    if (lightLoad > MOST_IDLE_LOAD) {
+      busyUntilNanos = now + 2 * WINDOW_NANOS;
+    }
+  }
+
+  /** Notes long work, here or on another node, for which long fibers may have to rest. */
+  void rest(long workNanos, long fromNanos) {
+    judge(fromNanos);
+    if (longShare < 1) {
+      long sinceNanos = Math.clamp(restUntilNanos - fromNanos, -SLICE_NANOS, WINDOW_NANOS);
+      restUntilNanos =
+          fromNanos + sinceNanos + Math.min(WINDOW_NANOS, (long) ((double) workNanos / longShare));
+    }
+  }
+
+  private void judge(long now) {
+    if (now - judgedNanos > WINDOW_NANOS) {
+      judgedNanos = now;
+      if (now - windowNanos > WINDOW_NANOS) {
+        endWindow(now);
+      }
+      longShare =
+          hasLightWork(now) && contended.test(now)
+              ? Math.max(LEAST_LONG_SHARE, 1 - HEADROOM * lightLoad)
+              : 1;
+    }
+  }
+
+  /** A scheduled task, unlike a plain one, lets the loop read its sockets first. */
+  private void drainSoon() {
+    if (!drainDue) {
+      drainDue = true;
+      loop.schedule(drain, 0, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  /** Lower levels get one slice between two looks at the sockets, or more if they are owed it. */
+  private void drain() {
+    long start = System.nanoTime();
+    try {
+      int level = nextLevel(start);
+      while (level >= 0) {
+        runNext(level);
+        level = ranUntilNanos - start < TURN_NANOS ? nextLevel(ranUntilNanos) : -1;
+        if (level > 0 && turns.getFirst().isEmpty() && virtualNanos[level] >= virtualNanos[0]) {
+          break;
+        }
+      }
+    } finally {
+      drainDue = false;
+      spentNanos = 0;
+      long now = System.nanoTime();
+      if (nextLevel(now) >= 0) {
+        drainSoon();
+      } else if (!turns.getLast().isEmpty() && !restTimed) {
+        restTimed = true;
+        loop.schedule(this::endRest, restUntilNanos - now, TimeUnit.NANOSECONDS);
+      }
+    }
+  }
+
+  private void endRest() {
+    restTimed = false;
+    if (!drainDue) {
+      drainDue = true;
+      drain();
+    }
+  }
+
+  /** Negative if none has work that may run. */
+  private int nextLevel(long now) {
+    int next = -1;
+    for (int level = 0; level < (now - restUntilNanos < 0 ? LONG : LEVELS); level++) {
+      if (!turns.get(level).isEmpty() && (next < 0 || virtualNanos[level] < virtualNanos[next])) {
+        next = level;
+      }
+    }
+    return next;
+  }
+
+  private void runNext(int level) {
+    Share share = turns.get(level).remove();
+    long debtNanos =
+        share.account.cores() < Double.POSITIVE_INFINITY
+            ? share.account.debtNanos(System.nanoTime())
+            : 0;
+    if (debtNanos > 0) {
+      suspend(share, level, debtNanos);
+      return;
+    }
+    virtualNow = Math.max(virtualNow, virtualNanos[level]);
+    PriorityQueue<Fiber> line = share.ready.get(level);
+    Fiber fiber = line.remove();
+    if (!line.isEmpty()) {
+      turns.get(level).add(share);
+    }
+    fiber.stepInTurn();
+  }
+
+  private void suspend(Share share, int level, long nanos) {
+    if (share.suspended == 0) {
+      loop.schedule(() -> resume(share), nanos, TimeUnit.NANOSECONDS);
+    }
+    share.suspended |= 1 << level;
+  }
+
+  private void resume(Share share) {
+    for (int level = 0; level < LEVELS; level++) {
+      if ((share.suspended >>> level & 1) != 0) {
+        giveTurn(share, level);
+      }
+    }
+    share.suspended = 0;
+    drainSoon();
+  }
+}

@@ -1,0 +1,50 @@
+package dev.hindsight.wire;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.stream.Stream;
+
+/**
+ * One client's part of one event loop. At each level of the {@link RunQueue}, shares take turns.
+ * For that loop's thread.
+ */
+public final class Share {
+  /** Its usual cost follows about so many fibers. */
+  private static final int REMEMBERED = 32;
+
+  private static final Comparator<Fiber> IN_LINE =
+      (one, other) -> Long.signum(one.lineNanos - other.lineNanos);
+
+  final CpuAccount account;
+
+  /** Its fibers that are ready, by level. */
+  final List<PriorityQueue<Fiber>> ready =
+      Stream.generate(() -> new PriorityQueue<>(1, IN_LINE)).limit(RunQueue.LEVELS).toList();
+
+  /** A bit for each level at which it has left its turn, because it is past its limit. */
+  int suspended;
+
+  /** Its fibers that count in the loop's backlog, and the time that they are expected to take. */
+  int pending;
+
+  long pendingNanos;
+
+  /** What one of its fibers takes before it ends or is long. */
+  long usualNanos;
+
+  private int ended;
+
+  public Share(CpuAccount account) {
+    this.account = account;
+  }
+
+  public CpuAccount account() {
+    return account;
+  }
+
+  void learn(long nanos) {
+    ended = Math.min(REMEMBERED, ended + 1);
+    usualNanos += (nanos - usualNanos) / ended;
+  }
+}

@@ -1,0 +1,288 @@
+package dev.hindsight.wire;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RunQueueTest {
+  private static final long MILLI = 1_000_000;
+
+  private final EventLoopGroup own = Loops.create("queue", 1);
+
+  @AfterEach
+  void stop() {
+    own.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  private static void spin(long nanos) {
+    long until = System.nanoTime() + nanos;
+    while (System.nanoTime() < until) {
+      Thread.onSpinWait();
+    }
+  }
+
+  /** Starts long fibers of one share, which count their slices until they are told to stop. */
+  private void compute(Share share, int fibers, AtomicInteger slices, BooleanSupplier going) {
+    for (int i = 0; i < fibers; i++) {
+      Fiber.start(
+          own.next(),
+          () -> {
+            Fiber.join(share);
+            while (going.getAsBoolean()) {
+              Fiber.becomeLong();
+              spin(MILLI / 5);
+              slices.incrementAndGet();
+            }
+            return slices;
+          });
+    }
+  }
+
+  private static void awaitCount(AtomicInteger count, int least) {
+    while (count.get() < least) {
+      LockSupport.parkNanos(MILLI);
+    }
+  }
+
+  @Test
+  void aClientWithOneLongFiberGetsAsManySlicesAsAnotherWithFifty() {
+    AtomicInteger many = new AtomicInteger();
+    AtomicInteger one = new AtomicInteger();
+    own.execute(
+        () -> {
+          compute(new Share(new CpuAccount()), 50, many, () -> one.get() < 200);
+          compute(new Share(new CpuAccount()), 1, one, () -> one.get() < 200);
+        });
+    awaitCount(one, 200);
+    assertTrue(many.get() <= 200 + 2 * 50, many + " slices");
+  }
+
+  @Test
+  void aClientWithALimitGetsNoMoreThanThat() {
+    CpuAccount account = new CpuAccount();
+    account.limitTo(0.1);
+    AtomicInteger slices = new AtomicInteger();
+    long start = System.nanoTime();
+    compute(new Share(account), 3, slices, () -> account.usedNanos() < 100 * MILLI);
+    while (account.usedNanos() < 100 * MILLI) {
+      LockSupport.parkNanos(MILLI);
+    }
+    // It starts with a quarter of a second's credit, and its last slice is not yet paid for.
+    assertTrue(System.nanoTime() - start > 500 * MILLI);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1, 0.99", "true, 1, 0.97", "false, 40, 0.6", "true, 40, 0.1"})
+  void longFibersRestOnlyBesideMuchLightWorkWithNoCoreIdle(
+      boolean contended, int lightPercent, double expected) {
+    Callable<Double> share =
+        () -> {
+          RunQueue queue = RunQueue.start(own.next(), _ -> contended);
+          long now = System.nanoTime();
+          for (int step = 0; step < 2000; step++, now += MILLI) {
+            queue.ran(0, false, now, now + lightPercent * MILLI / 100);
+          }
+          return queue.longShare(now);
+        };
+    assertEquals(expected, own.submit(share).syncUninterruptibly().getNow(), 0.01);
+  }
+
+  @Test
+  void aNewcomerWaitsForItsOwnBacklogAndNotForAFlood() {
+    Share flood = new Share(new CpuAccount());
+    Share polite = new Share(new CpuAccount());
+    CompletableFuture<Boolean> snapshot = new CompletableFuture<>();
+    Callable<List<Integer>> ahead =
+        () -> {
+          for (int i = 0; i < 101; i++) {
+            Share share = i == 0 ? polite : flood;
+            Fiber.start(
+                own.next(),
+                () -> {
+                  Fiber.join(share);
+                  Fiber.willBeBack();
+                  return Fiber.await(snapshot);
+                });
+          }
+          RunQueue queue = RunQueue.of(own.next());
+          return List.of(queue.aheadOf(flood), queue.aheadOf(polite));
+        };
+    assertEquals(List.of(101, 2), own.submit(ahead).syncUninterruptibly().getNow());
+    snapshot.complete(true);
+  }
+
+  @Test
+  void aCrowdOfFibersThatWakeTogetherLetsTheLoopTurn() {
+    assertOvertakesACrowd(loop -> mark -> loop.schedule(mark, 0, TimeUnit.NANOSECONDS));
+  }
+
+  @Test
+  void aPromptFiberWakesAheadOfTheCrowd() {
+    assertOvertakesACrowd(
+        loop ->
+            mark ->
+                Fiber.start(
+                    loop,
+                    () -> {
+                      Fiber.promptly(Fiber::pass);
+                      mark.run();
+                      return mark;
+                    }));
+  }
+
+  @Test
+  void anOlderFiberWakesAheadOfTheCrowd() {
+    assertOvertakesACrowd(
+        loop -> {
+          CompletableFuture<Runnable> given = new CompletableFuture<>();
+          Fiber.start(
+              loop,
+              () -> {
+                Fiber.await(given).run();
+                return given;
+              });
+          return given::complete;
+        });
+  }
+
+  @Test
+  void shortFibersSpendATurnTogetherUnlessAGapPartsThem() {
+    List<Boolean> spent =
+        Fiber.await(
+            Fiber.start(
+                own.next(),
+                () ->
+                    LongStream.of(0, 1, 2, 3, 4, 6)
+                        .mapToObj(
+                            millis -> {
+                              RunQueue queue = RunQueue.of(own.next());
+                              queue.ran(0, false, millis * MILLI, (millis + 1) * MILLI);
+                              return !queue.mayRunNow(requireNonNull(Fiber.current()));
+                            })
+                        .toList()));
+    assertEquals(List.of(false, false, false, false, true, false), spent);
+  }
+
+  @Test
+  void timeWithoutACoreDoesNotMakeAFiberLong() {
+    assertFalse(isLongAfter(() -> LockSupport.parkNanos(1_000_000), 700));
+  }
+
+  @Test
+  void computingMakesAFiberLong() {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    Runnable millisecond =
+        () -> {
+          long until = threads.getCurrentThreadCpuTime() + 1_000_000;
+          while (threads.getCurrentThreadCpuTime() < until) {
+            Thread.onSpinWait();
+          }
+        };
+
+    assertTrue(isLongAfter(millisecond, 600));
+  }
+
+  private static boolean isLongAfter(Runnable step, int steps) {
+    EventLoopGroup loops = Loops.create("turns", 1);
+    try {
+      return Fiber.await(
+          Fiber.start(
+              loops.next(),
+              () -> {
+                for (int i = 0; i < steps; i++) {
+                  step.run();
+                  Fiber.breathe();
+                }
+                return Fiber.isLong();
+              }));
+    } finally {
+      loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+  }
+
+  @Test
+  void aStreamOfSmallFibersDoesNotStarveALargerOne() {
+    AtomicInteger small = new AtomicInteger();
+    CompletableFuture<Integer> smallBefore = new CompletableFuture<>();
+    own.execute(
+        () -> {
+          for (int i = 0; i < 1000; i++) {
+            Fiber.start(
+                own.next(),
+                () -> {
+                  Fiber.pass();
+                  spin(MILLI / 5);
+                  return small.incrementAndGet();
+                });
+          }
+          Fiber.start(
+              own.next(),
+              () -> {
+                Fiber.charge(50 * MILLI);
+                for (int slice = 0; slice < 10; slice++) {
+                  Fiber.queueUp();
+                  spin(MILLI / 5);
+                }
+                return smallBefore.complete(small.get());
+              });
+        });
+    assertTrue(smallBefore.join() <= 200, smallBefore.join() + " went first");
+  }
+
+  private static void assertOvertakesACrowd(Function<EventExecutor, Consumer<Runnable>> rival) {
+    EventLoopGroup loops = Loops.create("turns", 1);
+    try {
+      EventExecutor loop = loops.next();
+      Consumer<Runnable> timer = rival.apply(loop);
+      CompletableFuture<Boolean> signal = new CompletableFuture<>();
+      List<Integer> order = new ArrayList<>();
+      List<CompletableFuture<Boolean>> crowd = new ArrayList<>();
+      for (int i = 0; i < 50; i++) {
+        crowd.add(
+            Fiber.start(
+                loop,
+                () -> {
+                  Fiber.await(signal);
+                  // Each spends a turn by itself. Shorter ones add up only with no gap between.
+                  long until = System.nanoTime() + 5_000_000;
+                  while (System.nanoTime() < until) {
+                    LockSupport.parkNanos(100_000);
+                  }
+                  return order.add(1);
+                }));
+      }
+      loop.execute(
+          () -> {
+            signal.complete(true);
+            timer.accept(() -> order.add(0));
+          });
+      crowd.forEach(CompletableFuture::join);
+
+      int before = Fiber.await(Fiber.start(loop, () -> order.indexOf(0)));
+      assertTrue(before >= 0 && before < 5, before + " fibers ran before the timer");
+    } finally {
+      loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+  }
+}
