@@ -1,7 +1,6 @@
 package dev.hindsight.functions;
 
 import dev.hindsight.algebra.Aggregate;
-import dev.hindsight.algebra.Operand;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -15,16 +14,30 @@ public interface Accumulator {
   /** Compiles an aggregate. The supplier is shared; each run takes its own accumulator from it. */
   static Supplier<Accumulator> compile(Aggregate aggregate) {
     List<Formula> arguments = aggregate.arguments().stream().map(Formulas::compile).toList();
-    int slot =
-        !aggregate.star() && aggregate.arguments().getFirst() instanceof Operand.Variable(int own)
-            ? own
-            : -1;
+
     return () -> {
       Accumulator all =
           aggregate.kind() == Aggregate.Kind.COUNT
               ? new CountAccumulator(aggregate.star() ? null : arguments.getFirst())
-              : new FoldAccumulator(arguments.getFirst(), slot, () -> Fold.of(aggregate));
+              : ofValues(aggregate, arguments.getFirst());
       return aggregate.distinct() ? new DistinctAccumulator(arguments, all) : all;
+    };
+  }
+
+  private static Accumulator ofValues(Aggregate aggregate, Formula argument) {
+    FoldAccumulator folds =
+        new FoldAccumulator(
+            argument,
+            argument instanceof Formula.Column(int slot) ? slot : -1,
+            () -> Fold.of(aggregate));
+    Aggregate.Kind kind = aggregate.kind();
+    return switch (kind) {
+      case SUM, AVG -> new SumAccumulator(argument, folds, kind == Aggregate.Kind.AVG);
+      case MIN, MAX, SAMPLE ->
+          argument instanceof Formula.Column column
+              ? new ExtremeAccumulator(column, folds, kind == Aggregate.Kind.MIN)
+              : folds;
+      default -> folds;
     };
   }
 

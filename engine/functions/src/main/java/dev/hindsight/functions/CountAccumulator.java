@@ -32,12 +32,26 @@ final class CountAccumulator implements Accumulator {
 
   @Override
   public void addAll(Scope scope, int[][] columns, int[] groups) {
-    if (argument != null) {
+    if (argument != null && !(argument instanceof Formula.Column)) {
       Accumulator.super.addAll(scope, columns, groups);
       return;
     }
+    int[] ids = argument instanceof Formula.Column(int slot) ? Row.column(columns, slot) : null;
+    int most = 0;
     for (int group : groups) {
-      add(scope, columns, 0, group);
+      most = Math.max(most, group);
+    }
+    counts = most < counts.length ? counts : Arrays.copyOf(counts, 2 * most);
+    if (ids != null) {
+      for (int row = 0; row < groups.length; row++) {
+        counts[groups[row]] += ids[row] == Terms.UNBOUND ? 0 : 1;
+      }
+    } else if (argument == null && most == 0) {
+      counts[0] += groups.length;
+    } else if (argument == null) {
+      for (int group : groups) {
+        counts[group]++;
+      }
     }
   }
 

@@ -59,13 +59,62 @@ final class DistinctAccumulator implements Accumulator {
     }
   }
 
+  @Override
+  public void addAll(Scope scope, int[][] columns, int[] groups) {
+    if (arguments.size() != 1
+        || !(arguments.getFirst() instanceof Formula.Column(int slot))
+        || Row.column(columns, slot) == null) {
+      Accumulator.super.addAll(scope, columns, groups);
+      return;
+    }
+    int[] ids = columns[slot];
+    int[] fresh = new int[groups.length];
+    int count = 0;
+    for (int row = 0; row < groups.length; row++) {
+      int mask = placeOf(groups[row] + 1, ids[row] >> WORD_BITS) + 2;
+      int before = table[mask];
+      table[mask] = before | 1 << ids[row];
+      fresh[count] = row;
+      count += ~before >>> ids[row] & 1;
+      if (before == 0 && 2L * ++size * width > table.length) {
+        grow(scope);
+      }
+      if (row % BUCKETS_PER_CHECKPOINT == BUCKETS_PER_CHECKPOINT - 1) {
+        scope.checkpoint();
+      }
+    }
+    int[][] alone = new int[slot + 1][];
+    alone[slot] = Row.gather(ids, fresh, count);
+    inner.addAll(scope, alone, Row.gather(groups, fresh, count));
+  }
+
+  /** Where the entry of a key with one argument is. */
+  private int placeOf(int group, int word) {
+    for (int bucket = bucketOf(mix(mix(0, group), word)); ; bucket = (bucket + 1) & bucketMask) {
+      int at = 3 * bucket;
+      if (table[at] == 0 || (table[at] == group && table[at + 1] == word)) {
+        table[at] = group;
+        table[at + 1] = word;
+        return at;
+      }
+    }
+  }
+
+  private static long mix(long hash, int value) {
+    return (Long.rotateLeft(hash, 29) + value) * 0x9E3779B97F4A7C15L;
+  }
+
+  private int bucketOf(long hash) {
+    return (int) (hash >>> 33) & bucketMask;
+  }
+
   /** Where the entry of a key is. A new one has an empty mask. */
   private int placeOf(int[] source, int from) {
     long hash = 0;
     for (int i = 0; i < key.length; i++) {
-      hash = (Long.rotateLeft(hash, 29) + source[from + i]) * 0x9E3779B97F4A7C15L;
+      hash = mix(hash, source[from + i]);
     }
-    for (int bucket = (int) (hash >>> 33) & bucketMask; ; bucket = (bucket + 1) & bucketMask) {
+    for (int bucket = bucketOf(hash); ; bucket = (bucket + 1) & bucketMask) {
       int at = bucket * width;
       if (table[at] == 0) {
         System.arraycopy(source, from, table, at, key.length);

@@ -20,16 +20,46 @@ public interface Evaluator {
   /** The effective boolean value in one row. An error is false. */
   boolean test(Scope scope, int[][] columns, int row);
 
+  /**
+   * Moves those of the first so many rows that pass the {@link #test} to the front, and counts
+   * them.
+   */
+  int keep(Scope scope, int[][] columns, int[] rows, int count);
+
+  /** The {@link #value} of each of the first so many rows, in its place. */
+  void values(Scope scope, int[][] columns, int[] rows, int count);
+
+  /** How many terms all expressions of a run have read. */
+  static long termsRead(Scope scope) {
+    return Row.of(scope, new int[0][], 0).reads();
+  }
+
   /** One test is about as much work as passing on this many rows. */
   int effort();
 
   /** Compiles an expression that holds no {@link Expression.Exists}. */
   static Evaluator compile(Expression expression) {
     Formula formula = Formulas.compile(expression);
+    int[] slots = expression.slots().distinct().toArray();
     return new Evaluator() {
+
       @Override
       public int effort() {
         return formula instanceof WordSearch ? 1 : 5;
+      }
+
+      @Override
+      public int keep(Scope scope, int[][] columns, int[] rows, int count) {
+        return formula.keep(Row.over(scope, columns, slots, rows, count), rows, count);
+      }
+
+      @Override
+      public void values(Scope scope, int[][] columns, int[] rows, int count) {
+        Row row = Row.over(scope, columns, slots, rows, count);
+        for (int at = 0; at < count; at++) {
+          row.moveTo(at, rows[at]);
+          rows[at] = formula.id(row);
+        }
       }
 
       @Override

@@ -117,6 +117,13 @@ interface Fold {
       }
     }
 
+    /** Adds so many values, by their finite total and widest type. */
+    void add(Numeric.Type widest, BigDecimal total, long values) {
+      type = type.widest(widest);
+      finite = finite.add(total);
+      count += values;
+    }
+
     @Override
     public @Nullable Term result() {
       Numeric sum = Numeric.ofExact(type.isExact() ? type : Numeric.Type.DECIMAL, finite);

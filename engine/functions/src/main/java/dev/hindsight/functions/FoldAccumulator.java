@@ -1,5 +1,6 @@
 package dev.hindsight.functions;
 
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
@@ -17,7 +18,7 @@ final class FoldAccumulator implements Accumulator {
 
   private final Formula argument;
 
-  /** The argument's, if that is a variable . Otherwise negative. */
+  /** The argument's, if that is a variable. Otherwise negative. */
   private final int slot;
 
   private @Nullable Repeats repeats;
@@ -78,18 +79,53 @@ final class FoldAccumulator implements Accumulator {
 
   @Override
   public int result(Scope scope, int group) {
-    Term result = fold(group).result();
+    return result(scope, fold(group));
+  }
+
+  static int result(Scope scope, Fold fold) {
+    Term result = fold.result();
     return result == null ? Terms.UNBOUND : scope.terms().intern(result);
   }
 
   @Override
   public void drain(Scope scope, int groups, Parts parts) {
-    Encoder state = new Encoder();
     for (int group = 0; group < groups; group++) {
-      state.clear();
-      fold(group).write(state);
-      parts.accept(group, new byte[0], state.toBytes());
+      drain(fold(group), group, parts);
     }
+  }
+
+  static void drain(Fold fold, int group, Parts parts) {
+    parts.accept(group, new byte[0], stateOf(fold));
+  }
+
+  private static byte[] stateOf(Fold fold) {
+    Encoder state = new Encoder(32);
+    fold.write(state);
+    return state.toBytes();
+  }
+
+  /** Whether the group may have had a value. */
+  boolean has(int group) {
+    return group < folds.size();
+  }
+
+  Fold copyOf(int group) {
+    Fold copy = empty.get();
+    if (has(group)) {
+      copy.absorb(new Decoder(stateOf(fold(group))));
+    }
+    return copy;
+  }
+
+  /** Like {@link #addAll}, for the first so many of some rows. */
+  void addSome(Scope scope, int[][] columns, int[] groups, int[] rows, int count) {
+    int[][] picked = new int[columns.length][];
+    for (int each = 0; each < columns.length; each++) {
+      if (columns[each] != null && (slot < 0 || slot == each)) {
+        picked[each] = Row.gather(columns[each], rows, count);
+      }
+    }
+    addAll(scope, picked, Row.gather(groups, rows, count));
   }
 
   @Override

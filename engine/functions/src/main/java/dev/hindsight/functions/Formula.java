@@ -2,6 +2,7 @@ package dev.hindsight.functions;
 
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One node of a compiled expression. Null stands for SPARQL's error. */
@@ -15,6 +16,24 @@ interface Formula {
 
   default int id(Scope scope, int[][] columns, int row) {
     return id(Row.of(scope, columns, row));
+  }
+
+  /** The value as a {@link Scalar}, if that is quick to get. */
+  default long scalar(Row row) {
+    return Scalar.NONE;
+  }
+
+  /** Moves those of the first so many rows in which it is true to the front, and counts them. */
+  default int keep(Row row, int[] rows, int count) {
+    int kept = 0;
+    for (int at = 0; at < count; at++) {
+      int index = rows[at];
+      row.moveTo(at, index);
+      boolean holds = Boolean.TRUE.equals(truth(row));
+      rows[kept] = index;
+      kept += holds ? 1 : 0;
+    }
+    return kept;
   }
 
   /** The effective boolean value. */
@@ -53,6 +72,30 @@ interface Formula {
     }
   }
 
+  /** A constant or a parameter. */
+  interface Fixed extends Formula {
+    @Override
+    Term term(Row row);
+
+    @Override
+    default long scalar(Row row) {
+      return row.scalar(this);
+    }
+  }
+
+  /** A formula with a quick way to its scalar. */
+  record Calculation(Formula general, ToLongFunction<Row> quick) implements Formula {
+    @Override
+    public long scalar(Row row) {
+      return quick.applyAsLong(row);
+    }
+
+    @Override
+    public @Nullable Term term(Row row) {
+      return general.term(row);
+    }
+  }
+
   /** A variable, whose id needs no look at its term. */
   record Column(int slot) implements Formula {
     @Override
@@ -69,6 +112,19 @@ interface Formula {
     public @Nullable Term term(Row row) {
       int id = row.id(slot);
       return id == Terms.UNBOUND ? null : row.term(id);
+    }
+
+    @Override
+    public long scalar(Row row) {
+      return row.scalar(row.id(slot));
+    }
+
+    @Override
+    public @Nullable Boolean truth(Row row) {
+      long scalar = scalar(row);
+      return Scalar.type(scalar) == Scalar.BOOLEAN
+          ? Boolean.valueOf(scalar == Scalar.TRUE)
+          : Formula.super.truth(row);
     }
   }
 }

@@ -1,10 +1,15 @@
 package dev.hindsight.functions;
 
+import static dev.hindsight.functions.Comparison.EQUAL;
+import static dev.hindsight.functions.Comparison.GREATER;
+import static dev.hindsight.functions.Comparison.LESS;
+
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.core.Terms;
+import dev.hindsight.functions.Formula.Calculation;
 import dev.hindsight.functions.Formula.Condition;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,8 +42,8 @@ final class Formulas {
   static Formula compile(Expression expression) {
     return switch (expression) {
       case Operand.Variable(int slot) -> new Formula.Column(slot);
-      case Operand.Constant(Term term) -> _ -> term;
-      case Operand.Parameter(int index) -> row -> row.scope().parameter(index);
+      case Operand.Constant(Term term) -> (Formula.Fixed) _ -> term;
+      case Operand.Parameter(int index) -> (Formula.Fixed) row -> row.scope().parameter(index);
       case Expression.Call(String function, List<Expression> arguments) ->
           call(function, arguments);
       case Expression.Exists _ -> throw new IllegalArgumentException("EXISTS needs a plan");
@@ -59,15 +64,15 @@ final class Formulas {
       }
     }
     return switch (function) {
-      case "&&" -> connective(in, false);
+      case "&&" -> new Conjunction(in, connective(in, false));
       case "||" -> connective(in, true);
       case "!" -> not(in[0]);
-      case "=" -> relation(in, Comparisons::equal);
-      case "!=" -> not(relation(in, Comparisons::equal));
-      case "<" -> relation(in, (left, right) -> Comparisons.less(left, right, false));
-      case "<=" -> relation(in, (left, right) -> Comparisons.less(left, right, true));
-      case ">" -> relation(in, (left, right) -> Comparisons.less(right, left, false));
-      case ">=" -> relation(in, (left, right) -> Comparisons.less(right, left, true));
+      case "=" -> Comparison.of(in, EQUAL, relation(in, Comparisons::equal));
+      case "!=" -> Comparison.of(in, LESS | GREATER, not(relation(in, Comparisons::equal)));
+      case "<" -> order(in, LESS, (left, right) -> Comparisons.less(left, right, false));
+      case "<=" -> order(in, LESS | EQUAL, (left, right) -> Comparisons.less(left, right, true));
+      case ">" -> order(in, GREATER, (left, right) -> Comparisons.less(right, left, false));
+      case ">=" -> order(in, GREATER | EQUAL, (left, right) -> Comparisons.less(right, left, true));
       case "in" -> member(in, arguments);
       case "notin" -> not(member(in, arguments));
       case "sameterm" -> relation(in, Term::equals);
@@ -86,7 +91,8 @@ final class Formulas {
       case "isblank" -> unary(in, term -> Term.bool(term.kind() == TermKind.BLANK));
       case "isliteral" -> unary(in, term -> Term.bool(term.kind().isLiteral()));
       case "isnumeric" -> unary(in, term -> Term.bool(Numeric.of(term) != null));
-      case "str" -> unary(in, Strings::str);
+      case "str" ->
+          new Calculation(unary(in, Strings::str), row -> Scalar.spelling(in[0].scalar(row)));
       case "lang" -> unary(in, TermFunctions::language);
       case LanguageTags.MARK -> in[0];
       case "datatype" -> unary(in, TermFunctions::datatype);
@@ -114,7 +120,7 @@ final class Formulas {
       case "sha1", "sha256", "sha384", "sha512" ->
           unary(in, term -> Strings.digest(term, "SHA-" + function.substring(3)));
       case "now" -> row -> Moment.now(row.scope().nowMillis());
-      case "year", "month", "day" -> field(in, Character.toUpperCase(function.charAt(0)));
+      case "year", "month", "day" -> dateField(in, Character.toUpperCase(function.charAt(0)));
       case "hours", "minutes", "seconds" -> field(in, function.charAt(0));
       case "timezone" -> unary(in, Times::zoneOffset);
       case "tz" -> unary(in, Times::zoneText);
@@ -123,6 +129,25 @@ final class Formulas {
         yield variadic(in, (_, values) -> body.apply(values));
       }
     };
+  }
+
+  /** As a filter, each operand sees only the rows that the earlier ones have kept. */
+  @SuppressWarnings("ArrayRecordComponent") // Formulas are never compared.
+  private record Conjunction(Formula[] in, Condition general) implements Condition {
+    @Override
+    public @Nullable Boolean holds(Row row) {
+      return general.holds(row);
+    }
+
+    @Override
+    public int keep(Row row, int[] rows, int count) {
+      int kept = count;
+      for (Formula operand : in) {
+        row.rewind(kept);
+        kept = operand.keep(row, rows, kept);
+      }
+      return kept;
+    }
   }
 
   /** AND or OR: one decisive operand outweighs any error. */
@@ -161,13 +186,31 @@ final class Formulas {
     if (in.length <= MAX_UNHASHED
         || LanguageTags.isTagInSomeRows(arguments.getFirst())
         || !arguments.stream().skip(1).allMatch(Formulas::isFixed)) {
-      return row -> Comparisons.isAmong(in[0].term(row), listed.apply(row));
+      return row -> {
+        Boolean found = isAmongScalars(in, row);
+        return found != null ? found : Comparisons.isAmong(in[0].term(row), listed.apply(row));
+      };
     }
     return row -> {
       Term value = in[0].term(row);
       InList members = row.scope().local(listed, () -> new InList(listed.apply(row)));
       return value == null ? null : Comparisons.isAmong(value, members.candidates(value));
     };
+  }
+
+  /** Null if the scalars do not tell. */
+  private static @Nullable Boolean isAmongScalars(Formula[] in, Row row) {
+    long value = in[0].scalar(row);
+    for (int i = 1; i < in.length; i++) {
+      int outcome =
+          value == Scalar.NONE
+              ? Comparison.UNDECIDED
+              : Comparison.outcome(value, in[i].scalar(row));
+      if (outcome == EQUAL || outcome == Comparison.UNDECIDED) {
+        return outcome == EQUAL ? Boolean.TRUE : null;
+      }
+    }
+    return false;
   }
 
   private static Formula choice(Formula[] in) {
@@ -209,6 +252,14 @@ final class Formulas {
     return WordSearch.orElse(variadic(flagged, Regex::matches), true, arguments);
   }
 
+  private static Formula order(Formula[] in, int outcomes, Relation relation) {
+    return Comparison.of(in, outcomes, relation(in, relation));
+  }
+
+  private static Formula dateField(Formula[] in, char field) {
+    return new Calculation(field(in, field), row -> Scalar.field(in[0].scalar(row), field));
+  }
+
   private static Formula field(Formula[] in, char field) {
     return unary(in, term -> Times.field(term, field));
   }
@@ -228,17 +279,22 @@ final class Formulas {
   }
 
   private static Formula arithmetic(Formula[] in, char operator) {
-    return binary(
-        in,
-        (leftTerm, rightTerm) -> {
-          Numeric left = Numeric.of(leftTerm);
-          Numeric right = Numeric.of(rightTerm);
-          if (left == null || right == null) {
-            return Times.apply(operator, leftTerm, rightTerm);
-          }
-          Numeric result = left.apply(operator, right);
-          return result == null ? null : result.term();
-        });
+    Formula general =
+        binary(
+            in,
+            (leftTerm, rightTerm) -> {
+              Numeric left = Numeric.of(leftTerm);
+              Numeric right = Numeric.of(rightTerm);
+              if (left == null || right == null) {
+                return Times.apply(operator, leftTerm, rightTerm);
+              }
+              Numeric result = left.apply(operator, right);
+              return result == null ? null : result.term();
+            });
+    return operator == '/'
+        ? general
+        : new Calculation(
+            general, row -> Scalar.apply(operator, in[0].scalar(row), in[1].scalar(row)));
   }
 
   private static Formula unary(Formula[] in, Unary function) {

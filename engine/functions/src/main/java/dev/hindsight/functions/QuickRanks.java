@@ -2,32 +2,28 @@ package dev.hindsight.functions;
 
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
-import dev.hindsight.core.TermKind;
 import dev.hindsight.core.Terms;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The order of {@link TermOrder} for the usual columns, which hold one kind of term. Texts are
- * ranked by their ids, unread. Plain dates and short numbers are read, but become no objects.
+ * ranked by their ids, unread. Others are ranked by their {@link Scalar}s.
  */
 final class QuickRanks {
-  private static final long NO_KEY = Long.MAX_VALUE;
+
   private static final int BETWEEN_CHECKS = 4096;
 
   /** Placing a text whose id is not in order takes about so many reads. */
   private static final int READS_TO_PLACE = 16;
 
-  /** Numbers of so few digits differ as doubles too. */
-  private static final int EXACT_DIGITS = 15;
-
   private final Terms terms;
   private final int[] ids;
+  private final @Nullable TermValues values;
   private final Runnable check;
   private final Slice slice = new Slice();
 
@@ -43,6 +39,7 @@ final class QuickRanks {
     this.terms = terms;
     this.ids = ids;
     this.check = check;
+    values = terms instanceof TermValues.Source source ? source.values() : null;
     int sorted = terms.sortedIds();
 
     for (int id : ids) {
@@ -75,14 +72,26 @@ final class QuickRanks {
     if (most == 0 && unsorted == 0) {
       return ids;
     }
+    long lowest = most == 0 ? TermValues.UNREAD : known(least);
+    int type = Scalar.type(lowest);
+    if (unsorted == 0
+        && (type == Scalar.IRI || type == Scalar.STRING)
+        && type == Scalar.type(known(most))) {
+      return ids;
+    }
+    if (lowest != TermValues.UNREAD && lowest != Scalar.NONE && type < Scalar.STRING) {
+      return ofValues();
+    }
     terms.willRead(new int[][] {{least, most}}, 0, most == 0 ? 0 : 2);
     return switch (read(most == 0 ? some : least).kind()) {
       case BLANK, IRI, STRING, LANGUAGE ->
           ofTexts(Arrays.copyOfRange(slice.array(), slice.offset(), slice.textOffset()));
-      case DATE -> ofValues(QuickRanks::dateKey);
-      case INTEGER, DECIMAL -> ofValues(QuickRanks::numberKey);
-      default -> null;
+      default -> ofValues();
     };
+  }
+
+  private long known(int id) {
+    return values == null ? TermValues.UNREAD : values.known(id);
   }
 
   private Slice read(int id) {
@@ -147,25 +156,58 @@ final class QuickRanks {
     return low;
   }
 
-  private int @Nullable [] ofValues(ToLongFunction<Slice> keyOf) {
-    int[][] alone = {ids};
+  private int @Nullable [] ofValues() {
     long[] keys = new long[ids.length];
-    for (int row = 0; row < keys.length; row++) {
-      terms.readAhead(alone, row, keys.length);
+    int family = 0;
+    int scale = 0;
+    for (int row = 0, announced = 0; row < keys.length; row++) {
       if (row % BETWEEN_CHECKS == BETWEEN_CHECKS - 1) {
         check.run();
       }
       if (ids[row] == Terms.UNBOUND) {
-        keys[row] = Long.MIN_VALUE;
-      } else {
-        keys[row] =
-            row > 0 && ids[row] == ids[row - 1] ? keys[row - 1] : keyOf.applyAsLong(read(ids[row]));
+        continue;
       }
-      if (keys[row] == NO_KEY) {
+      long scalar = row > 0 && ids[row] == ids[row - 1] ? keys[row - 1] : known(ids[row]);
+      if (scalar == TermValues.UNREAD) {
+        if (row >= announced) {
+          announced = Math.min(keys.length, row + Terms.READ_AHEAD);
+          terms.willRead(new int[][] {ids}, row, announced);
+        }
+        scalar =
+            values == null ? Scalar.of(read(ids[row])) : values.learn(ids[row], read(ids[row]));
+      }
+      if (scalar == Scalar.NONE || (family != 0 && family != Scalar.family(scalar))) {
         return null;
       }
+      keys[row] = scalar;
+      family = Scalar.family(scalar);
+      scale = Math.max(scale, Scalar.scale(scalar));
     }
-    return ranksOf(keys);
+    return family >= Scalar.STRING ? null : ranksOf(toKeys(keys, scale));
+  }
+
+  /** Turns scalars into numbers that sort as they do: close together, if they fit one scale. */
+  private static long[] toKeys(long[] scalars, int scale) {
+    long least = Long.MAX_VALUE;
+    boolean fit = true;
+    for (long scalar : scalars) {
+      long key = Scalar.shifted(Scalar.unscaled(scalar), scale - Scalar.scale(scalar));
+      fit &= key != Long.MAX_VALUE;
+      least = scalar == Scalar.NONE ? least : Math.min(least, key);
+    }
+    for (int row = 0; row < scalars.length; row++) {
+      long scalar = scalars[row];
+      if (scalar == Scalar.NONE) {
+        scalars[row] = fit ? least - 1 : Long.MIN_VALUE;
+      } else if (fit) {
+        scalars[row] = Scalar.shifted(Scalar.unscaled(scalar), scale - Scalar.scale(scalar));
+      } else {
+        scalars[row] =
+            Long.signum(Scalar.unscaled(scalar))
+                * Double.doubleToRawLongBits(Math.abs(Scalar.real(scalar)));
+      }
+    }
+    return scalars;
   }
 
   /** Keys that lie close together need no sort. */
@@ -187,35 +229,5 @@ final class QuickRanks {
       Arrays.setAll(ranks, row -> Arrays.binarySearch(sorted, keys[row]));
     }
     return ranks;
-  }
-
-  private static long dateKey(Slice term) {
-    int date = Moment.plainDate(term.array(), term.offset(), term.length());
-    return date < 0 ? NO_KEY : date;
-  }
-
-  /** The bits of the number as a double, turned so that they sort as it does. */
-  private static long numberKey(Slice term) {
-    boolean decimal = term.kind() == TermKind.DECIMAL;
-    if (!decimal && term.kind() != TermKind.INTEGER) {
-      return NO_KEY;
-    }
-    byte[] text = term.array();
-    boolean negative = term.length() > 1 && text[term.offset() + 1] == '-';
-    long unscaled = 0;
-    long unit = 0;
-    int digits = 0;
-    for (int at = term.offset() + (negative ? 2 : 1); at < term.end(); at++) {
-      if (text[at] >= '0' && text[at] <= '9' && digits++ < EXACT_DIGITS) {
-        unscaled = 10 * unscaled + (text[at] - '0');
-        unit *= 10;
-      } else if (text[at] == '.' && decimal && unit == 0) {
-        unit = 1;
-      } else {
-        return NO_KEY;
-      }
-    }
-    long bits = Double.doubleToRawLongBits((double) unscaled / Math.max(1, unit));
-    return digits == 0 ? NO_KEY : negative ? -bits : bits;
   }
 }

@@ -4,6 +4,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import java.util.ArrayList;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The solution being evaluated, with one run's scratch space. A run reuses it for every row. */
@@ -12,23 +13,71 @@ final class Row {
   private static final int MAX_CACHED_REGEXES = 16;
   private static final int SHORT_TEXT_BYTES = 16 << 10;
 
+  private static final int MAX_CACHED_SCALARS = 32;
+  private static final int[] NO_SLOTS = {};
+
   private final Slice slice = new Slice();
   private final ArrayList<Regex> regexes = new ArrayList<>();
   private final Scope scope;
   private int[][] columns = {};
   private int index;
+  private long reads;
   private @Nullable WordSearch lastSearch;
   private @Nullable Word lastWord;
 
+  /** Null if the run keeps no values. */
+  private final @Nullable TermValues values;
+
+  // The rows that will be evaluated in turn, whose terms are announced only once one is read.
+  private int[] slots = NO_SLOTS;
+  private int @Nullable [] selection;
+  private int position;
+  private int announced;
+  private int end;
+  private int[][] ahead = {};
+
+  private Formula[] fixed = {};
+  private long[] fixedScalars = {};
+
   private Row(Scope scope) {
     this.scope = scope;
+    values = scope.terms() instanceof TermValues.Source source ? source.values() : null;
   }
 
   static Row of(Scope scope, int[][] columns, int index) {
-    Row row = scope.local(KEY, () -> new Row(scope));
-    row.columns = columns;
+    Row row = over(scope, columns, NO_SLOTS, null, 0);
     row.index = index;
     return row;
+  }
+
+  /**
+   * For the first so many rows of a selection, or with null of the columns, of which some slots may
+   * be read.
+   */
+  static Row over(Scope scope, int[][] columns, int[] slots, int @Nullable [] selection, int end) {
+    Row row = scope.local(KEY, () -> new Row(scope));
+    row.columns = columns;
+    row.slots = slots;
+    row.selection = selection;
+    row.end = end;
+    row.announced = 0;
+    return row;
+  }
+
+  /** Starts again, on a selection that now has so many rows. */
+  void rewind(int count) {
+    end = count;
+    announced = 0;
+  }
+
+  /** Goes on to a later place of the selection, which has this row. */
+  void moveTo(int place, int row) {
+    position = place;
+    index = row;
+  }
+
+  long reads() {
+    return reads;
   }
 
   Scope scope() {
@@ -40,8 +89,56 @@ final class Row {
   }
 
   static int id(int[][] columns, int slot, int index) {
-    int[] column = slot < columns.length ? columns[slot] : null;
+    int[] column = column(columns, slot);
     return column == null ? Terms.UNBOUND : column[index];
+  }
+
+  int @Nullable [] column(int slot) {
+    return column(columns, slot);
+  }
+
+  static int @Nullable [] column(int[][] columns, int slot) {
+    return slot < columns.length ? columns[slot] : null;
+  }
+
+  static int[] gather(int[] column, int[] rows, int count) {
+    int[] picked = new int[count];
+    for (int at = 0; at < count; at++) {
+      picked[at] = column[rows[at]];
+    }
+    return picked;
+  }
+
+  long scalar(int id) {
+    if (values == null) {
+      return Scalar.NONE;
+    }
+    long known = values.known(id);
+    return known != TermValues.UNREAD ? known : values.learn(id, read(id));
+  }
+
+  /** It is worked out once in a run. */
+  @SuppressWarnings("ReferenceEquality") // Each occurrence has its own.
+  long scalar(Formula.Fixed operand) {
+    for (int at = 0; at < fixed.length; at++) {
+      if (fixed[at] == operand) {
+        return fixedScalars[at];
+      }
+    }
+    if (values == null || fixed.length == MAX_CACHED_SCALARS) {
+      return Scalar.NONE;
+    }
+    Term term = operand.term(this);
+    long scalar =
+        Scalar.isText(term)
+            ? values.known(scope.terms().intern(term))
+            : Scalar.of(new Slice().set(term));
+    int at = fixed.length;
+    fixed = Arrays.copyOf(fixed, at + 1);
+    fixedScalars = Arrays.copyOf(fixedScalars, at + 1);
+    fixed[at] = operand;
+    fixedScalars[at] = scalar == TermValues.UNREAD ? Scalar.NONE : scalar;
+    return fixedScalars[at];
   }
 
   /** Tells the run of a text that is long enough for its copies to matter. */
@@ -61,9 +158,26 @@ final class Row {
     if (slice.length() > SHORT_TEXT_BYTES) {
       scope.checkpoint();
     }
+    if (position >= announced && position + 1 < end) {
+      announce();
+    }
+    reads++;
     scope.terms().read(id, slice);
     worksOn(slice.length());
     return slice;
+  }
+
+  private void announce() {
+    announced = Math.min(end, position + Terms.READ_AHEAD);
+    if (ahead.length != slots.length) {
+      ahead = new int[slots.length][Terms.READ_AHEAD];
+    }
+    for (int i = 0; i < slots.length; i++) {
+      for (int at = position; at < announced; at++) {
+        ahead[i][at - position] = id(columns, slots[i], selection == null ? at : selection[at]);
+      }
+    }
+    scope.terms().willRead(ahead, 0, announced - position);
   }
 
   @Nullable Word word(WordSearch search) {

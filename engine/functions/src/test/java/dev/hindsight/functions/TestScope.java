@@ -13,9 +13,17 @@ import java.util.function.Supplier;
 
 /** One run's terms, with no parameters. */
 final class TestScope implements Scope {
-  private final TermTable terms = new TermTable();
+  private final Terms terms;
   private final IdentityHashMap<Object, Object> locals = new IdentityHashMap<>();
   int checkpointsLeft = Integer.MAX_VALUE;
+
+  TestScope() {
+    this(new TermTable());
+  }
+
+  TestScope(Terms terms) {
+    this.terms = terms;
+  }
 
   @Override
   public Terms terms() {

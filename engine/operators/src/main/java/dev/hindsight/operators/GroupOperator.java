@@ -73,11 +73,7 @@ final class GroupOperator implements Operator {
       int looked = keys.length == 0 ? Math.min(1, numbers.length) : numbers.length;
       for (int from = 0; from < looked; from += ROWS_PER_STEP) {
         int to = Math.min(looked, from + ROWS_PER_STEP);
-        for (int row = from; row < to; row++) {
-          boolean repeats =
-              keys.length == 1 && row > 0 && keyColumns[0][row] == keyColumns[0][row - 1];
-          numbers[row] = repeats ? numbers[row - 1] : groups.add(keyColumns, row);
-        }
+        groups.addAll(keyColumns, from, to, numbers);
         run.spend(2L * (to - from));
       }
       for (Accumulator accumulator : accumulators) {

@@ -3,11 +3,8 @@ package dev.hindsight.operators;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Algebra;
-import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.PackedRows;
-import dev.hindsight.core.Terms;
-import dev.hindsight.functions.Evaluator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -26,8 +23,8 @@ public final class Operators {
       case Plan.Sample sample -> new SampleOperator(sample);
       case Plan.Sequence sequence -> new SequenceOperator(sequence.stages());
       case Plan.Conjunction conjunction -> new ConjunctionOperator(conjunction);
-      case Plan.Filter(var condition) -> new FilterOperator(condition);
-      case Plan.Bind(var slot, var value) -> bind(slot, value);
+      case Plan.Filter(var condition) -> new FilterOperator(new Evaluation(condition));
+      case Plan.Bind(var slot, var value) -> new BindOperator(slot, new Evaluation(value));
       case Plan.LeftJoin(var right, var origin) -> new LeftJoinOperator(compile(right), origin);
       case Plan.Exists(var pattern, var origin, var mark) ->
           new ExistsOperator(compile(pattern), origin, mark);
@@ -129,24 +126,6 @@ public final class Operators {
         yield new DistinctOperator(source, slots, spills, source instanceof OrderOperator);
       }
       default -> throw new IllegalArgumentException("it gathers no rows: " + plan);
-    };
-  }
-
-  private static Operator bind(int slot, Expression expression) {
-    Evaluator value = Evaluator.compile(expression);
-    return (run, input, sink) -> {
-      int[] values = new int[input.size()];
-      for (int row = 0; row < values.length; row++) {
-        run.spend(EXPRESSION_EFFORT);
-        int id = value.value(run, input.columns(), row);
-        values[row] = id == Terms.UNBOUND ? input.value(slot, row) : id;
-      }
-      int[] earlier = input.column(slot);
-      Batch bound = input.with(slot, values);
-      return (earlier == null
-              ? bound
-              : bound.where(row -> earlier[row] == Terms.UNBOUND || earlier[row] == values[row]))
-          .pushTo(sink);
     };
   }
 

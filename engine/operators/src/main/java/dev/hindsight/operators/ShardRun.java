@@ -8,6 +8,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.core.Terms;
+import dev.hindsight.functions.TermValues;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
 import java.util.Arrays;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * A run on one shard or serving copy, where {@link Plan.Match} can read. Its ids are that view's
  * own.
  */
-public abstract class ShardRun extends Run implements Terms {
+public abstract class ShardRun extends Run implements TermValues.Source {
   /** How many look-ups are warmed at a time. Fewer than {@link #MIN_WARMED} are not worth it. */
   public static final int WARMED = READ_AHEAD;
 
@@ -44,6 +45,7 @@ public abstract class ShardRun extends Run implements Terms {
   /** Terms that the shard lacks. Their ids here are negative. */
   private @Nullable TermTable strangers;
 
+  private @Nullable TermValues values;
   private int[] warmed = {};
   private long quietEntries = Long.MAX_VALUE;
   private ShardView.@Nullable Cursor spareCursor;
@@ -102,6 +104,12 @@ public abstract class ShardRun extends Run implements Terms {
   @Override
   public final int sortedIds() {
     return view.sortedTerms().count();
+  }
+
+  @Override
+  public final TermValues values() {
+    values = values == null ? KeptValues.PROCESS.of(view.sortedTerms(), this) : values;
+    return values;
   }
 
   /** A term's {@link Term#hash}, or {@link Footprint#ANY} for none. */

@@ -42,6 +42,21 @@ public final class TupleSet {
     return size - 1;
   }
 
+  /** Likewise for some neighbouring rows, each into its place among the numbers. */
+  public void addAll(int[][] source, int from, int to, int[] numbers) {
+    if (columns.length != 1) {
+      for (int row = from; row < to; row++) {
+        numbers[row] = add(source, row);
+      }
+      return;
+    }
+    int[] values = source[0];
+    for (int row = from; row < to; row++) {
+      int found = buckets[bucket(mix(0, values[row]))] - 1;
+      numbers[row] = found >= 0 && columns[0][found] == values[row] ? found : add(source, row);
+    }
+  }
+
   public boolean addIfNew(int[][] source, int row) {
     int before = size;
     return add(source, row) == before;
@@ -66,7 +81,7 @@ public final class TupleSet {
     if (columns.length == 1) {
       return bucketOf(source[0][row], columns[0], mask);
     }
-    int bucket = hash(source, row) & mask;
+    int bucket = bucket(hash(source, row));
     while (buckets[bucket] != 0 && !holds(buckets[bucket] - 1, source, row)) {
       bucket = (bucket + 1) & mask;
     }
@@ -74,7 +89,7 @@ public final class TupleSet {
   }
 
   private int bucketOf(int value, int[] values, int mask) {
-    int bucket = (int) (mix(0, value) >>> Integer.SIZE) & mask;
+    int bucket = bucket(mix(0, value));
     while (buckets[bucket] != 0 && values[buckets[bucket] - 1] != value) {
       bucket = (bucket + 1) & mask;
     }
@@ -94,12 +109,17 @@ public final class TupleSet {
     return true;
   }
 
-  private int hash(int[][] source, int row) {
+  private long hash(int[][] source, int row) {
     long hash = 0;
     for (int i = 0; i < columns.length; i++) {
       hash = mix(hash, source[i][row]);
     }
-    return (int) (hash >>> Integer.SIZE);
+    return hash;
+  }
+
+  /** By the highest bits, neighbouring ids hardly ever collide. */
+  private int bucket(long hash) {
+    return (int) (hash >>> (Integer.numberOfLeadingZeros(buckets.length) + Integer.SIZE + 1));
   }
 
   private int[] grow(int length) {
@@ -109,7 +129,7 @@ public final class TupleSet {
     }
     int mask = buckets.length - 1;
     for (int tuple = 0; tuple < size; tuple++) {
-      int bucket = hash(columns, tuple) & mask;
+      int bucket = bucket(hash(columns, tuple));
       while (buckets[bucket] != 0) {
         bucket = (bucket + 1) & mask;
       }

@@ -1,0 +1,74 @@
+package dev.hindsight.functions;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of the six comparisons. It goes by its operands' {@link Scalar}s, and leaves the rows where
+ * those do not tell to the general formula.
+ *
+ * @param outcomes those for which it holds
+ */
+record Comparison(Formula left, Formula right, int outcomes, Formula general)
+    implements Formula.Condition {
+  static final int LESS = 1;
+  static final int EQUAL = 2;
+  static final int GREATER = 4;
+
+  /** The outcome of a pair that only the general formula can compare. */
+  static final int UNDECIDED = 0;
+
+  /** Fixed operands go to the right. */
+  static Comparison of(Formula[] in, int outcomes, Formula general) {
+    int mirrored = (outcomes & EQUAL) | (outcomes & LESS) << 2 | (outcomes & GREATER) >> 2;
+    return in[0] instanceof Fixed
+        ? new Comparison(in[1], in[0], mirrored, general)
+        : new Comparison(in[0], in[1], outcomes, general);
+  }
+
+  /** How two scalars of one family compare. */
+  static int outcome(long first, long second) {
+    if (Scalar.family(first) != Scalar.family(second) || first == Scalar.NONE) {
+      return UNDECIDED;
+    }
+    double one = Scalar.real(first);
+    double other = Scalar.real(second);
+    return (one < other ? LESS : 0) | (one > other ? GREATER : 0) | (one == other ? EQUAL : 0);
+  }
+
+  @Override
+  public @Nullable Boolean holds(Row row) {
+    long first = left.scalar(row);
+    int outcome = takes(first) ? outcome(first, right.scalar(row)) : UNDECIDED;
+    return outcome == UNDECIDED ? general.truth(row) : Boolean.valueOf((outcome & outcomes) != 0);
+  }
+
+  /** IRIs have no order, and tagged strings only within a language. */
+  private boolean takes(long scalar) {
+    return (Scalar.type(scalar) == Scalar.IRI || Scalar.type(scalar) == Scalar.TAGGED)
+        ? (outcomes == EQUAL || outcomes == (LESS | GREATER))
+        : scalar != Scalar.NONE;
+  }
+
+  @Override
+  public int keep(Row row, int[] rows, int count) {
+    int[] ids =
+        left instanceof Column(int slot) && right instanceof Fixed ? row.column(slot) : null;
+    long fixed = ids == null ? Scalar.NONE : right.scalar(row);
+    if (ids == null || !takes(fixed)) {
+      return Condition.super.keep(row, rows, count);
+    }
+    int kept = 0;
+    for (int at = 0; at < count; at++) {
+      int index = rows[at];
+      row.moveTo(at, index);
+      int outcome = outcome(row.scalar(ids[index]), fixed);
+      rows[kept] = index;
+      if (outcome == UNDECIDED) {
+        kept += Boolean.TRUE.equals(general.truth(row)) ? 1 : 0;
+      } else {
+        kept += Integer.signum(outcome & outcomes);
+      }
+    }
+    return kept;
+  }
+}

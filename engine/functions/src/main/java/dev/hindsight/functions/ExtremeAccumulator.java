@@ -1,0 +1,59 @@
+package dev.hindsight.functions;
+
+import dev.hindsight.core.Terms;
+import java.util.Arrays;
+
+/**
+ * MIN or MAX of a variable. It keeps the id of each group's best {@link Scalar}, and leaves what
+ * does not compare with that to the group's {@link Fold.Extreme}.
+ */
+final class ExtremeAccumulator extends ScalarAccumulator {
+  private final int slot;
+  private final int better;
+  private long[] scalars = {};
+  private int[] ids = {};
+
+  ExtremeAccumulator(Formula.Column argument, FoldAccumulator rest, boolean lowest) {
+    super(argument, rest);
+    slot = argument.slot();
+    better = lowest ? Comparison.LESS : Comparison.GREATER;
+  }
+
+  @Override
+  void grow(int groups) {
+    scalars = Arrays.copyOf(scalars, groups);
+    ids = Arrays.copyOf(ids, groups);
+  }
+
+  @Override
+  boolean take(Row row, long scalar, int group) {
+    int id = row.id(slot);
+    // A run may forget its negative ids, and tagged strings sort by their text before their tag.
+    if (id < 0 || scalar == Scalar.NONE || Scalar.type(scalar) == Scalar.TAGGED) {
+      return false;
+    }
+    int outcome = ids[group] == Terms.UNBOUND ? better : Comparison.outcome(scalar, scalars[group]);
+    if (outcome == better) {
+      scalars[group] = scalar;
+      ids[group] = id;
+    }
+    return outcome == Comparison.EQUAL ? id == ids[group] : outcome != Comparison.UNDECIDED;
+  }
+
+  @Override
+  void handOver(Scope scope, int group, Fold fold) {
+    if (ids[group] != Terms.UNBOUND) {
+      fold.add(scope.terms().term(ids[group]));
+    }
+  }
+
+  @Override
+  int ownResult(Scope scope, int group) {
+    return ids[group];
+  }
+
+  @Override
+  int bytesPerGroup() {
+    return Long.BYTES + Integer.BYTES;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.hindsight.functions;
+
+/**
+ * An aggregate that keeps what it can of each group as {@link Scalar}s, in arrays. The other values
+ * go to general folds, and the two parts meet when a result is taken.
+ */
+abstract class ScalarAccumulator implements Accumulator {
+  private static final int ROWS_PER_STEP = 1024;
+
+  private final Formula argument;
+  private final FoldAccumulator rest;
+  private int capacity;
+
+  ScalarAccumulator(Formula argument, FoldAccumulator rest) {
+    this.argument = argument;
+    this.rest = rest;
+  }
+
+  /** Makes room for so many groups. */
+  abstract void grow(int groups);
+
+  /** Adds a row's value, or says that it cannot. */
+  abstract boolean take(Row row, long scalar, int group);
+
+  /** Adds what it has of a group to a fold. */
+  abstract void handOver(Scope scope, int group, Fold fold);
+
+  /** The result of a group whose values it has all taken. */
+  abstract int ownResult(Scope scope, int group);
+
+  abstract int bytesPerGroup();
+
+  @Override
+  public final void add(Scope scope, int[][] columns, int index, int group) {
+    Row row = Row.of(scope, columns, index);
+    reach(group);
+    if (!take(row, argument.scalar(row), group)) {
+      rest.add(scope, columns, index, group);
+    }
+  }
+
+  @Override
+  public final void addAll(Scope scope, int[][] columns, int[] groups) {
+    int[] left = null;
+    int leftCount = 0;
+    int[] slots = argument instanceof Formula.Column(int slot) ? new int[] {slot} : new int[0];
+    for (int from = 0; from < groups.length; from += ROWS_PER_STEP) {
+      int to = Math.min(groups.length, from + ROWS_PER_STEP);
+      Row row = Row.over(scope, columns, slots, null, to);
+      int[] ids = slots.length == 0 ? null : row.column(slots[0]);
+      for (int index = from; index < to; index++) {
+        row.moveTo(index, index);
+        reach(groups[index]);
+        if (!take(
+            row, ids == null ? argument.scalar(row) : row.scalar(ids[index]), groups[index])) {
+          left = left == null ? new int[groups.length - index] : left;
+          left[leftCount++] = index;
+        }
+      }
+      scope.checkpoint();
+    }
+    if (left != null) {
+      rest.addSome(scope, columns, groups, left, leftCount);
+    }
+  }
+
+  private void reach(int group) {
+    if (group >= capacity) {
+      capacity = Math.max(8, 2 * group);
+      grow(capacity);
+    }
+  }
+
+  @Override
+  public final int result(Scope scope, int group) {
+    reach(group);
+    if (!rest.has(group)) {
+      return ownResult(scope, group);
+    }
+    return FoldAccumulator.result(scope, whole(scope, group));
+  }
+
+  @Override
+  public final void drain(Scope scope, int groups, Parts parts) {
+    reach(groups);
+    for (int group = 0; group < groups; group++) {
+      FoldAccumulator.drain(whole(scope, group), group, parts);
+    }
+  }
+
+  private Fold whole(Scope scope, int group) {
+    Fold fold = rest.copyOf(group);
+    handOver(scope, group, fold);
+    return fold;
+  }
+
+  @Override
+  public final long bytesUsed() {
+    return (long) bytesPerGroup() * capacity + rest.bytesUsed();
+  }
+}

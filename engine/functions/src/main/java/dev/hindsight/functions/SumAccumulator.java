@@ -1,0 +1,113 @@
+package dev.hindsight.functions;
+
+import dev.hindsight.core.Term;
+import java.math.BigDecimal;
+import java.util.Arrays;
+
+/**
+ * SUM or AVG. It adds {@link Scalar}s exactly in a few words for each group. Any other value, and
+ * whatever those words cannot hold, goes to the group's {@link Fold.Sum}.
+ */
+final class SumAccumulator extends ScalarAccumulator {
+  private static final int BYTES_PER_GROUP = 34;
+
+  private final boolean average;
+
+  // By group. Doubles are summed apart from the exact numbers, as a pair of high and low parts.
+  private long[] counts = {};
+  private byte[] types = {};
+  private long[] sums = {};
+  private byte[] scales = {};
+  private double[] reals = {};
+
+  SumAccumulator(Formula argument, FoldAccumulator rest, boolean average) {
+    super(argument, rest);
+    this.average = average;
+  }
+
+  @Override
+  void grow(int groups) {
+    counts = Arrays.copyOf(counts, groups);
+    types = Arrays.copyOf(types, groups);
+    sums = Arrays.copyOf(sums, groups);
+    scales = Arrays.copyOf(scales, groups);
+    reals = Arrays.copyOf(reals, 2 * groups);
+  }
+
+  @Override
+  boolean take(Row row, long scalar, int group) {
+    int type = Scalar.type(scalar);
+    boolean taken =
+        Scalar.isExact(scalar)
+            ? addExact(scalar, group)
+            : type == Scalar.DOUBLE && addReal(Scalar.real(scalar), group);
+    if (taken) {
+      counts[group]++;
+      types[group] = (byte) Math.max(types[group], type);
+    }
+    return taken;
+  }
+
+  private boolean addExact(long scalar, int group) {
+    int scale = Math.max(scales[group], Scalar.scale(scalar));
+    long sum =
+        scale == scales[group] ? sums[group] : Scalar.shifted(sums[group], scale - scales[group]);
+    long more = Scalar.shifted(Scalar.unscaled(scalar), scale - Scalar.scale(scalar));
+    if (!isSafeToAdd(sum) || !isSafeToAdd(more)) {
+      return false;
+    }
+    sums[group] = sum + more;
+    scales[group] = (byte) scale;
+    return true;
+  }
+
+  private static boolean isSafeToAdd(long number) {
+    return number < Long.MAX_VALUE / 2 && number > Long.MIN_VALUE / 2;
+  }
+
+  private boolean addReal(double value, int group) {
+    double high = reals[2 * group];
+    double low = reals[2 * group + 1];
+    double lost = roundingError(high, value);
+    if (roundingError(low, lost) != 0) {
+      return false;
+    }
+    reals[2 * group] = high + value;
+    reals[2 * group + 1] = low + lost;
+    return true;
+  }
+
+  /** Exactly what the sum of two doubles lacks, by Knuth's two-sum. */
+  private static double roundingError(double first, double second) {
+    double sum = first + second;
+    double fromSecond = sum - first;
+    return (first - (sum - fromSecond)) + (second - fromSecond);
+  }
+
+  @Override
+  void handOver(Scope scope, int group, Fold fold) {
+    BigDecimal total = BigDecimal.valueOf(sums[group], scales[group]);
+    Numeric.Type type =
+        types[group] == Scalar.DECIMAL ? Numeric.Type.DECIMAL : Numeric.Type.INTEGER;
+    if (types[group] == Scalar.DOUBLE) {
+      type = Numeric.Type.DOUBLE;
+      total = total.add(new BigDecimal(reals[2 * group])).add(new BigDecimal(reals[2 * group + 1]));
+    }
+    ((Fold.Sum) fold).add(type, total, counts[group]);
+  }
+
+  @Override
+  int ownResult(Scope scope, int group) {
+    if (!average && types[group] <= Scalar.INTEGER) {
+      return scope.terms().intern(Term.integer(sums[group]));
+    }
+    Fold fold = new Fold.Sum(average);
+    handOver(scope, group, fold);
+    return FoldAccumulator.result(scope, fold);
+  }
+
+  @Override
+  int bytesPerGroup() {
+    return BYTES_PER_GROUP;
+  }
+}

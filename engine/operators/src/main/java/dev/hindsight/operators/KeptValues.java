@@ -1,0 +1,85 @@
+package dev.hindsight.operators;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.RemovalCause;
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Terms;
+import dev.hindsight.functions.TermValues;
+import dev.hindsight.storage.ShardView.SortedTerms;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link TermValues} of each dictionary, for as long as that is in use and memory allows. */
+final class KeptValues implements MemoryAccount.Cache {
+  static final KeptValues PROCESS = new KeptValues(MemoryAccount.PROCESS);
+
+  /** They take at most one part in so many of the account. */
+  private static final int PARTS = 8;
+
+  private final MemoryAccount account;
+  private final AtomicLong bytes = new AtomicLong();
+  private final Cache<SortedTerms, Kept> byDictionary =
+      Caffeine.newBuilder()
+          .weakKeys()
+          .executor(Runnable::run)
+          .removalListener(KeptValues::drop)
+          .build();
+
+  KeptValues(MemoryAccount account) {
+    this.account = account;
+    account.include(this);
+  }
+
+  /** The terms are those of any view with this dictionary. */
+  TermValues of(SortedTerms dictionary, Terms terms) {
+    Kept kept = byDictionary.getIfPresent(dictionary);
+    return (kept != null ? kept : byDictionary.get(dictionary, _ -> new Kept(terms))).values;
+  }
+
+  @Override
+  public long bytes() {
+    return bytes.get();
+  }
+
+  @Override
+  public void shed(long wanted) {
+    byDictionary.invalidateAll();
+  }
+
+  private static void drop(
+      @Nullable SortedTerms dictionary, @Nullable Kept kept, RemovalCause cause) {
+    if (kept != null) {
+      kept.drop();
+    }
+  }
+
+  private final class Kept {
+    final TermValues values;
+    private long ownBytes;
+    private volatile boolean dropped;
+
+    Kept(Terms terms) {
+      values = new TermValues(terms, this::mayGrow);
+    }
+
+    private boolean mayGrow(long more) {
+      return !dropped
+          && bytes.get() + more <= Math.min(account.limitBytes() / PARTS, account.roomBytes())
+          && book(more);
+    }
+
+    private synchronized boolean book(long more) {
+      if (!dropped) {
+        ownBytes += more;
+        bytes.addAndGet(more);
+      }
+      return !dropped;
+    }
+
+    synchronized void drop() {
+      book(-ownBytes);
+      dropped = true;
+    }
+  }
+}
