@@ -16,6 +16,8 @@ public final class Fingerprint {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
   private static final long XSD_STRING = hash("http://www.w3.org/2001/XMLSchema#string");
 
+  static final long BLANK = 0;
+
   /** The qualifier of an IRI. */
   public static final long IRI = 1;
 
@@ -84,9 +86,12 @@ public final class Fingerprint {
     cell(variable, text, integer && numbers != Numbers.BY_VALUE ? INTEGER : DECIMAL);
   }
 
-  /** Adds a cell with a literal, whose text is in a range of bytes. */
-  void literal(long variable, byte[] utf8, int offset, int length, long qualifier) {
-    if (numbers != Numbers.AS_WRITTEN && isNumber(qualifier)) {
+  /** Adds a cell with a term, whose text is in a range of bytes. */
+  void term(long variable, byte[] utf8, int offset, int length, long qualifier) {
+    if (qualifier == BLANK) {
+      // A blank node's label means nothing outside its answer.
+      cell(variable, 0, BLANK);
+    } else if (numbers != Numbers.AS_WRITTEN && isNumber(qualifier)) {
       number(
           variable, new BigDecimal(new String(utf8, offset, length, UTF_8)), qualifier == INTEGER);
     } else {

@@ -5,12 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fingerprints a SELECT answer in SPARQL's JSON format, in one pass that makes no object per term.
  * That is cheap enough to check every answer in full at the highest rates.
+ *
+ * <p>Cells mostly differ only in their values. So the bytes around a value are parsed once in each
+ * answer, and after that only compared.
  */
 public final class JsonResults {
   private static final VarHandle WORDS =
@@ -18,6 +24,27 @@ public final class JsonResults {
   private static final long ONES = 0x0101010101010101L;
   private static final long RESULTS = Fingerprint.hash("results");
   private static final long BINDINGS = Fingerprint.hash("bindings");
+
+  private static final int MOST_FRAMES = 64;
+
+  /** The bytes of an earlier cell before and after its value, and what they say. */
+  private static final class Frame {
+    int start;
+    int valueStart;
+    int valueEnd;
+    int end;
+    long variable;
+    long qualifier;
+
+    /** The frame of the cell that came next, the last time. */
+    @Nullable Frame follower;
+  }
+
+  private final List<Frame> frames = new ArrayList<>();
+  private @Nullable Frame last;
+
+  /** Whether a string has been changed in place since the cell began. */
+  private boolean rewritten;
 
   private final byte[] json;
   private final int end;
@@ -75,19 +102,80 @@ public final class JsonResults {
       sawBindings = true;
       for (boolean rows = open('[', ']'); rows; rows = another(']')) {
         for (boolean cells = open('{', '}'); cells; cells = another('}')) {
-          key();
-          cell(textHash());
+          cell();
         }
         fingerprint.endRow();
       }
     }
   }
 
-  private void cell(long variable) {
-    int start = 0;
-    int length = -1;
+  private void cell() {
+    Frame frame = last == null ? null : last.follower;
+    if (frame == null || !readIn(frame)) {
+      frame = readInAnyFrame();
+      if (last != null) {
+        last.follower = frame;
+      }
+    }
+    last = frame;
+  }
+
+  /** Returns the cell's frame, unless reading it has changed its bytes. */
+  private @Nullable Frame readInAnyFrame() {
+    for (Frame frame : frames) {
+      if (readIn(frame)) {
+        return frame;
+      }
+    }
+    rewritten = false;
+    Frame frame = parseCell();
+    add(frame, frame.valueStart, frame.valueEnd);
+    if (rewritten) {
+      return null;
+    }
+    if (frames.size() < MOST_FRAMES) {
+      frames.add(frame);
+    }
+    return frame;
+  }
+
+  /** Reads the next cell if it is that frame around a value without escapes. */
+  private boolean readIn(Frame frame) {
+    if (!repeats(frame.start, frame.valueStart, position)) {
+      return false;
+    }
+    int valueStart = position + frame.valueStart - frame.start;
+    int valueEnd = plainTextEnd(valueStart);
+    if (!repeats(frame.valueEnd, frame.end, valueEnd)) {
+      return false;
+    }
+    add(frame, valueStart, valueEnd);
+    position = valueEnd + frame.end - frame.valueEnd;
+    return true;
+  }
+
+  private boolean repeats(int from, int to, int at) {
+    int length = to - from;
+    if (at + length > end) {
+      return false;
+    }
+    if (length == 2) {
+      return json[from] == json[at] && json[from + 1] == json[at + 1];
+    }
+    return Arrays.equals(json, from, to, json, at, at + length);
+  }
+
+  private void add(Frame frame, int valueStart, int valueEnd) {
+    fingerprint.term(frame.variable, json, valueStart, valueEnd - valueStart, frame.qualifier);
+  }
+
+  private Frame parseCell() {
+    Frame frame = new Frame();
+    frame.start = position;
+    key();
+    frame.variable = textHash();
     long language = 0;
-    long qualifier = Fingerprint.STRING;
+    long datatype = Fingerprint.STRING;
     byte type = 0;
     for (boolean more = open('{', '}'); more; more = another('}')) {
       key();
@@ -95,28 +183,28 @@ public final class JsonResults {
       string();
       switch (initial) {
         case 'v' -> {
-          start = textStart;
-          length = textEnd - textStart;
+          frame.valueStart = textStart;
+          frame.valueEnd = textEnd;
         }
         case 't' -> type = json[textStart];
-        case 'd' -> qualifier = Fingerprint.typed(textHash());
+        case 'd' -> datatype = Fingerprint.typed(textHash());
         case 'x' -> language = lowerCaseHash();
         default -> throw malformed();
       }
     }
-    if (length < 0) {
+    if (frame.valueStart == 0) {
       throw malformed();
     }
-    switch (type) {
-      case 'u' ->
-          fingerprint.cell(variable, Fingerprint.hash(json, start, length), Fingerprint.IRI);
-      // "literal", or the "typed-literal" of SPARQL 1.0.
-      case 'l', 't' ->
-          fingerprint.literal(variable, json, start, length, language != 0 ? language : qualifier);
-      // A blank node's label means nothing outside its answer.
-      case 'b' -> fingerprint.cell(variable, 0, 0);
-      default -> throw malformed();
-    }
+    frame.end = position;
+    frame.qualifier =
+        switch (type) {
+          case 'u' -> Fingerprint.IRI;
+          // "literal", or the "typed-literal" of SPARQL 1.0.
+          case 'l', 't' -> language != 0 ? language : datatype;
+          case 'b' -> Fingerprint.BLANK;
+          default -> throw malformed();
+        };
+    return frame;
   }
 
   private void skipValue(int depth) {
@@ -170,28 +258,34 @@ public final class JsonResults {
 
   private void string() {
     expect('"');
-    int at = position;
-    textStart = at;
-    while (at + Long.BYTES <= end) {
-      long word = (long) WORDS.get(json, at);
-      long found = zeroBytes(word ^ ONES * '"') | zeroBytes(word ^ ONES * '\\');
-      if (found != 0) {
-        at += Long.numberOfTrailingZeros(found) >>> 3;
-        break;
-      }
-      at += Long.BYTES;
-    }
-    if (at < end && json[at] == '"') {
-      textEnd = at;
-      position = at + 1;
+    textStart = position;
+    position = plainTextEnd(position);
+    if (position < end && json[position] == '"') {
+      textEnd = position++;
     } else {
-      position = at;
       finishStringInPlace();
     }
   }
 
+  /** The first quote or backslash from there on, or the end. */
+  private int plainTextEnd(int from) {
+    int at = from;
+    for (; at + Long.BYTES <= end; at += Long.BYTES) {
+      long word = (long) WORDS.get(json, at);
+      long found = zeroBytes(word ^ ONES * '"') | zeroBytes(word ^ ONES * '\\');
+      if (found != 0) {
+        return at + (Long.numberOfTrailingZeros(found) >>> 3);
+      }
+    }
+    while (at < end && json[at] != '"' && json[at] != '\\') {
+      at++;
+    }
+    return at;
+  }
+
   /** Reads the rest of a string byte by byte. What an escape stands for is never longer than it. */
   private void finishStringInPlace() {
+    rewritten = true;
     textEnd = position;
     for (byte next = take(); next != '"'; next = take()) {
       if (next != '\\') {
@@ -239,6 +333,7 @@ public final class JsonResults {
   private long lowerCaseHash() {
     for (int i = textStart; i < textEnd; i++) {
       // Letters become lower case; digits and the hyphen have this bit already.
+      rewritten |= (json[i] & 0x20) == 0;
       json[i] |= 0x20;
     }
     return textHash();

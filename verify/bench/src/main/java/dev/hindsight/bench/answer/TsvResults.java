@@ -44,7 +44,7 @@ public final class TsvResults {
     } else if (cell.startsWith("<") && cell.endsWith(">")) {
       fingerprint.cell(variable, hash(cell.substring(1, cell.length() - 1)), Fingerprint.IRI);
     } else if (cell.startsWith("_:")) {
-      fingerprint.cell(variable, 0, 0);
+      fingerprint.cell(variable, 0, Fingerprint.BLANK);
     } else if (!cell.isEmpty()) {
       throw new IllegalArgumentException("not a term in N-Triples syntax: " + cell);
     }
