@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -65,7 +66,8 @@ public final class Thrash {
   public Result run(Load load, Targets targets, Driver.Listener progress) throws IOException {
     Counters atFirst = Counters.read(driver);
     targets.keep(driver.run(load.lasting(0, END - 2 * PAUSES.getFirst()), progress));
-    List<Counters> counters = new ArrayList<>(List.of(Counters.read(driver)));
+    List<CompletableFuture<Counters>> counters = new ArrayList<>();
+    counters.add(CompletableFuture.completedFuture(Counters.read(driver)));
     long[] clock = new long[END + 1];
     Map<String, List<ProcessHandle>> watched = new LinkedHashMap<>();
     watched.put(store, paused());
@@ -93,7 +95,10 @@ public final class Thrash {
                       double last = Objects.requireNonNullElse(used.put(name, now), now);
                       cores.computeIfAbsent(name, _ -> new double[END])[second - 1] = now - last;
                     });
-                counters.add(readCounters());
+                // A gateway's metrics may wait for the paused store, and must not lengthen its
+                // pause.
+                counters.add(
+                    CompletableFuture.supplyAsync(this::readCounters, Thread::startVirtualThread));
                 progress.second(second, tallies);
               });
     }
@@ -102,7 +107,7 @@ public final class Thrash {
     PAUSES.forEach(start -> chart.period(start, start + PAUSE_SECONDS, "pause"));
     chart.period(SLOW_FROM, END, "ten times slower");
     attribution(clock).judge(PlanChange.read(driver), targets);
-    judgeCounters(atFirst, counters, targets);
+    judgeCounters(atFirst, counters.stream().map(CompletableFuture::join).toList(), targets);
     judgePauses(targets.keep(report), targets);
     judgeSlowness(report, targets);
     return new Result(report, chart);
