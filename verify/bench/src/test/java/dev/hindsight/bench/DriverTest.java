@@ -78,6 +78,19 @@ class DriverTest {
   }
 
   @Test
+  void writesCanRunAloneAtARateOrInAClosedLoop() throws IOException {
+    for (int rate : new int[] {50, 0}) {
+      Load load = new Load(rate, 2, 0, 1, Load.ONLY_WRITES, 0, true, false, Map.of());
+      Report report = run(Fault.NONE, load, false);
+
+      assertTrue(report.correct());
+      assertEquals(0, report.queries().requests());
+      assertTrue(report.totals.get(Tallies.WRITES).answered() > 0);
+      assertTrue(report.totals.get(Tallies.AUDIT).answered() > 0);
+    }
+  }
+
+  @Test
   void aClosedLoopWorksOverGet() throws IOException {
     Report report = run(Fault.NONE, new Load(0, 3, 0, 1, 0, 0, true, false, Map.of()), true);
 

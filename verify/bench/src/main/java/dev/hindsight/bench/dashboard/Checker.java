@@ -102,11 +102,11 @@ final class Checker {
       wrong(seen, "got malformed JSON");
     } else if (seen.version < seen.leastVersion) {
       wrong(seen, "stale, since version " + seen.leastVersion + " had been acknowledged");
-    } else if (expected.matches(seen.answer, true)) {
-      count(seen, Count.VERIFIED);
     } else if (history.isInDoubt(seen.version)) {
       found.totals.get(Tallies.AUDIT).count(Count.FAILED, 1);
       found.problem("a panel could not be checked, since a write's version was not to be found");
+    } else if (expected.matches(seen.answer, true)) {
+      count(seen, Count.VERIFIED);
     } else {
       wrong(seen, "got %d rows, expected %d".formatted(seen.answer.rows(), expected.rows()));
     }

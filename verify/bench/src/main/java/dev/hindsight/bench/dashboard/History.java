@@ -85,7 +85,10 @@ public final class History {
               absent = middle;
             }
           }
-        } catch (IOException _) {
+        } catch (IOException failed) {
+          if (String.valueOf(failed.getMessage()).contains("VERSION_GONE")) {
+            break;
+          }
           LockSupport.parkNanos(PAUSE.toNanos());
         }
       }

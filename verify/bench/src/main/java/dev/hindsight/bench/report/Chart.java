@@ -35,19 +35,26 @@ public final class Chart {
     this.title = title;
     this.report = report;
     Map<String, double[]> latency = new LinkedHashMap<>();
-    latency.put("queries p50", series(Tallies.QUERIES, tally -> tally.millis(50)));
+    List<String> main = Summary.mainSeries(report.totals);
+    main.forEach(name -> latency.put(name + " p50", series(name, tally -> tally.millis(50))));
     for (String name : report.totals.all().keySet()) {
       if (!name.equals(Tallies.AUDIT) && !name.equals(Tallies.PROBES)) {
         latency.put(name + " p99", series(name, tally -> tally.millis(99)));
       }
     }
     panels.add(new Panel("Latency in ms (unanswered requests reach the top)", true, latency));
-    Map<String, double[]> rates = new LinkedHashMap<>();
-    rates.put("answered", series(Tallies.QUERIES, Tally::answered));
-    rates.put("unanswered", series(Tallies.QUERIES, Tally::unanswered));
-    rates.put("on learned plans", series(Tallies.QUERIES, tally -> tally.count(Count.LEARNED)));
-    rates.put("plan changed", series(Tallies.QUERIES, tally -> tally.count(Count.PLAN_CHANGES)));
-    panel("Queries a second", rates);
+    for (String name : main) {
+      Map<String, double[]> rates = new LinkedHashMap<>();
+      rates.put("answered", series(name, Tally::answered));
+      rates.put("unanswered", series(name, Tally::unanswered));
+      if (name.equals(Tallies.QUERIES)) {
+        rates.put("on learned plans", series(name, tally -> tally.count(Count.LEARNED)));
+        rates.put("plan changed", series(name, tally -> tally.count(Count.PLAN_CHANGES)));
+      } else if (name.equals(Tallies.PANELS)) {
+        rates.put("from views", series(name, tally -> tally.served(Tally.Served.VIEW)));
+      }
+      panel(Character.toUpperCase(name.charAt(0)) + name.substring(1) + " a second", rates);
+    }
   }
 
   /** Adds a panel with one value a second on each line. */
