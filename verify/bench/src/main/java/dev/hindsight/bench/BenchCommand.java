@@ -163,11 +163,15 @@ public final class BenchCommand {
       description = "Write the file that --prepared reads. Needs no server.")
   void prepare(
       @Mixin WorkloadOptions options,
-      @Option(names = "--draws", defaultValue = "200000", description = "Default: 200000.")
-          int draws,
+      @Option(
+              names = "--draws",
+              description = "Default: one for each 50 edges, from 200,000 to 10 million.")
+          @Nullable Integer draws,
       @Parameters(paramLabel = "FILE") Path file)
       throws IOException {
-    ModelTraffic.prepared(options.create(), new ModelTraffic.Options(draws, 0, false), file);
+    Workload workload = options.create();
+    int wanted = draws != null ? draws : ModelTraffic.usualDraws(workload);
+    ModelTraffic.prepared(workload, new ModelTraffic.Options(wanted, 0, false), file);
   }
 
   @Command(

@@ -21,7 +21,7 @@ final class ContentionCommand extends ScenarioCommand {
 
   @Override
   ModelTraffic.Options trafficOptions() {
-    return new ModelTraffic.Options(draws, Contention.HOT_SHARE, false);
+    return new ModelTraffic.Options(draws(), Contention.HOT_SHARE, false);
   }
 
   @Override

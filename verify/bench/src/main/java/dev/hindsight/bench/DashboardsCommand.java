@@ -45,6 +45,11 @@ final class DashboardsCommand extends TimedCommand {
   List<String> parameters = List.of();
 
   @Override
+  long mostQueries() {
+    return queriesAt(rate);
+  }
+
+  @Override
   Traffic traffic() throws IOException {
     if (viewers < 1 || !PARAMETERS.containsAll(parameters)) {
       throw new IllegalArgumentException(

@@ -80,8 +80,9 @@ abstract class DrivingCommand implements Callable<Integer> {
 
   @Option(
       names = "--draws",
-      description = "Recurring queries to draw and answer beforehand. Default: 200000.")
-  int draws = 200_000;
+      description =
+          "Recurring queries to draw and answer beforehand. Default: one for each 50 edges, from 200,000 to 10 million.")
+  @Nullable Integer draws;
 
   @Option(
       names = "--prepared",
@@ -104,14 +105,26 @@ abstract class DrivingCommand implements Callable<Integer> {
   /** Runs the experiment, and returns the reports that must be free of wrong answers. */
   abstract List<Report> drive(Driver driver) throws IOException;
 
+  int draws() {
+    return draws != null
+        ? draws
+        : Math.clamp(
+            mostQueries(), ModelTraffic.LEAST_USUAL_DRAWS, ModelTraffic.usualDraws(workload()));
+  }
+
+  /** A bound on the queries that will be sent. More need not be drawn. */
+  long mostQueries() {
+    return Long.MAX_VALUE;
+  }
+
   /** How the generated traffic is drawn. */
   ModelTraffic.Options trafficOptions() {
-    return new ModelTraffic.Options(draws, 0, false);
+    return new ModelTraffic.Options(draws(), 0, false);
   }
 
   @Override
   public Integer call() throws IOException {
-    if (draws < 1) {
+    if (draws != null && draws < 1) {
       throw new IllegalArgumentException("--draws must be at least 1");
     }
     for (Path file : new Path[] {json, svg, prepared}) {
@@ -140,9 +153,16 @@ abstract class DrivingCommand implements Callable<Integer> {
     if (shapesFolder != null) {
       return new FolderTraffic(shapesFolder);
     }
-    return prepared == null
-        ? new ModelTraffic(workload(), trafficOptions())
-        : ModelTraffic.prepared(workload(), trafficOptions(), prepared);
+    ModelTraffic traffic =
+        prepared == null
+            ? new ModelTraffic(workload(), trafficOptions())
+            : ModelTraffic.prepared(workload(), trafficOptions(), prepared);
+    if (draws() > 1 && !quiet) {
+      PrintWriter err = requireNonNull(spec).commandLine().getErr();
+      err.printf("%,d queries drawn, %,d of them different%n", draws(), traffic.different())
+          .flush();
+    }
+    return traffic;
   }
 
   Workload workload() {

@@ -31,6 +31,11 @@ final class RunCommand extends TimedCommand {
   double baselineShare;
 
   @Override
+  long mostQueries() {
+    return queriesAt(rate);
+  }
+
+  @Override
   List<Report> drive(Driver driver) throws IOException {
     Load load = load(rate, clients, warmupSeconds, seconds).withBaseline(baselineShare);
     Report report = driver.run(load, start(), progress());

@@ -21,7 +21,7 @@ final class StalenessCommand extends ScenarioCommand {
 
   @Override
   ModelTraffic.Options trafficOptions() {
-    return new ModelTraffic.Options(draws, 0, true);
+    return new ModelTraffic.Options(draws(), 0, true);
   }
 
   @Override

@@ -26,6 +26,11 @@ abstract class TimedCommand extends DrivingCommand {
       description = "Start then, together with drivers on other machines.")
   @Nullable Long startAt;
 
+  /** The queries that the run sends at a fixed rate; in a closed loop there is no bound. */
+  long queriesAt(double rate) {
+    return rate > 0 ? (long) (rate * (warmupSeconds + seconds)) : Long.MAX_VALUE;
+  }
+
   @Nullable Instant start() {
     return startAt == null ? null : Instant.ofEpochSecond(startAt);
   }

@@ -60,7 +60,7 @@ public final class Schema {
     Property property = property(predicate);
     var attribute = new Attribute(attributes.size(), property, kind, values, coverage, placement);
     attributes.add(attribute);
-    property.attributes.add(attribute);
+    property.add(attribute);
     return attribute;
   }
 
@@ -114,7 +114,7 @@ public final class Schema {
 
   private Link add(Link link) {
     links.add(link);
-    link.property().links.add(link);
+    link.property().add(link);
     return link;
   }
 

@@ -3,12 +3,9 @@ package dev.hindsight.bench.shape;
 import dev.hindsight.bench.answer.Answer;
 import dev.hindsight.bench.graph.Dice;
 import dev.hindsight.bench.graph.Graph;
-import dev.hindsight.bench.shape.Shape.Filter;
 import dev.hindsight.bench.shape.Shape.Triple;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +27,9 @@ public final class Evaluator {
   private final long[] row;
   private final int @Nullable [] order;
   private final int mostSteps;
+  private final int[] filtersOf;
   private final List<long[]> solutions = new ArrayList<>();
-  private final Set<Long> lookedUp = new HashSet<>();
+  private final HashSet64 lookedUp = new HashSet64();
   private int steps;
   private int entries;
 
@@ -46,6 +44,8 @@ public final class Evaluator {
     this.row = row.clone();
     this.order = order;
     this.mostSteps = steps;
+    this.filtersOf = new int[row.length];
+    shape.filters().forEach(filter -> filtersOf[filter.variable()]++);
   }
 
   /** The outcome for the row's constants, or null if the query is too heavy for a workload. */
@@ -142,7 +142,8 @@ public final class Evaluator {
             term -> {
               found[0]++;
               row[slot] = term;
-              return !shape.passes(row, slot, term) || match(group, rest, next);
+              return (filtersOf[slot] > 0 && !shape.passes(row, slot, term))
+                  || match(group, rest, next);
             });
     row[slot] = 0;
     entries += fresh ? Math.max(0, found[0] - 1) : 0;
@@ -177,9 +178,6 @@ public final class Evaluator {
       return subject == 0 ? Lookups.UNUSABLE : 0;
     }
     long cost = 2L * lookups.size(triple, subject != 0, subject | object);
-    for (Filter filter : shape.filters()) {
-      cost -= filter.variable() == triple.object() ? 1 : 0;
-    }
-    return cost;
+    return cost - filtersOf[triple.object()];
   }
 }

@@ -33,14 +33,15 @@ final class Lookups {
     if (triple.repeat() != Repeat.ONCE) {
       return PATH_SIZE;
     }
+    if (!forward && !triple.property().isInvertible()) {
+      return UNUSABLE;
+    }
+    Property.Uses uses = triple.property().from(known, forward);
     int size = 0;
-    for (Link link : triple.property().links()) {
+    for (Link link : uses.links()) {
       size += degree(link, forward, known);
     }
-    for (Attribute attribute : triple.property().attributes()) {
-      if (!forward && !(attribute.values() instanceof Attribute.Identifier)) {
-        return UNUSABLE;
-      }
+    for (Attribute attribute : uses.attributes()) {
       size += across(attribute, forward, known) == 0 ? 0 : 1;
     }
     return size;
@@ -60,14 +61,15 @@ final class Lookups {
   }
 
   private boolean each(Property property, boolean forward, long known, LongPredicate visitor) {
-    for (Link link : property.links()) {
+    Property.Uses uses = property.from(known, forward);
+    for (Link link : uses.links()) {
       for (int i = degree(link, forward, known) - 1; i >= 0; i--) {
         if (!visitor.test(graph.neighbour(link, forward, known, i))) {
           return false;
         }
       }
     }
-    for (Attribute attribute : property.attributes()) {
+    for (Attribute attribute : uses.attributes()) {
       long term = across(attribute, forward, known);
       if (term != 0 && !visitor.test(term)) {
         return false;
@@ -80,12 +82,13 @@ final class Lookups {
     if (triple.repeat() != Repeat.ONCE) {
       return reachable(triple, true, subject).contains(object);
     }
-    for (Link link : triple.property().links()) {
+    Property.Uses uses = triple.property().from(subject, true);
+    for (Link link : uses.links()) {
       if ((withBulk || !link.bulk()) && graph.joins(link, subject, object)) {
         return true;
       }
     }
-    for (Attribute attribute : triple.property().attributes()) {
+    for (Attribute attribute : uses.attributes()) {
       if (graph.value(attribute, subject) == object) {
         return true;
       }

@@ -14,7 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,6 +40,12 @@ public final class Outcomes {
       known.put(key, outcome);
     }
     return outcome.orElse(null);
+  }
+
+  /** Forgets all, to free the memory. */
+  public void clear() {
+    known.clear();
+    stored = 0;
   }
 
   /** Adds those of a file, if it is there. */
@@ -70,12 +76,12 @@ public final class Outcomes {
     if (known.size() == stored) {
       return;
     }
-    Map<Long, Optional<Outcome>> all = new HashMap<>(known);
+    List<Map.Entry<Long, Optional<Outcome>>> all = List.copyOf(known.entrySet());
     Path draft = Files.createTempFile(file.toAbsolutePath().resolveSibling("."), "answers", null);
     try (var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(draft)))) {
       out.writeLong(MARK);
       out.writeInt(all.size());
-      for (Map.Entry<Long, Optional<Outcome>> entry : all.entrySet()) {
+      for (Map.Entry<Long, Optional<Outcome>> entry : all) {
         Outcome outcome = entry.getValue().orElse(null);
         out.writeLong(entry.getKey());
         out.writeBoolean(outcome != null);

@@ -34,6 +34,11 @@ public final class QueryText {
     return new QueryText(shape, slot -> "$" + shape.slots().get(slot)).write(schema);
   }
 
+  /** The text between the constants, alternating with the numbers of their slots. */
+  public static String[] pieces(Schema schema, Shape shape) {
+    return new QueryText(shape, slot -> "\0" + slot + "\0").write(schema).split("\0", -1);
+  }
+
   private String write(Schema schema) {
     shape.triples().stream()
         .map(Triple::property)

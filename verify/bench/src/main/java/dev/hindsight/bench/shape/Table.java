@@ -6,12 +6,13 @@ import dev.hindsight.bench.graph.Graph;
 import dev.hindsight.bench.graph.Terms;
 import dev.hindsight.bench.graph.Text;
 import dev.hindsight.bench.shape.Shape.Output;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,17 +44,16 @@ final class Table {
     if (output.counted() >= 0) {
       count(solutions, output);
     } else {
-      Set<List<Long>> seen = new HashSet<>();
+      Set<LongBuffer> seen = new HashSet<>();
       for (long[] solution : solutions) {
         long[] projected = project(solution);
-        if (!output.distinct() || seen.add(boxed(projected))) {
+        if (!output.distinct() || seen.add(LongBuffer.wrap(projected))) {
           rows.add(projected);
         }
       }
     }
     if (output.ordered()) {
-      rows.sort(this::compareRows);
-      rows = rows.subList(0, Math.min(rows.size(), output.limit()));
+      rows = first(output.limit());
     }
   }
 
@@ -85,24 +85,39 @@ final class Table {
   }
 
   private void count(List<long[]> solutions, Output output) {
-    Map<List<Long>, Set<Long>> groups = new HashMap<>();
+    Map<LongBuffer, Set<Long>> groups = new HashMap<>();
     for (long[] solution : solutions) {
       groups
-          .computeIfAbsent(boxed(project(solution)), _ -> new HashSet<>())
+          .computeIfAbsent(LongBuffer.wrap(project(solution)), _ -> new HashSet<>())
           .add(solution[output.counted()]);
     }
     groups.forEach(
         (key, members) -> {
-          long[] row = key.stream().mapToLong(Long::longValue).toArray();
+          long[] row = key.array();
           row[0] = Terms.of(graph.schema().integers, members.size());
           rows.add(row);
         });
   }
 
+  private List<long[]> first(int limit) {
+    PriorityQueue<long[]> lastOnTop = new PriorityQueue<>((a, b) -> compareRows(b, a));
+    for (long[] row : rows) {
+      if (lastOnTop.size() < limit) {
+        lastOnTop.add(row);
+      } else if (compareRows(row, lastOnTop.element()) < 0) {
+        lastOnTop.remove();
+        lastOnTop.add(row);
+      }
+    }
+    return lastOnTop.stream().sorted(this::compareRows).toList();
+  }
+
   private long[] project(long[] solution) {
     int[] columns = shape.output().columns();
     long[] projected = new long[columns.length];
-    Arrays.setAll(projected, column -> solution[columns[column]]);
+    for (int column = 0; column < columns.length; column++) {
+      projected[column] = solution[columns[column]];
+    }
     return projected;
   }
 
@@ -126,14 +141,6 @@ final class Table {
 
   private String spelling(long term) {
     return spellings.computeIfAbsent(term, _ -> graph.spell(term, new Text()).toString());
-  }
-
-  private static List<Long> boxed(long[] row) {
-    List<Long> list = new ArrayList<>(row.length);
-    for (long term : row) {
-      list.add(term);
-    }
-    return list;
   }
 
   private static String emptyCell(Form form) {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +25,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * one-off shapes are invented and answered in the background, and each is sent once.
  */
 public final class ModelTraffic implements Traffic {
+  public static final int LEAST_USUAL_DRAWS = 200_000;
+
   private static final int ONE_OFF_RESERVE = 500;
   private static final int MOST_ONE_OFF_ENTRIES = 8_000;
   private static final int HOT_SHAPES = 3;
@@ -54,39 +58,58 @@ public final class ModelTraffic implements Traffic {
     @Nullable Outcome answer(Graph graph, boolean withBulk, Shape shape, long[] row);
   }
 
-  private record Key(String shape, long constants) {}
-
   private final Workload workload;
   private final Options options;
   private final List<Shape> shapes;
+  private final IdentityHashMap<Shape, Template> recurring = new IdentityHashMap<>();
+  private final Model model;
   private final Zipf popularity;
   private final Query[] sample;
+  private final long different;
   private final Queue<Query> oneOffs = new ConcurrentLinkedQueue<>();
   private final AtomicInteger oneOffCount = new AtomicInteger();
   private final AtomicBoolean refilling = new AtomicBoolean();
   private final Set<Long> templates = ConcurrentHashMap.newKeySet();
 
   public ModelTraffic(Workload workload, Options options) {
+    this(workload, options, Evaluator::answer);
+  }
+
+  private ModelTraffic(Workload workload, Options options, Model model) {
     this.workload = workload;
+    this.model = model;
     this.options = options;
     this.shapes = workload.shapes();
     this.popularity = Workload.popularity(shapes.size());
     shapes.forEach(this::isNew);
-    Map<Key, Optional<Draw>> answered = new ConcurrentHashMap<>();
+    shapes.forEach(shape -> recurring.put(shape, new Template(workload.graph(), shape)));
+    Map<Long, Optional<Query>> answered = new ConcurrentHashMap<>();
     this.sample =
         IntStream.range(0, options.draws)
             .parallel()
-            .mapToObj(index -> recurring(index, answered).query)
+            .mapToObj(index -> recurring(index, answered, Draw::query))
             .toArray(Query[]::new);
+    this.different = answered.values().stream().filter(Optional::isPresent).count();
   }
 
   /** The same traffic, with the answers that a file has. Those that it lacked are added to it. */
   public static ModelTraffic prepared(Workload workload, Options options, Path file)
       throws IOException {
     workload.outcomes().read(file);
-    ModelTraffic traffic = new ModelTraffic(workload, options);
+    ModelTraffic traffic = new ModelTraffic(workload, options, workload.outcomes()::answer);
     workload.outcomes().write(file);
+    workload.outcomes().clear();
     return traffic;
+  }
+
+  /** A sample that reads enough of a graph of that size for no cache to hold it. */
+  public static int usualDraws(Workload workload) {
+    return Math.clamp(workload.graph().edges() / 1_000_000 * 20_000, LEAST_USUAL_DRAWS, 10_000_000);
+  }
+
+  /** The number of different queries in the sample. */
+  public long different() {
+    return different;
   }
 
   @Override
@@ -136,14 +159,14 @@ public final class ModelTraffic implements Traffic {
 
   /** A repeatable sample of the traffic, one-off shapes included, with its measures. */
   public List<Draw> measure(int draws) {
-    Map<Key, Optional<Draw>> answered = new ConcurrentHashMap<>();
+    Map<Long, Optional<Draw>> answered = new ConcurrentHashMap<>();
     return IntStream.range(0, draws)
         .parallel()
         .mapToObj(
             index ->
                 index < draws * Workload.ONE_OFF_SHARE
                     ? oneOff(new SplittableRandom(index))
-                    : recurring(index, answered))
+                    : recurring(index, answered, draw -> draw))
         .toList();
   }
 
@@ -177,15 +200,14 @@ public final class ModelTraffic implements Traffic {
     return templates.add(Fingerprint.hash(QueryText.template(workload.graph().schema(), shape)));
   }
 
-  private Draw recurring(int index, Map<Key, Optional<Draw>> answered) {
+  private <T> T recurring(int index, Map<Long, Optional<T>> answered, Function<Draw, T> kept) {
     SplittableRandom random = new SplittableRandom(Dice.roll(workload.graph().seed(), index));
     Shape shape = shapes.get(rank(random));
     for (int attempt = 1; ; attempt++) {
       long[] row = workload.constants().draw(shape, random.nextDouble(), random);
       Shape drawn = shape;
-      Key key = new Key(shape.name(), Arrays.stream(row).reduce(0, Dice::roll));
-      Optional<Draw> draw =
-          answered.computeIfAbsent(key, _ -> answer(drawn, row, workload.outcomes()::answer));
+      long key = Arrays.stream(row).reduce(Fingerprint.hash(shape.name()), Dice::roll);
+      Optional<T> draw = answered.computeIfAbsent(key, _ -> answer(drawn, row, model).map(kept));
       if (draw.isPresent()) {
         return draw.get();
       }
@@ -206,16 +228,26 @@ public final class ModelTraffic implements Traffic {
     return rank;
   }
 
-  private Optional<Draw> answer(Shape shape, long[] row, Model model) {
+  private Optional<Draw> answer(Shape shape, long[] row, Model by) {
     Graph graph = workload.graph();
-    Outcome before = model.answer(graph, false, shape, row);
-    Outcome after = options.withBulk ? model.answer(graph, true, shape, row) : before;
+    Outcome before = by.answer(graph, false, shape, row);
+    Outcome after = options.withBulk ? by.answer(graph, true, shape, row) : before;
     if (before == null || after == null) {
       return Optional.empty();
     }
-    String text = QueryText.of(graph, shape, row);
+    Template template = recurring.get(shape);
+    if (template == null) {
+      template = new Template(QueryText.of(graph, shape, row));
+    }
     boolean ordered = shape.output().ordered();
-    Query query = new Query(shape.name(), text, ordered, before.answer(), after.answer());
+    Query query =
+        new Query(
+            shape.name(),
+            template,
+            template.constants(row),
+            ordered,
+            before.answer(),
+            after.answer());
     return Optional.of(new Draw(shape, row, query, before));
   }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.bench.answer.Answer;
 import java.net.URLDecoder;
-import java.net.URLEncoder;
 import org.jspecify.annotations.Nullable;
 
 /** One query, ready to send, with the answer that it must get. */
@@ -18,10 +17,11 @@ public final class Query {
     WRONG
   }
 
-  private static final String FIELD = "query=";
+  private static final long[] NO_CONSTANTS = {};
 
   private final String shape;
-  private final byte[] form;
+  private final Template template;
+  private final long[] constants;
   private final boolean ordered;
   private final @Nullable Answer withoutBulk;
   private final @Nullable Answer withBulk;
@@ -35,8 +35,19 @@ public final class Query {
       boolean ordered,
       @Nullable Answer withoutBulk,
       @Nullable Answer withBulk) {
+    this(shape, new Template(text), NO_CONSTANTS, ordered, withoutBulk, withBulk);
+  }
+
+  Query(
+      String shape,
+      Template template,
+      long[] constants,
+      boolean ordered,
+      @Nullable Answer withoutBulk,
+      @Nullable Answer withBulk) {
     this.shape = shape;
-    this.form = (FIELD + URLEncoder.encode(text, UTF_8)).getBytes(UTF_8);
+    this.template = template;
+    this.constants = constants;
     this.ordered = ordered;
     this.withoutBulk = withoutBulk;
     this.withBulk = withBulk;
@@ -48,11 +59,11 @@ public final class Query {
 
   /** The query as a form field. */
   public byte[] form() {
-    return form;
+    return template.form(constants);
   }
 
   public String text() {
-    return URLDecoder.decode(new String(form, UTF_8).substring(FIELD.length()), UTF_8);
+    return URLDecoder.decode(new String(form(), UTF_8).substring(Template.FIELD.length()), UTF_8);
   }
 
   /** Judges an answer, which is null if it was malformed, given the states that it may reflect. */
