@@ -42,16 +42,10 @@ final class Arrivals {
       send.accept(nextDue);
       nextDue += gapNanos.getAsLong();
     }
-    long next = now + LEAST_SLEEP_NANOS;
-    if (nextDue - score.end >= 0) {
-      score.finish();
-    } else if (nextDue - next >= 0) {
-      pool.at(nextDue, this::tick);
+    if (nextDue - score.end < 0) {
+      pool.at(Math.max(nextDue, now + LEAST_SLEEP_NANOS), this::tick);
     } else {
-      // Asleep outside the selector, the loop is not woken for each answer, and reads them
-      // together.
-      Driver.sleepUntil(next);
-      pool.at(next, this::tick);
+      score.finish();
     }
   }
 }
