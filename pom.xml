@@ -28,6 +28,7 @@
     <module>engine/operators</module>
     <module>engine/query</module>
     <module>engine/learning</module>
+    <module>engine/views</module>
     <module>server/copy</module>
     <module>server/gateway</module>
     <module>server/node</module>

@@ -185,6 +185,16 @@ public final class Fiber extends Continuation {
         : 0;
   }
 
+  /**
+   * A clock that runs only while work is done for the calling fiber. Outside one it always runs.
+   */
+  public static long computingNanos() {
+    long now = System.nanoTime();
+    return getCurrentContinuation(SCOPE) instanceof Fiber fiber
+        ? fiber.usedNanos + fiber.elsewhereNanos + Math.min(now - fiber.wokenNanos, METERED_NANOS)
+        : now;
+  }
+
   /** For how long the calling fiber has been ready, and waited for its turn. */
   public static long queuedNanos() {
     return getCurrentContinuation(SCOPE) instanceof Fiber fiber ? fiber.queuedNanos : 0;

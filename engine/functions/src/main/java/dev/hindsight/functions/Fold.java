@@ -126,12 +126,23 @@ interface Fold {
 
     @Override
     public @Nullable Term result() {
-      Numeric sum = Numeric.ofExact(type.isExact() ? type : Numeric.Type.DECIMAL, finite);
+      return failed ? null : resultOf(type, finite, infinite, average ? count : 0);
+    }
+
+    /** The sum, divided by a count unless that is 0. */
+    static @Nullable Term resultOf(
+        Numeric.Type type, BigDecimal finite, double infinite, long count) {
+      // Trailing zeros would lengthen a quotient, and depend on what was added and taken away.
+      BigDecimal least = finite.scale() > 0 ? finite.stripTrailingZeros() : finite;
+      Numeric sum =
+          Numeric.ofExact(
+              type.isExact() ? type : Numeric.Type.DECIMAL,
+              least.scale() < 0 ? least.setScale(0) : least);
       if (!type.isExact()) {
         sum = Numeric.ofReal(type, infinite == 0 ? sum.promoted(type) : infinite);
       }
-      Numeric result = average && count > 0 ? sum.apply('/', Numeric.ofInteger(count)) : sum;
-      return failed || result == null ? null : result.term();
+      Numeric result = count > 0 ? sum.apply('/', Numeric.ofInteger(count)) : sum;
+      return result == null ? null : result.term();
     }
 
     @Override

@@ -79,6 +79,23 @@ public record Query(
         congestion);
   }
 
+  /** The same query, waiting elsewhere. */
+  public Query heldBy(Congestion other) {
+    return new Query(
+        shape,
+        parameters,
+        dataset,
+        catalog,
+        stores,
+        deadline,
+        baseline,
+        cache,
+        transaction,
+        footprint,
+        copy,
+        other);
+  }
+
   /** The same query on those of its stores that are in a mask. */
   public Query within(long mask) {
     return new Query(

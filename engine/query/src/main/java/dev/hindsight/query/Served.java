@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum Served {
   /** The result cache. */
   CACHE,
+  /** A kept aggregate. */
+  VIEW,
   /** This gateway's serving copy alone. */
   COPY,
   /** Another gateway's serving copy. */
@@ -19,8 +21,11 @@ public enum Served {
     if (this == other || other == CACHE) {
       return this;
     }
-    if (this == CACHE) {
+    if (this == CACHE || this == VIEW) {
       return other;
+    }
+    if (other == VIEW) {
+      return this;
     }
     return isOfCopy() && other.isOfCopy() ? FORWARDED : MIXED;
   }

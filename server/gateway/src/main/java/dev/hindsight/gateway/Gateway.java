@@ -45,7 +45,10 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.cache.ResultCache;
 import dev.hindsight.query.prune.KeyFilters;
 import dev.hindsight.query.run.QueryEngine;
+import dev.hindsight.views.ViewSettings;
+import dev.hindsight.views.Views;
 import dev.hindsight.wire.Address;
+import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.Recounts;
@@ -139,7 +142,9 @@ public final class Gateway implements AutoCloseable {
     ResultCache results =
         new ResultCache(new OutageGate(learner), settings.copies()::uncopiedStores);
     results.reportHitsTo(learner::countCached);
-    keepCurrent(engine.keyFilters(), results, admission.writes(), ledger);
+    Views views = new Views(results, engine, learner::predictedMicros, ViewSettings.DEFAULT);
+    views.reportAnswersTo(learner::countCached);
+    keepCurrent(engine.keyFilters(), results, views, admission.writes(), ledger);
     Callers callers =
         new Callers(
             ledger,
@@ -153,10 +158,10 @@ public final class Gateway implements AutoCloseable {
         new Backend(
             ledger,
             past,
-            results,
+            views,
             copies,
             served,
-            learner::predictedMicros,
+            views::predictedMicros,
             writer,
             callers,
             admission,
@@ -190,6 +195,7 @@ public final class Gateway implements AutoCloseable {
               all.put("hindsight_copy_builds_total", copies.status().builds());
               all.put("hindsight_copy_lagging_stores", Long.bitCount(copies.status().lagging()));
               all.putAll(results.metrics());
+              all.putAll(views.metrics());
               all.put("hindsight_key_filter_bytes", engine.keyFilters().bytesHeld());
               all.put("hindsight_audit_lost_lines_total", audit.lost());
               all.put("hindsight_sign_on_fetch_failures_total", callers.failedSignOnFetches());
@@ -204,7 +210,8 @@ public final class Gateway implements AutoCloseable {
             backend,
             learner,
             forwarder,
-            new CopyRoutes(network, gateways, settings.copies(), copies, membership, demands),
+            new CopyRoutes(
+                network, gateways, settings.copies(), copies, membership, demands, views),
             new RunningRoutes(network, gateways, running),
             policies,
             readiness,
@@ -235,6 +242,11 @@ public final class Gateway implements AutoCloseable {
         () -> server.balancers().probe(ledger::snapshot),
         0,
         PassiveBalancers.PROBE_MILLIS,
+        TimeUnit.MILLISECONDS);
+    chores.scheduleWithFixedDelay(
+        () -> Fiber.start(network.loops().next(), views::tick),
+        Views.TICK_MILLIS,
+        Views.TICK_MILLIS,
         TimeUnit.MILLISECONDS);
     Recounts recounts = writer.recounts(place);
     chores.scheduleWithFixedDelay(
@@ -270,13 +282,14 @@ public final class Gateway implements AutoCloseable {
   }
 
   private static void keepCurrent(
-      KeyFilters filters, ResultCache results, WriteGate writes, LedgerClient ledger) {
+      KeyFilters filters, ResultCache results, Views views, WriteGate writes, LedgerClient ledger) {
     ledger.listen(
         new CommitListener() {
           @Override
           public void changed(dev.hindsight.catalog.Change change, Catalog after) {
             filters.changed(change, after);
             results.changed(change, after);
+            views.changed(change, after);
             if (change instanceof CommitRecord record) {
               writes.heard(record, System.nanoTime());
             }
@@ -286,6 +299,7 @@ public final class Gateway implements AutoCloseable {
           public void jumped(Catalog after) {
             filters.jumped(after);
             results.jumped(after);
+            views.jumped(after);
           }
         });
   }

@@ -1,5 +1,6 @@
 package dev.hindsight.query.plan;
 
+import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.Shape;
@@ -54,6 +55,11 @@ public final class Outline {
 
   public Shape shape() {
     return shape;
+  }
+
+  /** The variables that every solution of some algebra binds. */
+  public static int[] certainIn(Algebra algebra) {
+    return new Variables.Analysis().of(algebra).certain().toArray();
   }
 
   /** How many items there are in all blocks. */

@@ -21,6 +21,7 @@ import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.Sources;
+import dev.hindsight.views.Views;
 import dev.hindsight.wire.Network;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -31,14 +32,28 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** What users are told of serving copies: {@code /copies}, and a part of {@code /explain}. */
+/**
+ * What users are told of serving copies: {@code /copies}, {@code /views}, and a part of {@code
+ * /explain}.
+ */
 public record CopyRoutes(
     Network network,
     List<String> gateways,
     CopySettings settings,
     ServingCopies copies,
     Membership membership,
-    Demands demands) {
+    Demands demands,
+    Views views) {
+  /** Views show what all users ask for too. Each gateway has its own. */
+  void serveViews(Call call) {
+    Exchange exchange = call.exchange();
+    call.rights().requireAdmin();
+    Route.segments(exchange, 0);
+    exchange.allow("GET", "HEAD");
+    exchange
+        .response()
+        .json(200, Json.object("gateway", network.self(), "views", views.describe()));
+  }
 
   /** Groups show what all users ask for, so they are for administrators of the whole cluster. */
   void serve(Call call) {
@@ -182,14 +197,20 @@ public record CopyRoutes(
             .filter(sources::isLocal)
             .boxed()
             .toList();
+    Map<String, Object> kept = views.explain(query);
     Served by =
         holder != null
             ? Served.FORWARDED
-            : sources.isAllLocal() ? Served.COPY : covered.isEmpty() ? Served.STORES : Served.MIXED;
+            : Boolean.TRUE.equals(kept.get("used"))
+                ? Served.VIEW
+                : sources.isAllLocal()
+                    ? Served.COPY
+                    : covered.isEmpty() ? Served.STORES : Served.MIXED;
     String why =
         switch (by) {
           case FORWARDED ->
               "this gateway's copy lacks some of what it reads, and " + holder + "'s holds all";
+          case VIEW -> "this gateway keeps its aggregates, and brings them to its version";
           case COPY -> "this gateway's copy holds all that it reads";
           default -> whyStores(query);
         };
@@ -200,6 +221,8 @@ public record CopyRoutes(
         holder == null ? network.self() : holder,
         "why",
         why,
+        "kept",
+        holder == null ? kept : Map.of(),
         "covered",
         covered.stream()
             .map(item -> Json.object("item", item, "pattern", outline.describe(item)))

@@ -26,6 +26,7 @@ enum Route {
   PREDICATES,
   NODES,
   COPIES,
+  VIEWS,
   METRICS,
   HEALTH,
   READY,

@@ -58,7 +58,7 @@ record Routes(History history, Verdict verdict) {
         read.view().shape() == Shape.PARTS && read.view().hidden() == 0 && read.answer().rows() > 0;
     return switch (route) {
       case STORES -> true;
-      case CACHE -> read.mode() == Mode.DEFAULT;
+      case CACHE, VIEW -> read.mode() == Mode.DEFAULT;
       case COPY -> read.mode().mayUseCopies() && (copiesAllEntries || !needsAllEntries);
       case FORWARDED, MIXED -> read.mode().mayUseCopies();
     };

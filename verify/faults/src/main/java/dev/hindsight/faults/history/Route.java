@@ -5,6 +5,7 @@ import java.util.Locale;
 /** Where an answer came from, as {@code Hindsight-Served} names it. */
 public enum Route {
   CACHE,
+  VIEW,
   COPY,
   FORWARDED,
   MIXED,

@@ -1,0 +1,110 @@
+package dev.hindsight.query.cache;
+
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.query.Congestion;
+import dev.hindsight.query.Query;
+import dev.hindsight.wire.Fiber;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Lets queries wait for one that is already doing what they need, in place of doing it too.
+ *
+ * @param <K> what the work is for
+ */
+public final class SharedWork<K> {
+  /** How often a waiter looks whether it should still wait. */
+  private static final long LOOK_MILLIS = 20;
+
+  private static final int MOST_STILL_LOOKS = 10;
+
+  private final Map<K, Lead> leads = new ConcurrentHashMap<>();
+
+  /** One query's work, which others may await until it is closed. */
+  public final class Lead implements AutoCloseable {
+    private final K key;
+    private final Query query;
+    private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+
+    /** Counts the signs of life of its run. */
+    private final AtomicLong beats = new AtomicLong();
+
+    private Lead(K key, Query query) {
+      this.key = key;
+      this.query = query;
+    }
+
+    /** The query as it must run, so that waiters see it at work. */
+    public Query query() {
+      return query.heldBy(new Watched(query.congestion(), beats));
+    }
+
+    @Override
+    public void close() {
+      leads.remove(key, this);
+      ended.complete(true);
+    }
+  }
+
+  private record Watched(Congestion own, AtomicLong beats) implements Congestion {
+    @Override
+    public boolean awaitTurn(String store) {
+      return own.awaitTurn(store);
+    }
+
+    @Override
+    public boolean mayRefuse() {
+      return own.mayRefuse();
+    }
+
+    @Override
+    public boolean worked(long remoteNanos) {
+      beats.incrementAndGet();
+      return own.worked(remoteNanos);
+    }
+
+    @Override
+    public <T> T awaitServer(String address, Supplier<T> wait) {
+      return own.awaitServer(address, wait);
+    }
+
+    @Override
+    public MemoryAccount memory(MemoryAccount otherwise) {
+      return own.memory(otherwise);
+    }
+  }
+
+  /** Announces a query's work. Only the first for a key is waited for. */
+  public Lead lead(K key, Query query) {
+    Lead lead = new Lead(key, query);
+    leads.putIfAbsent(key, lead);
+    return lead;
+  }
+
+  /**
+   * Waits for the work on a key, if there is any by a query that passes a test, and says whether
+   * that has ended. It gives up on work that stands still, which may be waiting for the caller's
+   * own place in a lane, or for a slow client.
+   */
+  public boolean await(K key, Query query, Predicate<Query> useful) {
+    Lead lead = leads.get(key);
+    if (lead == null || !useful.test(lead.query)) {
+      return false;
+    }
+    for (int still = 0; still < MOST_STILL_LOOKS; ) {
+      long before = lead.beats.get();
+      if (Fiber.await(
+          lead.ended.copy().completeOnTimeout(false, LOOK_MILLIS, TimeUnit.MILLISECONDS))) {
+        return true;
+      }
+      query.deadline().check();
+      still = lead.beats.get() == before ? still + 1 : 0;
+    }
+    return false;
+  }
+}

@@ -1,0 +1,148 @@
+package dev.hindsight.views;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.storage.ShardChange;
+import dev.hindsight.writer.protocol.ShardBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest commits of one unbroken history. One thread at a time adds to it. Their quads are
+ * decoded only when a view asks.
+ */
+final class ChangeLog {
+  private static final int VERSIONS = 1 << 16;
+
+  /** Decoded quads take about so many times their encoding. */
+  private static final int GROWTH = 5;
+
+  /** What one version did to the data. */
+  static final class Commit {
+    private final long version;
+    private final @Nullable CommitRecord record;
+    private volatile @Nullable List<Quad> quads;
+    private volatile boolean decoded;
+
+    private Commit(Catalog after, @Nullable CommitRecord record) {
+      version = after.version();
+      this.record = record;
+    }
+
+    /** All that it inserted or deleted, whether or not that changed anything. Null if unknown. */
+    @Nullable List<Quad> quads() {
+      if (!decoded) {
+        quads = record == null ? List.of() : decode(record);
+        decoded = true;
+      }
+      return quads;
+    }
+
+    /** Whether it may have changed a predicate's triples, by a catalog from before or after it. */
+    boolean mayChange(Term predicate, Catalog catalog) {
+      return record != null
+          && ((record.wholeStores() & catalog.summary().stores(predicate)) != 0
+              || record.effects().stream()
+                  .anyMatch(effect -> effect.predicate().equals(predicate)));
+    }
+
+    private static @Nullable List<Quad> decode(CommitRecord record) {
+      List<ShardBatch> batches = ShardBatch.decode(record.carried());
+      if (record.wholeStores() != 0 || batches.size() < record.shards().length) {
+        return null;
+      }
+      List<Quad> all = new ArrayList<>();
+      for (ShardBatch each : batches) {
+        ShardChange change = ShardChange.decode(new Decoder(each.batch().change()));
+        if (each.batch().hasFiles() || !change.clearedGraphs().isEmpty()) {
+          return null;
+        }
+        all.addAll(change.deletes());
+        all.addAll(change.inserts());
+      }
+      return all;
+    }
+
+    private long bytes() {
+      return record == null
+          ? 64
+          : 200
+              + (long) GROWTH * record.carried().length
+              + 200L * record.effects().size()
+              + 100L * record.graphs().size();
+    }
+  }
+
+  private final AtomicReferenceArray<@Nullable Commit> commits =
+      new AtomicReferenceArray<>(VERSIONS);
+  private final long limitBytes;
+  private final long firstVersion;
+  private volatile Catalog latest;
+  private final AtomicLong bytes = new AtomicLong();
+  private long oldest;
+
+  ChangeLog(Catalog start, long limitBytes) {
+    this.limitBytes = limitBytes;
+    latest = start;
+    firstVersion = start.version();
+    oldest = firstVersion + 1;
+  }
+
+  /** Unless it is wanted, this change and all before it are forgotten. */
+  void add(Change change, Catalog after, boolean wanted) {
+    long version = after.version();
+    // Graphs lose their homes outside a commit when a store is dropped.
+    boolean known = wanted && (change instanceof CommitRecord || after.homes() == latest.homes());
+    while (oldest < version
+        && (!known || bytes.get() > limitBytes || version - oldest >= VERSIONS)) {
+      Commit dropped = commits.getAndSet(place(oldest++), null);
+      bytes.addAndGet(dropped == null ? 0 : -dropped.bytes());
+    }
+    if (known) {
+      Commit commit = new Commit(after, change instanceof CommitRecord record ? record : null);
+      commits.set(place(version), commit);
+      bytes.addAndGet(commit.bytes());
+    }
+    latest = after;
+  }
+
+  Catalog latest() {
+    return latest;
+  }
+
+  long bytes() {
+    return bytes.get();
+  }
+
+  /** Whether a snapshot is of this history. */
+  boolean has(Catalog catalog) {
+    Catalog last = latest;
+    return catalog.version() >= firstVersion
+        && catalog.version() <= last.version()
+        && catalog.summary().hasSameOrigin(last.summary());
+  }
+
+  /** The commits that lie between two versions, in either order. Null if some are forgotten. */
+  @Nullable List<Commit> between(long one, long other) {
+    List<Commit> found = new ArrayList<>();
+    for (long version = Math.min(one, other) + 1; version <= Math.max(one, other); version++) {
+      Commit commit = commits.get(place(version));
+      if (commit == null || commit.version != version) {
+        return null;
+      }
+      found.add(commit);
+    }
+    return found;
+  }
+
+  private static int place(long version) {
+    return (int) (version % VERSIONS);
+  }
+}

@@ -1,0 +1,119 @@
+package dev.hindsight.views;
+
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Shape;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.Terms;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.Planner;
+import dev.hindsight.query.plan.ShapeClass;
+import dev.hindsight.query.run.PreparedPlan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A query that views made of another, with its baseline plans. History never hears of its runs. */
+final class DerivedQuery {
+  private static final int MOST_PLANS = 64;
+
+  private record Planned(long statisticsEpoch, PreparedPlan plan) {}
+
+  private final Algebra root;
+  private final List<Integer> outputs;
+  private final Numbering numbering;
+  private volatile @Nullable Outline outlined;
+  private final Map<Long, Planned> byClass = new ConcurrentHashMap<>();
+
+  DerivedQuery(Algebra root, List<Integer> outputs, Numbering numbering) {
+    this.root = root;
+    this.outputs = outputs;
+    this.numbering = numbering;
+  }
+
+  /** It is made for the first run, when the numbering is complete. */
+  private Outline outline() {
+    Outline outline = outlined;
+    if (outline == null) {
+      outline =
+          Outline.of(
+              new Shape("derived", root, outputs, numbering.slots(), numbering.parameters(), 0));
+      outlined = outline;
+    }
+    return outline;
+  }
+
+  void run(Runner runner, ResultSink sink) {
+    Outline outline = outline();
+    Query query = runner.query(outline.shape(), runner.like().dataset());
+    runner.engine().run(query, plan(outline, query), Double.POSITIVE_INFINITY, sink);
+  }
+
+  /** Hands over each row as terms, once all have come. */
+  void run(Runner runner, int mostRows, Consumer<List<@Nullable Term>> reader) {
+    List<List<@Nullable Term>> rows = new ArrayList<>();
+    try (MemoryAccount.Holding memory = MemoryAccount.PROCESS.open()) {
+      run(
+          runner,
+          new ResultSink() {
+            @Override
+            public void rows(int[][] columns, int count, Terms terms) {
+              if (rows.size() + count > mostRows) {
+                throw new TooLarge();
+              }
+              for (int row = 0; row < count; row++) {
+                terms.readAhead(columns, row, count);
+                @Nullable Term[] cells = new Term[columns.length];
+                for (int i = 0; i < cells.length; i++) {
+                  cells[i] = columns[i][row] == Terms.UNBOUND ? null : terms.term(columns[i][row]);
+                }
+                rows.add(Arrays.asList(cells));
+                memory.add(bytesOf(rows.getLast()));
+              }
+            }
+
+            @Override
+            public boolean reset() {
+              rows.clear();
+              return true;
+            }
+          });
+      rows.forEach(reader);
+    }
+  }
+
+  /** About the heap that a row takes. */
+  static long bytesOf(List<? extends @Nullable Term> row) {
+    long bytes = 48;
+    for (Term term : row) {
+      bytes += term == null ? 4 : 48 + term.bytes().length;
+    }
+    return bytes;
+  }
+
+  private PreparedPlan plan(Outline outline, Query query) {
+    Catalog catalog = query.catalog();
+    long shapeClass = ShapeClass.of(outline, query.parameters(), catalog) | ShapeClass.ON_COPY;
+    Planned known = byClass.get(shapeClass);
+    if (known == null || known.statisticsEpoch < catalog.statisticsEpoch()) {
+      if (byClass.size() >= MOST_PLANS) {
+        byClass.clear();
+      }
+      known =
+          new Planned(
+              catalog.statisticsEpoch(),
+              new PreparedPlan(
+                  outline, Planner.choose(outline, catalog, shapeClass, Estimates.CATALOG)));
+      byClass.put(shapeClass, known);
+    }
+    return known.plan;
+  }
+}

@@ -1,0 +1,122 @@
+package dev.hindsight.views;
+
+import dev.hindsight.algebra.Shape;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Strays;
+import dev.hindsight.core.Term;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.plan.Outline;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A shape that has had heavy runs: how many, which of its constants vary, and its views. */
+final class HeavyShape {
+  private final Shape shape;
+  private final Outline outline;
+  private final Shared shared;
+  private final ChangeLog log;
+  private final Term[] firstParameters;
+  private final Map<Integer, Rest> rests = new ConcurrentHashMap<>();
+  private final LongAdder heavyNanos = new LongAdder();
+  private final AtomicInteger heavyRuns = new AtomicInteger();
+  private volatile long askedAtNanos = System.nanoTime();
+
+  /**
+   * The rewrite is null until it is needed. It is right for queries that differ only where is said.
+   */
+  private record State(BitSet varying, @Nullable Rewrite rewrite) {}
+
+  private volatile State state = new State(new BitSet(), null);
+
+  HeavyShape(Query first, Shared shared, ChangeLog log) {
+    shape = first.shape();
+    outline = Outline.of(shape);
+    firstParameters = first.parameters();
+    this.shared = shared;
+    this.log = log;
+  }
+
+  Shape shape() {
+    return shape;
+  }
+
+  long askedAtNanos() {
+    return askedAtNanos;
+  }
+
+  int heavyRuns() {
+    return heavyRuns.get();
+  }
+
+  double meanMillis() {
+    return (double) heavyNanos.sum() / 1e6 / Math.max(1, heavyRuns());
+  }
+
+  void ranHeavily(long nanos) {
+    heavyNanos.add(nanos);
+    heavyRuns.incrementAndGet();
+  }
+
+  @Nullable Rewrite rewrite() {
+    return state.rewrite;
+  }
+
+  /** The rewrite that is in use, if it suits a query. */
+  @Nullable Rewrite rewriteFor(Query query) {
+    State known = state;
+    return fits(known, query) && isReadable(query) ? known.rewrite : null;
+  }
+
+  /** Answers a query from views if it can, and says whether it did. */
+  boolean answer(Query query, ResultSink sink) {
+    askedAtNanos = System.nanoTime();
+    State known = state;
+    if (!fits(known, query) || (known.rewrite == null && isProven())) {
+      known = revised(query);
+    }
+    return known.rewrite != null
+        && !known.rewrite.keepsNothing()
+        && isReadable(query)
+        && known.rewrite.answer(query, sink);
+  }
+
+  private boolean isProven() {
+    return heavyRuns() >= shared.settings().heavyRuns();
+  }
+
+  /** A store that is out of service may have writes that no copy has heard of. */
+  private boolean isReadable(Query query) {
+    Catalog catalog = query.catalog();
+    return log.has(catalog)
+        && (catalog.outages().stores() | Strays.putOff(catalog)) == 0
+        && query.isLocal(outline);
+  }
+
+  private boolean fits(State known, Query query) {
+    for (int i = 0; i < firstParameters.length; i++) {
+      if (!known.varying.get(i) && !firstParameters[i].equals(query.parameters()[i])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A constant that varies for the first time makes other views of the shape. */
+  private synchronized State revised(Query query) {
+    if (!fits(state, query) || state.rewrite == null) {
+      BitSet varying = (BitSet) state.varying.clone();
+      IntStream.range(0, firstParameters.length)
+          .filter(i -> !firstParameters[i].equals(query.parameters()[i]))
+          .forEach(varying::set);
+      state =
+          new State(varying, isProven() ? new Rewrite(shape, varying, shared, log, rests) : null);
+    }
+    return state;
+  }
+}

@@ -1,0 +1,230 @@
+package dev.hindsight.views;
+
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.Shape;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.Terms;
+import dev.hindsight.query.PlanSource;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.Served;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shape with tables in place of the subqueries that can be kept, and the views that fill those.
+ */
+final class Rewrite {
+  private static final int MOST_VIEWS = 64;
+  private static final int MOST_REMAINDERS = 64;
+
+  /** One view of a subquery, by its place among the definitions. */
+  private record Key(int definition, List<Term> fixed, Dataset dataset, long stores) {}
+
+  /** What the planner must know of a table. */
+  private record Size(int rows, long gaps) {}
+
+  private final Shape shape;
+  private final Shared shared;
+  private final ChangeLog log;
+  private final Algebra root;
+  private final Numbering numbering;
+  private final boolean readsClock;
+  private final List<Definition> definitions;
+  private final int firstTable;
+  private final Map<Key, View> views = new ConcurrentHashMap<>();
+  private final Map<List<@Nullable Size>, DerivedQuery> remainders = new ConcurrentHashMap<>();
+  private final Map<Integer, Rest> rests;
+
+  /** The {@code rests} are by subquery, and outlast this. */
+  Rewrite(Shape shape, BitSet varying, Shared shared, ChangeLog log, Map<Integer, Rest> rests) {
+    this.shape = shape;
+    this.shared = shared;
+    this.log = log;
+    this.rests = rests;
+    numbering = new Numbering(shape.slots(), shape.parameters());
+    // NOW() is one more constant, which always varies.
+    Expression now = new Operand.Parameter(numbering.newParameter());
+    root =
+        Rewriting.substituted(
+            shape.root(),
+            value ->
+                value instanceof Expression.Call call && call.function().equals("now")
+                    ? now
+                    : value);
+    readsClock = Rewriting.parameters(root).get(shape.parameters());
+    BitSet all = (BitSet) varying.clone();
+    all.set(shape.parameters());
+    definitions =
+        Definer.all(Subquery.in(root, List.of()), shape.outputs(), all, numbering, log.latest());
+    firstTable = numbering.parameters();
+    definitions.forEach(_ -> numbering.newParameter());
+  }
+
+  boolean keepsNothing() {
+    return definitions.isEmpty();
+  }
+
+  Collection<View> views() {
+    return views.values();
+  }
+
+  /** Drops a view. If it is {@code atFault}, its subquery gets no new one for a while. */
+  void drop(View view, boolean atFault) {
+    if (views.values().remove(view) && atFault) {
+      rests.computeIfAbsent(definitions.indexOf(view.definition()), _ -> new Rest()).begin();
+    }
+  }
+
+  /** The views that hold all that a query would read of them. */
+  List<View> ready(Query query) {
+    Term[] parameters = Runner.padded(query.parameters(), shape.parameters() + 1);
+    List<View> ready = new ArrayList<>(definitions.size());
+    for (int i = 0; i < definitions.size(); i++) {
+      View view = views.get(key(i, query, parameters));
+      if (view != null && view.has(definitions.get(i).keys(parameters))) {
+        ready.add(view);
+      }
+    }
+    return ready;
+  }
+
+  boolean isReady(Query query) {
+    return !keepsNothing() && ready(query).size() == definitions.size();
+  }
+
+  /** Answers a query if any view helps it, and says whether it did. */
+  boolean answer(Query query, ResultSink sink) {
+    Term[] parameters = Runner.padded(query.parameters(), numbering.parameters());
+    if (readsClock) {
+      parameters[shape.parameters()] = new Constants(parameters, query.deadline()).now();
+    }
+    Runner runner = new Runner(shared.engine(), query, parameters);
+    Term[] withTables = parameters.clone();
+    List<@Nullable Size> sizes = new ArrayList<>(definitions.size());
+    try (MemoryAccount.Holding memory = query.congestion().memory(MemoryAccount.PROCESS).open()) {
+      for (int i = 0; i < definitions.size(); i++) {
+        Rows rows = rows(i, runner);
+        sizes.add(rows == null ? null : new Size(Rows.tableSize(rows.count()), rows.gaps()));
+        if (rows != null) {
+          withTables[firstTable + i] = rows.packed();
+          memory.add(rows.packed().bytes().length);
+        }
+      }
+      if (sizes.stream().allMatch(Objects::isNull)) {
+        return false;
+      }
+      if (remainders.size() > MOST_REMAINDERS) {
+        remainders.clear();
+      }
+      sink.plan(query.shown(Views.PLAN), PlanSource.LEARNED);
+      remainders
+          .computeIfAbsent(sizes, this::remainder)
+          .run(new Runner(shared.engine(), query, withTables), new Relabelled(sink));
+      return true;
+    }
+  }
+
+  private Key key(int definition, Query query, Term[] parameters) {
+    return new Key(
+        definition,
+        definitions.get(definition).fixedValues(parameters),
+        query.dataset(),
+        query.stores());
+  }
+
+  private @Nullable Rows rows(int index, Runner runner) {
+    Definition definition = definitions.get(index);
+    Query query = runner.like();
+    Key key = key(index, query, runner.parameters());
+    List<List<Term>> keys = definition.keys(runner.parameters());
+    View view = views.get(key);
+    if ((view == null || !view.has(keys))
+        && shared.predictedMicros().applyAsDouble(query) < shared.settings().heavyMicros()) {
+      return null;
+    }
+    if (view == null) {
+      Rest rest = rests.get(index);
+      if ((rest != null && !rest.isOver())
+          || views.size() >= MOST_VIEWS
+          || !(key.fixed.isEmpty()
+              || shared.sightings().again(31 * key.hashCode() + shape.hashCode()))) {
+        return null;
+      }
+      view = views.computeIfAbsent(key, _ -> new View(definition, shared, log, runner));
+    }
+    try {
+      return view.rows(runner, keys);
+    } catch (TooLarge _) {
+      drop(view, true);
+      return null;
+    } catch (HindsightException failure) {
+      // A fill reads more than its query asked for, which may be what has failed.
+      if (failure.code() != ErrorCode.MEMORY_LIMIT && failure.code() != ErrorCode.LIMIT_EXCEEDED) {
+        if (failure.code() == ErrorCode.DEADLINE && view.partitions().isEmpty()) {
+          drop(view, true);
+        }
+        throw failure;
+      }
+      drop(view, true);
+      return null;
+    } catch (ArithmeticException _) {
+      drop(view, true); // A value occurs more often than a view can count.
+      return null;
+    }
+  }
+
+  private DerivedQuery remainder(List<@Nullable Size> sizes) {
+    return new DerivedQuery(withTables(root, sizes), shape.outputs(), numbering);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal subqueries have a view each.
+  private Algebra withTables(Algebra algebra, List<@Nullable Size> sizes) {
+    for (int i = 0; i < definitions.size(); i++) {
+      Definition definition = definitions.get(i);
+      if (definition.subquery().top() == algebra
+          && sizes.get(i) instanceof Size(int rows, long gaps)) {
+        List<Integer> columns = definition.columns();
+        List<Integer> total =
+            IntStream.range(0, columns.size())
+                .filter(at -> (gaps >>> at & 1) == 0)
+                .mapToObj(columns::get)
+                .toList();
+        return definition
+            .over()
+            .apply(new Algebra.Table(columns, total, new Operand.Parameter(firstTable + i), rows));
+      }
+    }
+    return Rewriting.withOperands(algebra, operand -> withTables(operand, sizes));
+  }
+
+  private record Relabelled(ResultSink sink) implements ResultSink {
+    @Override
+    public void served(Served by) {
+      sink.served(Served.VIEW);
+    }
+
+    @Override
+    public void rows(int[][] columns, int count, Terms terms) {
+      sink.rows(columns, count, terms);
+    }
+
+    @Override
+    public boolean reset() {
+      return sink.reset();
+    }
+  }
+}

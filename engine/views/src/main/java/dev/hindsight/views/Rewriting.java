@@ -1,0 +1,164 @@
+package dev.hindsight.views;
+
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.query.plan.Outline;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Copies of algebra with some parts replaced, and what can be learned by visiting them. */
+final class Rewriting {
+  private Rewriting() {}
+
+  /** The same operator over other operands. */
+  static Algebra withOperands(Algebra algebra, UnaryOperator<Algebra> change) {
+    return rebuilt(algebra, change, UnaryOperator.identity());
+  }
+
+  /** The same operator with another first operand. */
+  static Algebra withFirst(Algebra algebra, Algebra first) {
+    boolean[] isFirst = {true};
+    return withOperands(
+        algebra,
+        operand -> {
+          Algebra kept = isFirst[0] ? first : operand;
+          isFirst[0] = false;
+          return kept;
+        });
+  }
+
+  /** Offers every expression and place to a function, inner ones first. A place must stay one. */
+  static Algebra substituted(Algebra algebra, UnaryOperator<Expression> change) {
+    Algebra whole =
+        rebuilt(
+            algebra, operand -> substituted(operand, change), value -> substituted(value, change));
+    return whole instanceof Algebra.Closure it
+        ? new Algebra.Closure(
+            it.subject(),
+            it.object(),
+            substituted(it.step(), change),
+            it.from(),
+            it.to(),
+            it.reflexive(),
+            it.transitive())
+        : whole;
+  }
+
+  static Expression substituted(Expression expression, UnaryOperator<Expression> change) {
+    return change.apply(
+        switch (expression) {
+          case Operand operand -> operand;
+          case Expression.Call(var function, var arguments) ->
+              new Expression.Call(
+                  function, arguments.stream().map(it -> substituted(it, change)).toList());
+          case Expression.Exists(var pattern) ->
+              new Expression.Exists(substituted(pattern, change));
+        });
+  }
+
+  static BitSet parameters(Algebra algebra) {
+    BitSet found = new BitSet();
+    substituted(algebra, noting(found));
+    return found;
+  }
+
+  static BitSet parameters(Expression expression) {
+    BitSet found = new BitSet();
+    substituted(expression, noting(found));
+    return found;
+  }
+
+  private static UnaryOperator<Expression> noting(BitSet parameters) {
+    return value -> {
+      if (value instanceof Operand.Parameter(int index)) {
+        parameters.set(index);
+      }
+      return value;
+    };
+  }
+
+  /** The algebra and all that is inside it, also in EXISTS. A path's steps are left out. */
+  static Stream<Algebra> parts(Algebra algebra) {
+    return Stream.concat(
+        Stream.of(algebra),
+        Stream.concat(
+                algebra.operands().stream(),
+                algebra.expressions().stream().flatMap(Expression::patterns))
+            .flatMap(Rewriting::parts));
+  }
+
+  static boolean isCertain(int slot, Algebra algebra) {
+    return IntStream.of(Outline.certainIn(algebra)).anyMatch(certain -> certain == slot);
+  }
+
+  /** Whether each of its solutions comes of one solution of its first operand, and of no other. */
+  static boolean isTail(Algebra algebra) {
+    return algebra instanceof Algebra.Filter
+        || algebra instanceof Algebra.Extend
+        || algebra instanceof Algebra.LeftJoin
+        || algebra instanceof Algebra.Minus;
+  }
+
+  static Algebra rebuilt(
+      Algebra algebra, UnaryOperator<Algebra> operand, UnaryOperator<Expression> value) {
+    UnaryOperator<Operand> place = it -> (Operand) value.apply(it);
+    return switch (algebra) {
+      case Algebra.Triple it ->
+          new Algebra.Triple(
+              place.apply(it.subject()), place.apply(it.predicate()), place.apply(it.object()));
+      case Algebra.Closure it ->
+          new Algebra.Closure(
+              place.apply(it.subject()),
+              place.apply(it.object()),
+              it.step(),
+              it.from(),
+              it.to(),
+              it.reflexive(),
+              it.transitive());
+      case Algebra.Join it -> new Algebra.Join(each(it.inputs(), operand));
+      case Algebra.Union it -> new Algebra.Union(each(it.inputs(), operand));
+      case Algebra.LeftJoin it ->
+          new Algebra.LeftJoin(
+              operand.apply(it.left()), operand.apply(it.right()), each(it.conditions(), value));
+      case Algebra.Minus it ->
+          new Algebra.Minus(operand.apply(it.left()), operand.apply(it.right()));
+      case Algebra.Filter it ->
+          new Algebra.Filter(operand.apply(it.input()), each(it.conditions(), value));
+      case Algebra.Extend it ->
+          new Algebra.Extend(operand.apply(it.input()), it.slot(), value.apply(it.value()));
+      case Algebra.Values it ->
+          new Algebra.Values(it.slots(), each(it.rows(), row -> each(row, place)));
+      case Algebra.Table it ->
+          new Algebra.Table(it.slots(), it.total(), place.apply(it.rows()), it.size());
+      case Algebra.Graph it -> new Algebra.Graph(place.apply(it.name()), operand.apply(it.input()));
+      case Algebra.Service it -> it;
+      case Algebra.Group it ->
+          new Algebra.Group(
+              operand.apply(it.input()),
+              it.keys(),
+              each(it.aggregates(), one -> one.with(one.slot(), each(one.arguments(), value))));
+      case Algebra.Order it ->
+          new Algebra.Order(
+              operand.apply(it.input()),
+              each(
+                  it.keys(),
+                  key -> new Algebra.SortKey(value.apply(key.value()), key.direction())));
+      case Algebra.Project it -> new Algebra.Project(operand.apply(it.input()), it.slots());
+      case Algebra.Distinct it -> new Algebra.Distinct(operand.apply(it.input()));
+      case Algebra.Window it ->
+          new Algebra.Window(operand.apply(it.input()), it.offset(), it.limit());
+    };
+  }
+
+  static <T> List<T> joined(List<? extends T> first, List<? extends T> second) {
+    return Stream.<T>concat(first.stream(), second.stream()).toList();
+  }
+
+  private static <T> List<T> each(List<T> items, UnaryOperator<T> change) {
+    return items.stream().map(change).toList();
+  }
+}

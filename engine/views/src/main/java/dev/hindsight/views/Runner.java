@@ -1,0 +1,59 @@
+package dev.hindsight.views;
+
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.algebra.Shape;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Term;
+import dev.hindsight.operators.Deadline;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.run.QueryEngine;
+import java.util.Arrays;
+
+/**
+ * Runs the queries that views derive, with one query's snapshot, graphs, rights and limits.
+ *
+ * @param parameters in place of that query's
+ */
+record Runner(QueryEngine engine, Query like, Term[] parameters) {
+  Catalog catalog() {
+    return like.catalog();
+  }
+
+  Runner with(int parameter, Term value) {
+    Term[] more = parameters.clone();
+    more[parameter] = value;
+    return new Runner(engine, like, more);
+  }
+
+  Runner inAllGraphs() {
+    return new Runner(engine, query(like.shape(), Dataset.EVERYTHING), parameters);
+  }
+
+  /** The same on another snapshot, and for no request: it never waits in a lane. */
+  Runner forUpkeep(Catalog snapshot, long millis) {
+    return new Runner(engine, like.replay(snapshot, Deadline.afterMillis(millis)), parameters);
+  }
+
+  Query query(Shape shape, Dataset dataset) {
+    return new Query(
+        shape,
+        parameters,
+        dataset,
+        like.catalog(),
+        like.stores(),
+        like.deadline(),
+        false,
+        false,
+        null,
+        null,
+        like.copy(),
+        like.congestion());
+  }
+
+  /** The terms, and then a filler for each parameter that has none yet. */
+  static Term[] padded(Term[] terms, int count) {
+    Term[] all = Arrays.copyOf(terms, count);
+    Arrays.fill(all, terms.length, count, Term.FALSE);
+    return all;
+  }
+}

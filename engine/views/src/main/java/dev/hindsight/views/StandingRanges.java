@@ -1,0 +1,71 @@
+package dev.hindsight.views;
+
+import dev.hindsight.core.Term;
+import dev.hindsight.wire.Fiber;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ranges of one partition that are asked for again and again, and are dear to put together.
+ * Each is kept up with the partition, until it has not been read for a while.
+ */
+final class StandingRanges {
+  private static final int MOST = 128;
+  private static final long DEAR_NANOS = 50_000;
+  private static final long UNUSED_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Puts a range together. Only {@code lasting} cells can have rows taken away. */
+  interface Merger {
+    Cells merge(Range range, boolean lasting);
+  }
+
+  /** With no cells, a range that has been asked for once. */
+  private record Standing(Range range, @Nullable Cells cells, long readAtNanos) {}
+
+  /** By their bounds, the least lately read first. */
+  private final LinkedHashMap<List<Term>, Standing> byBounds = new LinkedHashMap<>(2);
+
+  private long bytes;
+
+  Cells get(List<Term> bounds, Supplier<Range> made, Merger merger) {
+    long now = System.nanoTime();
+    Standing known = byBounds.get(bounds);
+    Range range = known == null ? made.get() : known.range;
+    long start = Fiber.computingNanos();
+    Cells cells =
+        known != null && known.cells != null ? known.cells : merger.merge(range, known != null);
+    if (known != null || (range.hasScale() && Fiber.computingNanos() - start > DEAR_NANOS)) {
+      Standing read = new Standing(range, known == null ? null : cells, now);
+      bytes += bytesOf(read) - (known == null ? 0 : bytesOf(known));
+      byBounds.putLast(bounds, read);
+    }
+    while (byBounds.size() > MOST
+        || (!byBounds.isEmpty()
+            && now - byBounds.firstEntry().getValue().readAtNanos > UNUSED_NANOS)) {
+      bytes -= bytesOf(byBounds.pollFirstEntry().getValue());
+    }
+    return cells;
+  }
+
+  /** See {@link Cells#add}. The row has this value of the dimension. */
+  void add(int value, int[] ids, long[] counts) {
+    for (Standing standing : byBounds.values()) {
+      if (standing.cells != null && standing.range.holds(value)) {
+        bytes -= standing.cells.bytes();
+        standing.cells.add(ids, counts);
+        bytes += standing.cells.bytes();
+      }
+    }
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  private static long bytesOf(Standing standing) {
+    return 2000 + (standing.cells == null ? 0 : standing.cells.bytes());
+  }
+}

@@ -1,0 +1,277 @@
+package dev.hindsight.views;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Sightings;
+import dev.hindsight.core.Terms;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.QueryRunner;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.ServingCopy;
+import dev.hindsight.query.run.QueryEngine;
+import dev.hindsight.wire.Fiber;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the queries of heavy shapes from kept aggregates, and passes on all others. It must hear
+ * of every change, in order, before a query can see it.
+ */
+public final class Views implements QueryRunner, MemoryAccount.Cache {
+  public static final long TICK_MILLIS = 250;
+
+  /** In place of a plan's id. */
+  static final String PLAN = "view";
+
+  /** What admission is told that an answer from views takes. */
+  private static final double ANSWER_MICROS = 200;
+
+  private static final int TICKS_PER_SWEEP = 120;
+  private static final int MOST_SHAPES = 1024;
+  private static final int MOST_SHAPE_BYTES = 16 << 10;
+  private static final long UNUSED_NANOS = TimeUnit.MINUTES.toNanos(20);
+  private static final long NEVER_USED_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+  /** All that is known of one unbroken history. */
+  private record Era(ChangeLog log, Map<String, HeavyShape> shapes) {}
+
+  private record Held(HeavyShape shape, Rewrite rewrite, View view) {}
+
+  private final QueryRunner next;
+  private final Shared shared;
+  private final LongAdder dropped = new LongAdder();
+  private final AtomicBoolean ticking = new AtomicBoolean();
+  private volatile @Nullable Era era;
+  private volatile boolean anyKept;
+  private volatile long bytes;
+  private long ticks;
+  private volatile Consumer<Query> answerListener = _ -> {};
+
+  /** {@code predictedMicros} is what history says that a query takes if it is passed on. */
+  public Views(
+      QueryRunner next,
+      QueryEngine engine,
+      ToDoubleFunction<Query> predictedMicros,
+      ViewSettings settings) {
+    this.next = next;
+    shared = new Shared(engine, settings, predictedMicros, new Balance.Totals(), new Sightings());
+    MemoryAccount.PROCESS.include(this);
+  }
+
+  /** The listener hears of each query that is answered from here, on that query's thread. */
+  public void reportAnswersTo(Consumer<Query> listener) {
+    answerListener = listener;
+  }
+
+  public synchronized void changed(Change change, Catalog after) {
+    requireNonNull(era).log.add(change, after, anyKept);
+  }
+
+  public synchronized void jumped(Catalog to) {
+    era = new Era(new ChangeLog(to, shared.settings().limitBytes() / 8), new ConcurrentHashMap<>());
+  }
+
+  @Override
+  public void run(Query query, ResultSink sink) {
+    Era now = era;
+    if (now == null || !isOpenToViews(query)) {
+      next.run(query, sink);
+      return;
+    }
+    HeavyShape shape = now.shapes.get(query.shape().id());
+    if (shape != null && shape.answer(query, sink)) {
+      answerListener.accept(query);
+      return;
+    }
+    long start = Fiber.computingNanos();
+    next.run(query, sink);
+    long nanos = Fiber.computingNanos() - start;
+    if (nanos >= shared.settings().heavyNanos()
+        && shared.predictedMicros().applyAsDouble(query) >= shared.settings().heavyMicros()) {
+      noteHeavy(now, query, nanos);
+    }
+  }
+
+  private static boolean isOpenToViews(Query query) {
+    return query.cache()
+        && !query.baseline()
+        && query.transaction() == null
+        && query.copy() != ServingCopy.NONE;
+  }
+
+  private void noteHeavy(Era now, Query query, long nanos) {
+    HeavyShape shape = now.shapes.get(query.shape().id());
+    if (shape == null
+        && now.shapes.size() < MOST_SHAPES
+        && query.shape().bytes() + Terms.bytesHeldBy(Arrays.asList(query.parameters()))
+            <= MOST_SHAPE_BYTES
+        && !Subquery.in(query.shape().root(), List.of()).isEmpty()) {
+      shape =
+          now.shapes.computeIfAbsent(
+              query.shape().id(), _ -> new HeavyShape(query, shared, now.log));
+    }
+    if (shape != null) {
+      anyKept = true;
+      shape.ranHeavily(nanos);
+    }
+  }
+
+  /** About how much CPU time a query will take. */
+  public double predictedMicros(Query query) {
+    HeavyShape shape = shapeOf(query);
+    Rewrite rewrite = shape != null && isOpenToViews(query) ? shape.rewriteFor(query) : null;
+    return rewrite != null && rewrite.isReady(query)
+        ? ANSWER_MICROS
+        : shared.predictedMicros().applyAsDouble(query);
+  }
+
+  private @Nullable HeavyShape shapeOf(Query query) {
+    Era now = era;
+    return now == null ? null : now.shapes.get(query.shape().id());
+  }
+
+  /**
+   * Drops what no longer pays or fits, and brings idle views up to date. Call it every {@link
+   * #TICK_MILLIS}, in a fiber. Says false if the last call is still at work.
+   */
+  public boolean tick() {
+    Era now = era;
+    if (now == null || !ticking.compareAndSet(false, true)) {
+      return false;
+    }
+    try {
+      ticks++;
+      long time = System.nanoTime();
+      now.shapes
+          .values()
+          .removeIf(
+              shape ->
+                  time - shape.askedAtNanos()
+                      > (shape.rewrite() == null ? NEVER_USED_NANOS : UNUSED_NANOS));
+      anyKept = !now.shapes.isEmpty();
+      for (Held each : held()) {
+        tend(each, time);
+        Fiber.breathe();
+      }
+      weigh();
+      shed(bytes - shared.settings().limitBytes());
+      MemoryAccount.PROCESS.trimCaches();
+      return true;
+    } finally {
+      ticking.set(false);
+    }
+  }
+
+  private void tend(Held held, long time) {
+    View view = held.view;
+    if (!view.balance().pays() || time - view.askedAtNanos() > UNUSED_NANOS) {
+      drop(held, !view.balance().pays());
+      return;
+    }
+    if (ticks % TICKS_PER_SWEEP == 0) {
+      view.partitions().stream()
+          .filter(
+              kept -> time - kept.readAtNanos > (kept.hits == 0 ? NEVER_USED_NANOS : UNUSED_NANOS))
+          .forEach(view::drop);
+    }
+    view.keepUp(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS));
+  }
+
+  private void drop(Held held, boolean atFault) {
+    held.rewrite.drop(held.view, atFault);
+    dropped.increment();
+  }
+
+  private List<Held> held() {
+    Era now = era;
+    List<Held> all = new ArrayList<>();
+    for (HeavyShape shape : now == null ? List.<HeavyShape>of() : now.shapes.values()) {
+      Rewrite rewrite = shape.rewrite();
+      if (rewrite != null) {
+        rewrite.views().forEach(view -> all.add(new Held(shape, rewrite, view)));
+      }
+    }
+    return all;
+  }
+
+  private void weigh() {
+    Era now = era;
+    bytes =
+        (now == null ? 0 : now.log.bytes())
+            + held().stream().mapToLong(each -> each.view.bytes()).sum();
+  }
+
+  @Override
+  public long bytes() {
+    return bytes;
+  }
+
+  /** The partitions that save least for their size go first. */
+  @Override
+  public void shed(long excess) {
+    record Candidate(Held held, View.Kept kept, double worth) {}
+    if (excess <= 0) {
+      return;
+    }
+    long time = System.nanoTime();
+    List<Held> all = held();
+    List<Candidate> candidates = new ArrayList<>();
+    all.forEach(
+        each ->
+            each.view
+                .partitions()
+                .forEach(kept -> candidates.add(new Candidate(each, kept, kept.worth(time)))));
+    candidates.sort(Comparator.comparingDouble(Candidate::worth));
+    // A little more goes, so that this is not done again at once.
+    long left = excess + bytes / 32;
+    for (int at = 0; at < candidates.size() && left > 0; at++) {
+      View view = candidates.get(at).held.view;
+      left -= view.drop(candidates.get(at).kept);
+    }
+    all.stream().filter(each -> each.view.isMostlyUnusedTerms()).forEach(each -> drop(each, false));
+    weigh();
+  }
+
+  /**
+   * Each view, why it is kept, and what it costs and saves, ready for JSON. No constant is shown.
+   */
+  public List<Map<String, Object>> describe() {
+    return held().stream()
+        .map(each -> ViewReports.of(each.shape, each.view))
+        .sorted(
+            Comparator.comparingDouble(
+                report -> -(Double) requireNonNull(report.get("savedSeconds"))))
+        .toList();
+  }
+
+  /** Whether views would answer a query, and which, or else why not. */
+  public Map<String, Object> explain(Query query) {
+    return ViewReports.explanation(query, isOpenToViews(query), shapeOf(query));
+  }
+
+  /** By their names in the Prometheus text format. */
+  public Map<String, Number> metrics() {
+    List<Held> all = held();
+    Map<String, Number> metrics = ViewReports.metrics(shared.totals());
+    metrics.put("hindsight_views", all.size());
+    metrics.put(
+        "hindsight_view_partitions",
+        all.stream().mapToInt(each -> each.view.partitions().size()).sum());
+    metrics.put("hindsight_view_bytes", bytes);
+    metrics.put("hindsight_views_dropped_total", dropped.sum());
+    return metrics;
+  }
+}
