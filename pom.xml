@@ -18,6 +18,7 @@
     <module>base/wire</module>
     <module>base/rdf</module>
     <module>store/storage</module>
+    <module>store/compact</module>
     <module>store/catalog</module>
     <module>store/ledger</module>
     <module>store/writer</module>

@@ -14,8 +14,8 @@ import java.lang.invoke.MethodHandle;
  * Memory outside the heap, in huge pages, which spare random reads most TLB misses. An arena's own
  * would be touched before those can be asked for.
  */
-final class NativeMemory {
-  private static final int HUGE_PAGE_BYTES = 2 << 20;
+public final class NativeMemory {
+  public static final int HUGE_PAGE_BYTES = 2 << 20;
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final MethodHandle ALIGNED_ALLOC =
@@ -27,7 +27,7 @@ final class NativeMemory {
   private NativeMemory() {}
 
   /** It is not cleared, takes room only once it is written, and lasts as long as the arena. */
-  static MemorySegment allocate(long bytes, Arena arena) {
+  public static MemorySegment allocate(long bytes, Arena arena) {
     long inHugePages = bytes - bytes % HUGE_PAGE_BYTES;
     long alignment = inHugePages > 0 ? HUGE_PAGE_BYTES : 64;
     MemorySegment start =
@@ -47,7 +47,7 @@ final class NativeMemory {
   }
 
   /** Frees the room that whole pages take. They can still be read, and written again. */
-  static void discard(MemorySegment pages) {
+  public static void discard(MemorySegment pages) {
     call(MADVISE, pages, pages.byteSize() - pages.byteSize() % HUGE_PAGE_BYTES, MADV_DONTNEED);
   }
 

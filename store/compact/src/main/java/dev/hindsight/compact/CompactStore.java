@@ -1,0 +1,417 @@
+package dev.hindsight.compact;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.compact.memory.Allocator;
+import dev.hindsight.compact.memory.ImageReader;
+import dev.hindsight.compact.memory.ImageWriter;
+import dev.hindsight.compact.memory.Workers;
+import dev.hindsight.compact.table.FoldPolicy;
+import dev.hindsight.compact.table.Load;
+import dev.hindsight.compact.table.Pairs;
+import dev.hindsight.compact.table.Root;
+import dev.hindsight.compact.table.Sight;
+import dev.hindsight.compact.table.Sources;
+import dev.hindsight.compact.table.Tables;
+import dev.hindsight.compact.table.Times;
+import dev.hindsight.compact.terms.Dictionary;
+import dev.hindsight.compact.terms.TermMerge;
+import dev.hindsight.core.Background;
+import dev.hindsight.core.Clock;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.storage.ShardChange;
+import dev.hindsight.storage.ShardView;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Quads of many stores in memory, with versions of its own that count from 0. Any thread may call
+ * it. Only {@link #view}, {@link #apply} and the sizes are fit for an event loop.
+ */
+public final class CompactStore implements AutoCloseable {
+  /** A version stays readable for at least this long after the next. */
+  private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final long MOST_CHANGE_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  private static final long MAINTENANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** So few changes are cheap to keep, for readers of older versions. */
+  private static final long FEW_CHANGE_BYTES = 64 << 10;
+
+  private record Moment(long nanos, long version) {}
+
+  private final Allocator allocator;
+  private final Dictionary dictionary;
+  private final Tables tables;
+  private final FoldPolicy policy;
+
+  /** The owner, open views and work under way. The last frees the memory. */
+  private final AtomicInteger users = new AtomicInteger(1);
+
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private final Object addingTerms = new Object();
+  private final Object saving = new Object();
+  private final Deque<Moment> moments = new ArrayDeque<>();
+
+  private CompactStore(Allocator allocator, Dictionary dictionary, Tables tables) {
+    this.allocator = allocator;
+    this.dictionary = dictionary;
+    this.tables = tables;
+    policy = new FoldPolicy(tables, MOST_CHANGE_BYTES);
+  }
+
+  /** Merges parts, none of them subtracted, into a store at version 0. */
+  public static CompactStore build(List<Part> parts, Workers workers) {
+    return build(parts, workers, Tables.USUAL_CHUNK_ROWS);
+  }
+
+  static CompactStore build(List<Part> parts, Workers workers, int chunkRows) {
+    if (parts.stream().anyMatch(Part::subtracted)) {
+      throw new IllegalArgumentException("only a load subtracts");
+    }
+    Allocator allocator = new Allocator();
+    try (TermMerge terms = termsOf(parts, workers)) {
+      Dictionary dictionary = terms.build(allocator);
+      Tables tables = new Tables(new Sources(), chunkRows, allocator);
+      new Intake(parts, terms, tables, null, workers).run();
+      return new CompactStore(allocator, dictionary, tables);
+    } catch (RuntimeException | Error failure) {
+      allocator.close();
+      throw failure;
+    }
+  }
+
+  private static TermMerge termsOf(List<Part> parts, Workers workers) {
+    return new TermMerge(parts.stream().map(Part::quads).toList(), workers);
+  }
+
+  /** Reads what was {@linkplain #save saved}, and checks all of it. */
+  public static CompactStore open(Path folder) throws IOException {
+    Allocator allocator = new Allocator();
+    try (ImageReader in = new ImageReader(folder, allocator)) {
+      return new CompactStore(
+          allocator, Dictionary.open(in, allocator), Tables.open(in, allocator));
+    } catch (IOException | RuntimeException | Error failure) {
+      allocator.close();
+      throw failure;
+    }
+  }
+
+  /**
+   * Merges parts into the tables, where no view sees them until the load is {@linkplain #apply
+   * applied}. It needs no more room than their new rows and terms take. A load that will not be
+   * applied must be discarded.
+   */
+  public Load stage(List<Part> parts, Workers workers) {
+    Load load = new Load();
+    enter();
+    try (TermMerge terms = termsOf(parts, workers)) {
+      synchronized (addingTerms) {
+        terms.addTo(dictionary, allocator);
+      }
+      new Intake(parts, terms, tables, load, workers).run();
+      return load;
+    } catch (RuntimeException | Error failure) {
+      load.discard();
+      throw failure;
+    } finally {
+      leave();
+    }
+  }
+
+  public void discard(Load load) {
+    synchronized (tables) {
+      load.discard();
+    }
+  }
+
+  /**
+   * Changes one store's quads at the next version, which it returns. It clears first, then deletes,
+   * then inserts. {@link ShardChange#EVERY_GRAPH} clears that store alone. The change's segments
+   * are not read: they must have been staged as the load. After a failure the store must be given
+   * up.
+   */
+  public long apply(int store, ShardChange change, @Nullable Load load) {
+    enter();
+    try {
+      synchronized (tables) {
+        long version = tables.applied() + 1;
+        if (load != null) {
+          load.commit(version);
+        }
+        change.clearedGraphs().forEach(graph -> clear(store, graph, version));
+        change.deletes().forEach(quad -> delete(store, quad, version));
+        Quad previous = null;
+        for (Quad quad : change.inserts()) {
+          insert(store, quad, previous, version);
+          previous = quad;
+        }
+        tables.reached(version);
+        return version;
+      }
+    } finally {
+      leave();
+    }
+  }
+
+  private void clear(int store, Term graph, long version) {
+    if (graph.equals(ShardChange.EVERY_GRAPH)) {
+      tables.sources.clearStore(store, version, tables.oldestInUse());
+      return;
+    }
+    int source = tables.sources.find(dictionary.find(graph), store);
+    if (source != Sources.NONE) {
+      tables.sources.clear(source, version, tables.oldestInUse());
+    }
+  }
+
+  private void delete(int store, Quad quad, long version) {
+    int source = tables.sources.find(dictionary.find(quad.graph()), store);
+    int predicate = source == Sources.NONE ? 0 : dictionary.find(quad.predicate());
+    int number = predicate == 0 ? -1 : tables.current().numberOf(predicate);
+    int subject = number < 0 ? 0 : dictionary.find(quad.subject());
+    int object = subject == 0 ? 0 : dictionary.find(quad.object());
+    if (object != 0) {
+      change(number, subject, object, Times.ofChange(version, false), source);
+    }
+  }
+
+  private void insert(int store, Quad quad, @Nullable Quad previous, long version) {
+    int graph = dictionary.intern(quad.graph());
+    int subject = dictionary.intern(quad.subject());
+    int source = tables.sources.plainFor(graph, store, 1, false);
+    long time = Times.ofChange(version, true);
+    change(
+        tables.numberFor(dictionary.intern(quad.predicate())),
+        subject,
+        dictionary.intern(quad.object()),
+        time,
+        source);
+    boolean isListed =
+        previous != null
+            && previous.subject().equals(quad.subject())
+            && previous.graph().equals(quad.graph());
+    if (!isListed && tables.sources.isIndexed(graph)) {
+      tables.change(Tables.OF_GRAPHS, Pairs.of(graph, subject), time, source);
+    }
+  }
+
+  private void change(int number, int subject, int object, long time, int source) {
+    tables.change(number, Pairs.of(subject, object), time, source);
+    tables.change(number + 1, Pairs.of(object, subject), time, source);
+  }
+
+  public long appliedVersion() {
+    return tables.applied();
+  }
+
+  /**
+   * The rows of a mask of stores at an applied version. Null if that is folded away, or it is
+   * closed.
+   */
+  public @Nullable ShardView view(long version, long stores) {
+    if (version > tables.applied()) {
+      throw new IllegalArgumentException("version " + version + " is not applied");
+    }
+    if (!tryEnter()) {
+      return null;
+    }
+    Root root = tables.hold(version);
+    if (root == null) {
+      leave();
+      return null;
+    }
+    return new CompactView(
+        root, dictionary.snapshot(), new Sight(tables.sources, version, stores), this);
+  }
+
+  void release(Root root) {
+    tables.release(root);
+    leave();
+  }
+
+  /**
+   * Folds older changes into their chunks, for up to half a second, and frees memory. Call it
+   * often.
+   */
+  public void maintain() {
+    long start = System.nanoTime();
+    maintain(false, () -> System.nanoTime() - start < MAINTENANCE_NANOS);
+  }
+
+  /** Folds everything, so that only the newest version is sure to stay readable. */
+  public void settle() {
+    tables.advanceHorizon(tables.applied());
+    maintain(true, () -> true);
+  }
+
+  /** For tests: folds everything up to a version. */
+  void settle(long version) {
+    tables.advanceHorizon(version);
+    maintain(true, () -> true);
+  }
+
+  private void maintain(boolean all, BooleanSupplier goesOn) {
+    if (!tryEnter()) {
+      return;
+    }
+    try {
+      synchronized (moments) {
+        advanceHorizon();
+        policy.fold(all, () -> !closed.get() && goesOn.getAsBoolean());
+        dictionary.pack();
+        tables.reclaim();
+      }
+    } finally {
+      leave();
+    }
+  }
+
+  private void advanceHorizon() {
+    long now = Clock.nanos();
+    // Where changes take too much heap, only the last moments' versions are kept.
+    boolean crowded = tables.changeBytes() > Math.max(FEW_CHANGE_BYTES, 2 * MOST_CHANGE_BYTES);
+    while (!moments.isEmpty() && (crowded || now - moments.getFirst().nanos >= KEPT_NANOS)) {
+      tables.advanceHorizon(moments.removeFirst().version);
+    }
+    moments.add(new Moment(now, tables.applied()));
+  }
+
+  /**
+   * False once changes come faster than they are folded, so that a caller should hold more back.
+   */
+  public boolean isKeepingUp() {
+    return tables.changeBytes() < 4 * MOST_CHANGE_BYTES;
+  }
+
+  /** Removes the rows of some predicates. Versions before an applied one cease to be readable. */
+  public void drop(Predicate<Term> predicates, long version) {
+    forEachPredicate(
+        (predicate, number) -> {
+          if (predicates.test(predicate)) {
+            tables.drop(number, version);
+            tables.drop(number + 1, version);
+          }
+        });
+  }
+
+  /** What the tables of each predicate take, without their terms. */
+  public Map<Term, Long> bytesByPredicate() {
+    Map<Term, Long> bytes = new HashMap<>();
+    forEachPredicate(
+        (predicate, number) ->
+            bytes.put(
+                predicate,
+                tables.current().table(number).bytes()
+                    + tables.current().table(number + 1).bytes()));
+    return bytes;
+  }
+
+  private void forEachPredicate(BiConsumer<Term, Integer> action) {
+    enter();
+    try {
+      Root root = tables.current();
+      Dictionary.Snapshot terms = dictionary.snapshot();
+      Slice predicate = new Slice();
+      for (int number = Tables.FIRST_OF_PREDICATES; number < root.count(); number += 2) {
+        terms.read(root.table(number).predicate, predicate);
+        action.accept(predicate.toTerm(), number);
+      }
+    } finally {
+      leave();
+    }
+  }
+
+  /** All its memory, in the heap and outside, with what only open views still need. */
+  public long bytes() {
+    return isReleased() ? 0 : allocator.bytes() + dictionary.heapBytes() + tables.heapBytes();
+  }
+
+  /** The part of that which replaced chunks take until their views are closed. */
+  public long retiredBytes() {
+    return tables.retiredBytes();
+  }
+
+  /**
+   * What the terms that came after the build take. They are slower to sort, and some may be unused.
+   */
+  public long wornBytes() {
+    return dictionary.laterBytes();
+  }
+
+  /** The files of a saved store, and the version that they hold. */
+  public record Saved(long version, List<Path> files) {}
+
+  /**
+   * Durably saves its newest version in a folder, without the large chunks that are there already.
+   * Files never change once written, but the next save there replaces or deletes some.
+   */
+  public Saved save(Path folder) throws IOException {
+    enter();
+    Root root;
+    long version;
+    synchronized (tables) {
+      version = tables.applied();
+      root = requireNonNull(tables.hold(version));
+    }
+    synchronized (saving) {
+      try (ImageWriter out = new ImageWriter(Folders.create(folder))) {
+        // The sources come first, since one that is staged meanwhile may name a new term.
+        Encoder sources = tables.sources.encode(version);
+        dictionary.snapshot().save(out);
+        tables.save(root, version, sources, out);
+        return new Saved(version, out.publish());
+      } finally {
+        release(root);
+      }
+    }
+  }
+
+  private boolean tryEnter() {
+    return !closed.get() && users.getAndUpdate(count -> count == 0 ? 0 : count + 1) != 0;
+  }
+
+  private void enter() {
+    if (!tryEnter()) {
+      throw new HindsightException(ErrorCode.CANCELLED, "the copy is closed");
+    }
+  }
+
+  private void leave() {
+    if (users.decrementAndGet() == 0) {
+      // Freeing stops every thread briefly, and the caller may be an event loop.
+      Background.threads("free").newThread(allocator::close).start();
+    }
+  }
+
+  /** Whether it is closed, and no view or work uses it any more. */
+  public boolean isReleased() {
+    return users.get() == 0;
+  }
+
+  /** Open views stay readable. */
+  @Override
+  public void close() {
+    if (!closed.getAndSet(true)) {
+      leave();
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package dev.hindsight.compact;
+
+import dev.hindsight.compact.table.PatternCursor;
+import dev.hindsight.compact.table.Root;
+import dev.hindsight.compact.table.Sight;
+import dev.hindsight.compact.terms.Dictionary;
+import dev.hindsight.core.Slice;
+import dev.hindsight.storage.Extract;
+import dev.hindsight.storage.ShardView;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** A copy as of one version, with the rows of some stores. */
+final class CompactView implements ShardView {
+  private final Root root;
+  private final Dictionary.Snapshot terms;
+  private final Sight sight;
+  private final CompactStore store;
+  private final Slice scratch = new Slice();
+  private boolean closed;
+
+  /** Keeps the compiler from dropping the reads that only warm the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
+
+  CompactView(Root root, Dictionary.Snapshot terms, Sight sight, CompactStore store) {
+    this.root = root;
+    this.terms = terms;
+    this.sight = sight;
+    this.store = store;
+  }
+
+  @Override
+  public int find(byte[] array, int offset, int length) {
+    checkOpen();
+    return terms.find(array, offset, length, scratch);
+  }
+
+  @Override
+  public void read(int id, Slice into) {
+    checkOpen();
+    terms.read(id, into);
+  }
+
+  @Override
+  public SortedTerms sortedTerms() {
+    return terms.sorted();
+  }
+
+  @Override
+  public void warmFinds(long[] hashes, int count) {}
+
+  @Override
+  public void warmReads(int[] ids, int count) {
+    checkOpen();
+    touched += terms.warm(ids, count);
+  }
+
+  @Override
+  public Cursor cursor() {
+    checkOpen();
+    return new PatternCursor(root, sight);
+  }
+
+  @Override
+  public Optional<Path> extract(Extract wanted, Path directory) {
+    throw new UnsupportedOperationException("only a shard is extracted");
+  }
+
+  /** Its memory may have been freed. */
+  private void checkOpen() {
+    if (closed) {
+      throw new IllegalStateException("the view is closed");
+    }
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      store.release(root);
+    }
+  }
+}

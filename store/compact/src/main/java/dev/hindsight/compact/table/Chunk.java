@@ -1,0 +1,230 @@
+package dev.hindsight.compact.table;
+
+import dev.hindsight.compact.memory.Blob;
+import dev.hindsight.compact.memory.Memory;
+import dev.hindsight.core.Clock;
+import dev.hindsight.core.Decoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Up to about a quarter of a million rows of a table, and the changes that have come since.
+ *
+ * <p>A row is a field with its value's code and its member's. A {@link KeyDirectory} gives a key's
+ * slot. If no key has two rows, the slot is the row, and code 0 may mean none. Otherwise {@link
+ * ListStarts} give its fields, and 64 or more of those hold one of the {@link LongLists}. So a
+ * look-up is one to three cache misses.
+ *
+ * <p>A list is named by a long that is 0 if it is empty.
+ */
+public final class Chunk {
+  static final int NO_MEMBER = -1;
+
+  private static final int ROWS_PER_MARK_WORD = 128;
+  private static final int LEAST_MARK_WORDS = 16;
+
+  final Blob blob;
+
+  /** It has every change, clear and load up to this version, and perhaps rows of later loads. */
+  final long floor;
+
+  final int rows;
+
+  /** About how many sources a row has, and no fewer. */
+  final int sourcesPerRow;
+
+  final KeyDirectory keys;
+  final Members members;
+  private final Codebook values;
+  private final @Nullable ListStarts starts;
+  private final LongLists longLists;
+  private final long fields;
+  private final int width;
+  private final int memberWidth;
+
+  /** 1 if code 0 means no row, and otherwise 0. */
+  private final int bias;
+
+  /** The first root that has it. */
+  long epoch;
+
+  /** When its oldest change came, by the clock of long waits. */
+  long changedNanos;
+
+  /** Changes that may add or remove a row. */
+  volatile Changes loud = Changes.NONE;
+
+  /** The others, which only change the sources of a row that stays. */
+  volatile Changes silent = Changes.NONE;
+
+  /** Two bits for each key of a loud change. Readers see those of their versions. */
+  private long @Nullable [] marks;
+
+  Chunk(Blob blob) {
+    this.blob = blob;
+    Decoder header = blob.header();
+    floor = header.number();
+    rows = header.natural();
+    sourcesPerRow = header.natural();
+    members = Members.read(blob, header);
+    keys = new KeyDirectory(blob, header);
+    values = Codebook.read(blob, header);
+    bias = header.natural();
+    fields = blob.address() + header.number();
+    starts = header.bool() ? ListStarts.read(blob, header) : null;
+    memberWidth = members.codes().width();
+    width = values.width() + memberWidth;
+    longLists = new LongLists(fields, values.width(), memberWidth);
+  }
+
+  /** Whether each slot has just one row, which is the field of its number. */
+  boolean hasEveryField() {
+    return starts == null && bias == 0;
+  }
+
+  /** The list of a slot, which may be -1 for none. */
+  long list(int slot) {
+    if (slot < 0) {
+      return 0;
+    }
+    if (starts == null) {
+      return (1L << Integer.SIZE | slot) & ((bias - 1 - (field(slot) >>> memberWidth)) >> 63);
+    }
+    long list = starts.get(slot);
+    return list & (-(list >>> Integer.SIZE) >> 63);
+  }
+
+  int count(long list) {
+    int length = (int) (list >>> Integer.SIZE);
+    return length < LongLists.LEAST_ROWS ? length : longLists.count(bitOf(list));
+  }
+
+  /**
+   * A slot's first field, or after the last slot the count of fields. They rise about as rows do.
+   */
+  int startOf(int slot) {
+    if (starts == null) {
+      return slot;
+    }
+    long list = starts.get(Math.min(slot, keys.slots - 1));
+    return (int) list + (slot < keys.slots ? 0 : (int) (list >>> Integer.SIZE));
+  }
+
+  /** The first value of a list that is not empty. */
+  int first(long list) {
+    return values.number(
+        isLong(list)
+            ? longLists.first(bitOf(list))
+            : (int) (field((int) list) >>> memberWidth) - bias);
+  }
+
+  /** Writes the values of a list from an index on, and their members' codes if those are wanted. */
+  void read(long list, int index, int[] into, int @Nullable [] memberCodes, int from, int to) {
+    if (isLong(list)) {
+      longLists.read(bitOf(list), index, into, memberCodes, from, to);
+      values.decode(into, from, to);
+    } else {
+      readFields((int) list + index, into, memberCodes, from, to);
+    }
+  }
+
+  /** The same for neighbouring fields, which all are rows. */
+  void readFields(int first, int[] into, int @Nullable [] memberCodes, int from, int to) {
+    for (int at = from; at < to; at++) {
+      into[at] = values.number((int) (field(first + at - from) >>> memberWidth) - bias);
+    }
+    for (int at = from; memberCodes != null && at < to; at++) {
+      memberCodes[at] = (int) field(first + at - from) & ((1 << memberWidth) - 1);
+    }
+  }
+
+  /** The member's code of the row with a value in a list, or {@link #NO_MEMBER}. */
+  int find(long list, int value) {
+    int code = list == 0 ? -1 : values.code(value);
+    if (code < 0) {
+      return NO_MEMBER;
+    }
+    if (isLong(list)) {
+      return longLists.find(bitOf(list), code);
+    }
+    long wanted = (long) code + bias;
+    int low = (int) list;
+    for (int size = (int) (list >>> Integer.SIZE); size > 1; size -= size >>> 1) {
+      low +=
+          (size >>> 1) & (int) (((field(low + (size >>> 1)) >>> memberWidth) - wanted - 1) >> 63);
+    }
+    long field = field(low);
+    return field >>> memberWidth == wanted ? (int) field & ((1 << memberWidth) - 1) : NO_MEMBER;
+  }
+
+  int find(long pair) {
+    return find(list(keys.slotOf(Pairs.key(pair))), Pairs.value(pair));
+  }
+
+  static boolean isLong(long list) {
+    return list >>> Integer.SIZE >= LongLists.LEAST_ROWS;
+  }
+
+  private long bitOf(long list) {
+    return (long) (int) list * width;
+  }
+
+  private long field(int index) {
+    return Memory.bits(fields, (long) index * width, width);
+  }
+
+  /** False only if no loud change has the key. */
+  boolean mayBeChanged(int key) {
+    long[] words = marks;
+    if (words == null) {
+      return false;
+    }
+    long hash = hashOf(key);
+    return (~words[wordOf(hash, words)] & bitsOf(hash)) == 0;
+  }
+
+  /** Takes a change after its floor. One thread at a time. */
+  void change(long pair, long time, int source, Sources sources) {
+    if (changeCount() == 0) {
+      changedNanos = Clock.nanos();
+    }
+    int code = find(pair);
+    if (code != NO_MEMBER
+        && !(Times.isDelete(time) && hasGraph(code, sources.graph(source), sources))) {
+      silent = silent.plus(pair, time, source);
+      return;
+    }
+    loud = loud.plus(pair, time, source);
+    if (marks == null) {
+      marks = new long[Math.max(LEAST_MARK_WORDS, rows / ROWS_PER_MARK_WORD)];
+    }
+    long hash = hashOf(Pairs.key(pair));
+    marks[wordOf(hash, marks)] |= bitsOf(hash);
+  }
+
+  private boolean hasGraph(int memberCode, int graph, Sources sources) {
+    int member = members.codes().number(memberCode);
+    int index = members.firstFrom(member, graph, sources);
+    return index < members.size(member) && sources.graph(members.source(member, index)) == graph;
+  }
+
+  int changeCount() {
+    return loud.size() + silent.size();
+  }
+
+  void forEachChange(long after, long through, Changes.Visitor visitor) {
+    loud.forEach(after, through, visitor);
+    silent.forEach(after, through, visitor);
+  }
+
+  private static long hashOf(int key) {
+    return key * 0x9E37_79B9_7F4A_7C15L;
+  }
+
+  private static int wordOf(long hash, long[] words) {
+    return (int) (((hash >>> Integer.SIZE) * words.length) >>> Integer.SIZE);
+  }
+
+  private static long bitsOf(long hash) {
+    return 1L << (hash >>> 20) | 1L << (hash >>> 26);
+  }
+}

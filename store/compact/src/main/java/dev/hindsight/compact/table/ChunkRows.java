@@ -1,0 +1,162 @@
+package dev.hindsight.compact.table;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the rows of some of a chunk's keys, in order, whoever may see them. For one thread. */
+final class ChunkRows {
+  private static final int KEYS_AT_A_TIME = 256;
+  private static final int MOST_WALKED = 256;
+
+  private Chunk chunk;
+  private int slot;
+  private int endSlot;
+
+  // The keys of the slots at hand.
+  private int[] keys = new int[1];
+  private int keysFrom;
+  private int keysEnd;
+
+  // The list of the slot before the next.
+  private long list;
+  private int index;
+  private int count;
+
+  ChunkRows(Chunk chunk) {
+    this.chunk = chunk;
+  }
+
+  void seek(Chunk sought, int lowKey, int highKey) {
+    chunk = sought;
+    index = count = 0;
+    if (lowKey == highKey) {
+      slot = keysFrom = Math.max(0, chunk.keys.slotOf(lowKey));
+      endSlot = keysEnd = chunk.keys.slotOf(lowKey) + 1;
+      keys[0] = lowKey;
+    } else {
+      slot = keysFrom = keysEnd = chunk.keys.ceiling(lowKey);
+      endSlot = chunk.keys.ceiling(highKey + 1L);
+    }
+  }
+
+  /** Writes rows from one index and below another, and returns the index after the last. */
+  int read(
+      int @Nullable [] keysInto, int[] values, int @Nullable [] memberCodes, int from, int to) {
+    int at = from;
+    while (at < to) {
+      if (index < count) {
+        int end = Math.min(to, at + count - index);
+        chunk.read(list, index, values, memberCodes, at, end);
+        if (keysInto != null) {
+          Arrays.fill(keysInto, at, end, keyOf(slot - 1));
+        }
+        index += end - at;
+        at = end;
+      } else if (slot < endSlot) {
+        at = readShortLists(keysInto, values, memberCodes, at, to);
+      } else {
+        break;
+      }
+    }
+    return at;
+  }
+
+  /**
+   * Reads lists whose fields adjoin, in one go. The first that does not fit becomes the one at
+   * hand.
+   */
+  private int readShortLists(
+      int @Nullable [] keysInto, int[] values, int @Nullable [] memberCodes, int from, int to) {
+    int at = from;
+    int firstField = -1;
+    int end = endSlot;
+    if (keysInto != null) {
+      keyOf(slot);
+      end = keysEnd;
+    }
+    if (chunk.hasEveryField()) {
+      int taken = Math.min(to - from, end - slot);
+      if (keysInto != null) {
+        System.arraycopy(keys, slot - keysFrom, keysInto, from, taken);
+      }
+      firstField = slot;
+      slot += taken;
+      at += taken;
+    }
+    while (slot < end && at < to) {
+      long next = chunk.list(slot++);
+      int length = (int) (next >>> Integer.SIZE);
+      firstField = firstField < 0 && length > 0 ? (int) next : firstField;
+      if (length > 0
+          && (Chunk.isLong(next) || length > to - at || (int) next != firstField + at - from)) {
+        list = next;
+        index = 0;
+        count = chunk.count(next);
+        break;
+      }
+      for (int i = 0; keysInto != null && i < length; i++) {
+        keysInto[at + i] = keys[slot - 1 - keysFrom];
+      }
+      at += length;
+    }
+    chunk.readFields(firstField, values, memberCodes, from, at);
+    return at;
+  }
+
+  private int keyOf(int wanted) {
+    if (wanted >= keysEnd) {
+      int size = Math.min(KEYS_AT_A_TIME, endSlot - wanted);
+      keys = keys.length < size ? new int[size] : keys;
+      chunk.keys.read(wanted, keys, size);
+      keysFrom = wanted;
+      keysEnd = wanted + size;
+    }
+    return keys[wanted - keysFrom];
+  }
+
+  /** Passes over so many rows or all that are left, and counts them. */
+  long skip(long most) {
+    if (slot == 0 && endSlot == chunk.keys.slots && most >= chunk.rows) {
+      slot = endSlot;
+      return chunk.rows;
+    }
+    long left = most;
+    while (true) {
+      int passed = (int) Math.min(left, count - index);
+      index += passed;
+      left -= passed;
+      if (left == 0 || slot >= endSlot) {
+        return most - left;
+      }
+      if (chunk.hasEveryField()) {
+        passed = (int) Math.min(left, endSlot - slot);
+        slot += passed;
+        left -= passed;
+      } else {
+        list = chunk.list(slot++);
+        index = 0;
+        count = chunk.count(list);
+      }
+    }
+  }
+
+  /** The same for about so many, in a time that does not grow with their number. */
+  long jump(long most) {
+    long ahead = most - (count - index);
+    if (ahead <= MOST_WALKED
+        || endSlot - slot <= MOST_WALKED
+        || (slot == 0 && most >= chunk.rows)) {
+      return skip(most);
+    }
+    double rowsPerField = (double) chunk.rows / chunk.startOf(chunk.keys.slots);
+    int start = chunk.startOf(slot);
+    int low = slot;
+    for (int size = endSlot - slot + 1; size > 1; size -= size >>> 1) {
+      low += (chunk.startOf(low + (size >>> 1)) - start) * rowsPerField <= ahead ? size >>> 1 : 0;
+    }
+    long passed = most - ahead + (long) ((chunk.startOf(low) - start) * rowsPerField);
+    slot = low;
+    index = count;
+    return passed + skip(most - passed);
+  }
+}

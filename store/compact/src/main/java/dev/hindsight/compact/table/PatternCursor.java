@@ -1,0 +1,231 @@
+package dev.hindsight.compact.table;
+
+import dev.hindsight.storage.ShardView;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a pattern from the tables. A bound subject reads forward and a bound object backward; a
+ * variable predicate takes each table in turn. Small graphs are read by their subjects, which the
+ * table of graphs lists.
+ */
+public final class PatternCursor implements ShardView.Cursor {
+  private static final int ANY = ShardView.ANY;
+
+  /** A look-up costs about as much as passing over so many rows. */
+  private static final int ROWS_PER_LOOK_UP = 8;
+
+  private static final int MOST_SUBJECTS = 1 << 18;
+
+  private final Root root;
+  private final Sight sight;
+  private final TableScan scan;
+  private @Nullable Probes probes;
+  private Runnable pause = () -> {};
+  private boolean byObject;
+  private int knownPredicate;
+  private int knownNumber = -1;
+
+  // What was sought.
+  private int subject;
+  private int object;
+  private boolean quads;
+  private int @Nullable [] graphs;
+  private boolean backward;
+  private int firstTable;
+  private int tableCount;
+
+  /** The subjects of the graphs, if the pattern is read by those. */
+  private int @Nullable [] subjects;
+
+  /** A step is one table, with one of those subjects. */
+  private long step;
+
+  private long steps;
+  private int predicateAtHand;
+
+  public PatternCursor(Root root, Sight sight) {
+    this.root = root;
+    this.sight = sight;
+    scan = new TableScan(root.table(Tables.OF_GRAPHS), sight, () -> pause.run());
+  }
+
+  @Override
+  public void preferObjectOrder() {
+    byObject = true;
+  }
+
+  @Override
+  public void pauseWith(Runnable task) {
+    pause = task;
+  }
+
+  private int numberOf(int predicate) {
+    if (predicate != knownPredicate) {
+      knownPredicate = predicate;
+      knownNumber = predicate <= 0 ? -1 : root.numberOf(predicate);
+    }
+    return knownNumber;
+  }
+
+  @Override
+  public void prepare(
+      int[] pattern,
+      int @Nullable [] subjectColumn,
+      int @Nullable [] objectColumn,
+      int from,
+      int size) {
+    probes = probes == null ? new Probes(sight, () -> scan) : probes;
+    int number = numberOf(pattern[1]);
+    if (number < 0) {
+      probes.clear();
+    } else if (subjectColumn != null || pattern[0] != ANY) {
+      probes.lookUp(
+          root.table(number), subjectColumn, pattern[0], objectColumn, pattern[2], from, size);
+    } else {
+      probes.lookUp(root.table(number + 1), objectColumn, pattern[2], null, ANY, from, size);
+    }
+  }
+
+  @Override
+  public ShardView.@Nullable Stretch stretch(int from, boolean oneEach, int mostMatches) {
+    return probes == null ? null : probes.stretch(from, oneEach, mostMatches);
+  }
+
+  @Override
+  public void seekTriples(int subject, int predicate, int object, int @Nullable [] graphs) {
+    seek(subject, predicate, object, graphs, false);
+  }
+
+  @Override
+  public void seekQuads(int subject, int predicate, int object, int @Nullable [] graphs) {
+    seek(subject, predicate, object, graphs, true);
+  }
+
+  private void seek(
+      int wantedSubject,
+      int predicate,
+      int wantedObject,
+      int @Nullable [] inGraphs,
+      boolean withGraphs) {
+    subject = wantedSubject;
+    object = wantedObject;
+    graphs = inGraphs;
+    quads = withGraphs;
+    backward = subject == ANY && (object != ANY || byObject);
+    firstTable = predicate == ANY ? Tables.FIRST_OF_PREDICATES : numberOf(predicate);
+    tableCount = predicate == ANY ? (root.count() - firstTable) / 2 : firstTable < 0 ? 0 : 1;
+    subjects = null;
+    steps = tableCount;
+    if (subject == ANY && inGraphs != null && tableCount > 0) {
+      subjects = subjectsIfFew(inGraphs);
+    }
+    if (subjects != null) {
+      backward = false;
+      steps = (long) tableCount * subjects.length;
+    }
+    begin(0);
+  }
+
+  /** Null unless asking about each is quicker than passing over the rows of other graphs. */
+  private int @Nullable [] subjectsIfFew(int[] inGraphs) {
+    for (int graph : inGraphs) {
+      if (!sight.sources().isIndexed(graph)) {
+        return null;
+      }
+    }
+    long most = Math.min(MOST_SUBJECTS, estimateSteps() / ROWS_PER_LOOK_UP / tableCount);
+    long count = inGraphs.length;
+    for (int i = 0; i < inGraphs.length && count <= most; i++) {
+      scan.seek(root.table(Tables.OF_GRAPHS), inGraphs[i], inGraphs[i], ANY, false, null);
+      count += scan.estimate();
+    }
+    if (count > most) {
+      return null;
+    }
+    int[] found = new int[(int) count];
+    int size = 0;
+    for (int graph : inGraphs) {
+      scan.seek(root.table(Tables.OF_GRAPHS), graph, graph, ANY, false, null);
+      size = scan.read(null, found, null, size, found.length);
+    }
+    Arrays.sort(found, 0, size);
+    return IntStream.range(0, size)
+        .filter(i -> i == 0 || found[i] != found[i - 1])
+        .map(i -> found[i])
+        .toArray();
+  }
+
+  private void begin(long next) {
+    step = next;
+    if (step < steps) {
+      Table table =
+          root.table(
+              firstTable + 2 * (int) (step == 0 ? 0 : step % tableCount) + (backward ? 1 : 0));
+      int key =
+          subjects != null ? subjects[(int) (step / tableCount)] : backward ? object : subject;
+      predicateAtHand = table.predicate;
+      scan.seek(
+          table, key, key == ANY ? Integer.MAX_VALUE : key, backward ? ANY : object, quads, graphs);
+    }
+  }
+
+  @Override
+  public int next(
+      int @Nullable [] subjectsInto,
+      int @Nullable [] predicates,
+      int @Nullable [] objects,
+      int @Nullable [] graphsInto,
+      int from,
+      int to) {
+    int at = from;
+    while (at < to && step < steps) {
+      int end =
+          scan.read(
+              backward ? objects : subjectsInto,
+              backward ? subjectsInto : objects,
+              quads ? graphsInto : null,
+              at,
+              to);
+      if (predicates != null) {
+        Arrays.fill(predicates, at, end, predicateAtHand);
+      }
+      at = end;
+      if (at < to) {
+        begin(step + 1);
+      }
+    }
+    return at - from;
+  }
+
+  @Override
+  public long estimate() {
+    return steps == 1 ? scan.estimate() : estimateSteps();
+  }
+
+  private long estimateSteps() {
+    long count = 0;
+    for (begin(0); step < steps; begin(step + 1)) {
+      count += scan.estimate();
+    }
+    begin(0);
+    return count;
+  }
+
+  @Override
+  public void skip(long matches) {
+    for (long left = matches; step < steps && (left -= scan.skip(left)) > 0; ) {
+      begin(step + 1);
+    }
+  }
+
+  @Override
+  public long skipAll() {
+    long count = 0;
+    for (; step < steps; begin(step + 1)) {
+      count += scan.skipAll();
+    }
+    return count;
+  }
+}

@@ -1,0 +1,63 @@
+package dev.hindsight.compact.table;
+
+import java.util.Arrays;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * One predicate in one direction. Each chunk is for the pairs from its fence to the next, so a long
+ * list may lie in several. Immutable, but for the changes that its chunks take.
+ */
+public final class Table {
+  /** Neighbouring chunks, each with its fence. */
+  public record Span(long[] fences, Chunk[] chunks) {}
+
+  public final int predicate;
+
+  /** Whoever replaces chunks holds it. All forms of a table share it. */
+  final ReentrantLock rewriting;
+
+  final long[] fences;
+  final Chunk[] chunks;
+
+  Table(int predicate, Span all, ReentrantLock rewriting) {
+    this.predicate = predicate;
+    this.rewriting = rewriting;
+    fences = all.fences;
+    chunks = all.chunks;
+  }
+
+  int indexOf(long pair) {
+    int low = 0;
+    for (int size = fences.length; size > 1; size -= size >>> 1) {
+      low += (size >>> 1) & (int) ((fences[low + (size >>> 1)] - pair - 1) >> 63);
+    }
+    return low;
+  }
+
+  /** Whether a key's list may go on after a chunk. */
+  boolean continues(int index, int key) {
+    return index + 1 < fences.length && Pairs.key(fences[index + 1]) == key;
+  }
+
+  /** With others, or none, in the place of one chunk. */
+  Table with(int index, Span span) {
+    int count = span.chunks.length;
+    long[] newFences = new long[fences.length - 1 + count];
+    Chunk[] newChunks = Arrays.copyOf(chunks, newFences.length);
+    System.arraycopy(fences, 0, newFences, 0, index);
+    System.arraycopy(span.fences, 0, newFences, index, count);
+    System.arraycopy(span.chunks, 0, newChunks, index, count);
+    System.arraycopy(fences, index + 1, newFences, index + count, fences.length - index - 1);
+    System.arraycopy(chunks, index + 1, newChunks, index + count, fences.length - index - 1);
+    newFences[0] = 0;
+    return new Table(predicate, new Span(newFences, newChunks), rewriting);
+  }
+
+  public long bytes() {
+    return Arrays.stream(chunks).mapToLong(chunk -> chunk.blob.bytes()).sum();
+  }
+
+  public long rows() {
+    return Arrays.stream(chunks).mapToLong(chunk -> chunk.rows).sum();
+  }
+}

@@ -1,0 +1,330 @@
+package dev.hindsight.compact.table;
+
+import dev.hindsight.compact.memory.Allocator;
+import dev.hindsight.compact.memory.Blob;
+import dev.hindsight.compact.memory.ImageReader;
+import dev.hindsight.compact.memory.ImageWriter;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables as they change. Writers take this object's lock, and hold it only briefly: a chunk is
+ * rewritten beside it, and then takes the changes that came meanwhile. Readers hold a {@link Root}
+ * and take no lock. A replaced chunk is freed once no root that has it is held.
+ */
+public final class Tables {
+  /** The table from each indexed graph to its subjects, and perhaps to some that it has lost. */
+  public static final int OF_GRAPHS = 0;
+
+  public static final int FIRST_OF_PREDICATES = 2;
+  public static final int USUAL_CHUNK_ROWS = 1 << 18;
+
+  private static final int HEAP_BYTES_PER_CHUNK = 400;
+
+  /** A blob of the roots from one epoch, and before another. */
+  private record Retired(Blob blob, long from, long to) {}
+
+  public final Sources sources;
+  public final int chunkRows;
+  private final Allocator allocator;
+
+  /** What a new table has. It takes no memory of its own until it is first folded. */
+  private final Blob empty;
+
+  private volatile Root root = new Root();
+  private volatile long applied;
+
+  /** Chunks are folded up to this version. */
+  private volatile long horizon;
+
+  private volatile long changeCount;
+  private volatile long chunkCount;
+
+  // Under the lock.
+  private final List<Root> olderRoots = new ArrayList<>();
+  private final List<Retired> retired = new ArrayList<>();
+
+  public Tables(Sources sources, int chunkRows, Allocator allocator) {
+    this.sources = sources;
+    this.chunkRows = chunkRows;
+    this.allocator = allocator;
+    empty = writer(0, 0, chunkRows).finish().chunks()[0].blob;
+    numberFor(0);
+  }
+
+  public Root current() {
+    return root;
+  }
+
+  public long applied() {
+    return applied;
+  }
+
+  /** Publishes the changes of a version. */
+  public synchronized void reached(long version) {
+    applied = version;
+  }
+
+  public long horizon() {
+    return horizon;
+  }
+
+  /** From now on, versions below this one may cease to be readable. */
+  public synchronized void advanceHorizon(long version) {
+    horizon = Math.clamp(version, horizon, applied);
+  }
+
+  /** The oldest version that a reader may be at. */
+  public synchronized long oldestInUse() {
+    return olderRoots.isEmpty() ? root.floor : olderRoots.getFirst().floor;
+  }
+
+  /** A root that is right for an applied version, or null. The caller releases it. */
+  public @Nullable Root hold(long version) {
+    for (Root newest = root; version >= newest.floor; newest = root) {
+      if (newest.tryRetain()) {
+        return newest;
+      }
+    }
+    return null;
+  }
+
+  public void release(Root held) {
+    held.release();
+  }
+
+  /** The number of a predicate's forward table, which is new if it had none. */
+  public synchronized int numberFor(int predicate) {
+    int number = root.numberOf(predicate);
+    if (number >= 0) {
+      return number;
+    }
+    chunkCount = chunkCount + 2;
+    publish(
+        root.with(
+            root.count(),
+            0,
+            new Table(predicate, emptySpan(), new ReentrantLock()),
+            new Table(predicate, emptySpan(), new ReentrantLock())));
+    return root.count() - 2;
+  }
+
+  private Table.Span emptySpan() {
+    return new Table.Span(new long[1], new Chunk[] {new Chunk(empty)});
+  }
+
+  /** Takes an insert or a delete of the next version. */
+  public synchronized void change(int number, long pair, long time, int source) {
+    Table table = root.table(number);
+    table.chunks[table.indexOf(pair)].change(pair, time, source, sources);
+    changeCount = changeCount + 1;
+  }
+
+  public ChunkWriter writer(long fence, long floor, int usualRows) {
+    return new ChunkWriter(fence, floor, usualRows, sources, allocator);
+  }
+
+  /** Gives a table its first chunks, before anything is applied. */
+  public synchronized void fill(int number, Table.Span span) {
+    replace(number, 0, span, 0);
+  }
+
+  /**
+   * Merges rows into a table, whose sources are plain only if nothing is applied yet. It sorts
+   * them.
+   */
+  public void merge(int number, Rows rows) {
+    rows.sort();
+    ReentrantLock lock = root.table(number).rewriting;
+    lock.lock();
+    try {
+      for (int from = 0, to; from < rows.size; from = to) {
+        Table table = root.table(number);
+        int index = table.indexOf(rows.pairs[from]);
+        to =
+            index + 1 == table.fences.length
+                ? rows.size
+                : Pairs.lowerBound(rows.pairs, rows.size, table.fences[index + 1]);
+        rewrite(number, index, rows, from, to);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
+   * Folds a chunk up to the horizon, unless it has been replaced or its table is being rewritten.
+   */
+  void fold(int number, Chunk chunk) {
+    ReentrantLock lock = root.table(number).rewriting;
+    if (lock.tryLock()) {
+      try {
+        int index = Arrays.asList(root.table(number).chunks).indexOf(chunk);
+        if (index >= 0) {
+          rewrite(number, index, new Rows(), 0, 0);
+        }
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
+  private void rewrite(int number, int index, Rows added, int from, int to) {
+    Table table = root.table(number);
+    Chunk old = table.chunks[index];
+    long floor = horizon;
+    // Parts of equal size, and none until it has grown well past the usual.
+    int most = old.rows * old.sourcesPerRow + old.loud.size() + to - from + 1;
+    int parts = Math.ceilDiv(most, chunkRows + chunkRows / 2);
+    ChunkWriter out =
+        writer(table.fences[index], floor, Math.max(chunkRows / 2, Math.ceilDiv(most, parts)));
+    Table.Span span;
+    try {
+      new Fold(old, new Sight(sources, floor, -1L), added, from, to, out).run();
+      span = out.finish();
+    } catch (RuntimeException | Error failure) {
+      out.abandon();
+      throw failure;
+    }
+    Table fresh = new Table(table.predicate, span, table.rewriting);
+    Changes.Visitor carry =
+        (pair, time, source) ->
+            fresh.chunks[fresh.indexOf(pair)].change(pair, time, source, sources);
+    long carried = Times.after(applied);
+    old.forEachChange(Times.after(floor), carried, carry);
+    synchronized (this) {
+      old.forEachChange(carried, Long.MAX_VALUE, carry);
+      Chunk first = span.chunks()[0];
+      if (table.chunks.length > 1 && first.rows == 0 && first.changeCount() == 0) {
+        allocator.free(first.blob);
+        span = new Table.Span(new long[0], new Chunk[0]);
+      }
+      replace(number, index, span, floor);
+    }
+  }
+
+  private synchronized void replace(int number, int index, Table.Span span, long floor) {
+    Table table = root.table(number);
+    retire(table.chunks[index]);
+    for (Chunk chunk : span.chunks()) {
+      chunk.epoch = root.epoch + 1;
+      changeCount = changeCount + chunk.changeCount();
+      chunkCount = chunkCount + 1;
+    }
+    publish(root.with(number, floor, table.with(index, span)));
+  }
+
+  private synchronized void retire(Chunk chunk) {
+    changeCount = changeCount - chunk.changeCount();
+    chunkCount = chunkCount - 1;
+    if (chunk.blob != empty) {
+      retired.add(new Retired(chunk.blob, chunk.epoch, root.epoch + 1));
+    }
+  }
+
+  /** Empties a table. Versions before the given one cease to be readable. */
+  public void drop(int number, long version) {
+    ReentrantLock lock = root.table(number).rewriting;
+    lock.lock();
+    try {
+      synchronized (this) {
+        Table table = root.table(number);
+        Arrays.stream(table.chunks).forEach(this::retire);
+        chunkCount = chunkCount + 1;
+        advanceHorizon(version);
+        publish(root.with(number, version, new Table(table.predicate, emptySpan(), lock)));
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void publish(Root next) {
+    Root previous = root;
+    root = next;
+    if (!previous.release()) {
+      olderRoots.add(previous);
+    }
+    reclaim();
+  }
+
+  /** Frees the chunks that no reader can reach any more. */
+  public synchronized void reclaim() {
+    olderRoots.removeIf(each -> !each.isHeld());
+    long[] held = olderRoots.stream().mapToLong(each -> each.epoch).toArray();
+    retired.removeIf(
+        each -> {
+          int first = Pairs.lowerBound(held, held.length, each.from);
+          boolean unreachable = first == held.length || held[first] >= each.to;
+          if (unreachable) {
+            allocator.free(each.blob);
+          }
+          return unreachable;
+        });
+  }
+
+  /** What replaced chunks take until their readers have ended. */
+  public synchronized long retiredBytes() {
+    return retired.stream().mapToLong(each -> each.blob.bytes()).sum();
+  }
+
+  public long changeBytes() {
+    return changeCount * Entries.BYTES_EACH;
+  }
+
+  public long heapBytes() {
+    return changeBytes() + chunkCount * HEAP_BYTES_PER_CHUNK + sources.heapBytes();
+  }
+
+  /** Saves a root that is held, as of a version that it is right for. */
+  public void save(Root held, long version, Encoder itsSources, ImageWriter out)
+      throws IOException {
+    out.record(itsSources);
+    out.record(new Encoder().number(version).number(chunkRows).number(held.count()));
+    for (int number = 0; number < held.count(); number++) {
+      Table table = held.table(number);
+      out.record(
+          new Encoder()
+              .number(table.predicate)
+              .list(Arrays.stream(table.fences).boxed().toList(), Encoder::number));
+      for (Chunk chunk : table.chunks) {
+        out.blob(chunk.blob);
+        Encoder changes = new Encoder();
+        chunk.forEachChange(
+            0,
+            Times.after(version),
+            (pair, time, source) -> changes.fixed(pair).number(time).number(source));
+        out.record(changes);
+      }
+    }
+  }
+
+  public static Tables open(ImageReader in, Allocator allocator) throws IOException {
+    Sources sources = Sources.decode(in.record());
+    Decoder head = in.record();
+    long version = head.number();
+    Tables tables = new Tables(sources, head.natural(), allocator);
+    for (int number = 0, count = head.natural(); number < count; number++) {
+      Decoder table = in.record();
+      tables.numberFor(table.natural());
+      long[] fences = table.list(Decoder::number).stream().mapToLong(Long::longValue).toArray();
+      Chunk[] chunks = new Chunk[fences.length];
+      for (int i = 0; i < chunks.length; i++) {
+        chunks[i] = new Chunk(in.blob());
+        for (Decoder changes = in.record(); changes.hasMore(); ) {
+          chunks[i].change(changes.fixed(), changes.number(), changes.natural(), sources);
+        }
+      }
+      tables.replace(number, 0, new Table.Span(fences, chunks), version);
+    }
+    tables.reached(version);
+    tables.advanceHorizon(version);
+    return tables;
+  }
+}

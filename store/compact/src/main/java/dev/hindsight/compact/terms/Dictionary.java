@@ -1,0 +1,213 @@
+package dev.hindsight.compact.terms;
+
+import dev.hindsight.compact.memory.Allocator;
+import dev.hindsight.compact.memory.ImageReader;
+import dev.hindsight.compact.memory.ImageWriter;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.storage.ShardView;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** All terms of a copy. Any thread may use it. */
+public final class Dictionary {
+  /** The id of the first of the {@link AddedTerms}. */
+  static final int FIRST_ADDED = Integer.MAX_VALUE - (1 << AddedTerms.NUMBER_BITS) + 1;
+
+  /** Each makes the search for a term that it lacks longer. */
+  private static final int MOST_RUNS = 8;
+
+  private static final int RECENT_TERMS = 1 << 12;
+  private static final int MOST_RECENT_BYTES = 256;
+  private static final int TOUCH_STEPS = 3;
+
+  private final AddedTerms added;
+  private volatile SortedRun[] runs;
+  private final SortedRun base;
+  private final ShardView.SortedTerms sorted;
+
+  // What writes named lately, since predicates and graphs keep coming. Under the lock.
+  private final @Nullable Term[] recentTerms = new Term[RECENT_TERMS];
+  private final int[] recentIds = new int[RECENT_TERMS];
+  private final Slice scratch = new Slice();
+
+  Dictionary(List<SortedRun> runs, Allocator allocator) {
+    this.runs = runs.toArray(SortedRun[]::new);
+    base = runs.getFirst();
+    sorted = new ShardView.SortedTerms(base.count);
+    added = new AddedTerms(allocator);
+  }
+
+  /** The terms as they are now. */
+  public Snapshot snapshot() {
+    // A run may repeat a term that was added before it came, and then that one's id counts.
+    SortedRun[] known = runs;
+    return new Snapshot(known, added.count());
+  }
+
+  /** A term's id, or 0 if it has none. */
+  public int find(Term term) {
+    return idOf(term, false);
+  }
+
+  /** A term's id, which is new if it had none. */
+  public int intern(Term term) {
+    return idOf(term, true);
+  }
+
+  private synchronized int idOf(Term term, boolean adds) {
+    int place = (int) term.hash() & (RECENT_TERMS - 1);
+    if (term.equals(recentTerms[place])) {
+      return recentIds[place];
+    }
+    int id = snapshot().find(term.bytes(), 0, term.bytes().length, scratch);
+    id = id == 0 && adds ? FIRST_ADDED + added.add(term) : id;
+    if (id != 0 && term.bytes().length <= MOST_RECENT_BYTES) {
+      recentTerms[place] = term;
+      recentIds[place] = id;
+    }
+    return id;
+  }
+
+  boolean takesRun() {
+    return runs.length < MOST_RUNS;
+  }
+
+  /** Adds a run of terms that a snapshot lacks, and returns its first id. One thread at a time. */
+  synchronized int addRun(SortedRun run) {
+    long first = 1 + Arrays.stream(runs).mapToLong(each -> each.count).sum();
+    requireIds(first + run.count);
+    if (run.count > 0) {
+      SortedRun[] more = Arrays.copyOf(runs, runs.length + 1);
+      more[runs.length] = run;
+      runs = more;
+    }
+    return (int) first;
+  }
+
+  static void requireIds(long terms) {
+    if (terms >= FIRST_ADDED) {
+      throw new HindsightException(
+          ErrorCode.MEMORY_LIMIT, "a copy holds under %,d terms".formatted(FIRST_ADDED));
+    }
+  }
+
+  /** Of a run that is in: the ids of the terms that were also added since a snapshot, by number. */
+  Map<Integer, Integer> addedToo(SortedRun run, Snapshot since) {
+    Map<Integer, Integer> ids = new HashMap<>();
+    Slice term = new Slice();
+    Slice other = new Slice();
+    for (int number = since.addedCount, end = added.count(); number < end; number++) {
+      if (added.isUsed(number)) {
+        added.read(number, term);
+        int index = run.find(term.array(), term.offset(), term.length(), other);
+        if (index >= 0) {
+          ids.put(index, FIRST_ADDED + number);
+        }
+      }
+    }
+    return ids;
+  }
+
+  /** Compresses terms that were added. It takes a while; one thread at a time. */
+  public void pack() {
+    added.pack();
+  }
+
+  /** What it takes beside its blobs. */
+  public long heapBytes() {
+    return added.heapBytes();
+  }
+
+  /** What the terms that came after the build take. */
+  public long laterBytes() {
+    return added.bytes() + Arrays.stream(runs).skip(1).mapToLong(SortedRun::bytes).sum();
+  }
+
+  public static Dictionary open(ImageReader in, Allocator allocator) throws IOException {
+    List<SortedRun> runs = new ArrayList<>();
+    for (int left = in.record().natural(); left > 0; left--) {
+      runs.add(SortedRun.open(in, null));
+    }
+    Dictionary dictionary = new Dictionary(runs, allocator);
+    dictionary.added.open(in);
+    return dictionary;
+  }
+
+  /** The terms at one moment. Whether it finds a term never changes. */
+  public final class Snapshot {
+    private final SortedRun[] known;
+    private final int addedCount;
+
+    private Snapshot(SortedRun[] known, int addedCount) {
+      this.known = known;
+      this.addedCount = addedCount;
+    }
+
+    public ShardView.SortedTerms sorted() {
+      return sorted;
+    }
+
+    /** A term's id, or 0. The spare slice is overwritten. */
+    public int find(byte[] array, int offset, int length, Slice spare) {
+      // A term of the base is never added, and the hash index is the quicker to ask.
+      int number = added.find(array, offset, length, addedCount, spare);
+      if (number >= 0) {
+        return FIRST_ADDED + number;
+      }
+      int first = 1;
+      for (SortedRun run : known) {
+        int index = run.find(array, offset, length, spare);
+        if (index >= 0) {
+          return first + index;
+        }
+        first += run.count;
+      }
+      return 0;
+    }
+
+    public void read(int id, Slice into) {
+      if (id <= base.count) {
+        base.read(id - 1, into);
+      } else if (id >= FIRST_ADDED) {
+        added.read(id - FIRST_ADDED, into);
+      } else {
+        int index = id - 1;
+        int run = 0;
+        while (index >= known[run].count) {
+          index -= known[run++].count;
+        }
+        known[run].read(index, into);
+      }
+    }
+
+    /** Reads what reading some terms will, so that the misses overlap, and returns a sum of it. */
+    public long warm(int[] ids, int count) {
+      long sum = 0;
+      for (int step = 0; step < TOUCH_STEPS; step++) {
+        for (int i = 0; i < count; i++) {
+          if (Integer.compareUnsigned(ids[i] - 1, base.count) < 0) {
+            sum += base.touch(ids[i] - 1, step);
+          }
+        }
+      }
+      return sum;
+    }
+
+    public void save(ImageWriter out) throws IOException {
+      out.record(new Encoder().number(known.length));
+      for (SortedRun run : known) {
+        run.save(out, null);
+      }
+      added.save(out, addedCount);
+    }
+  }
+}

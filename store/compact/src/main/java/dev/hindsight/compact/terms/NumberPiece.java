@@ -1,0 +1,246 @@
+package dev.hindsight.compact.terms;
+
+import dev.hindsight.compact.memory.Allocator;
+import dev.hindsight.compact.memory.BitBuffer;
+import dev.hindsight.compact.memory.Blob;
+import dev.hindsight.compact.memory.Sequence;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Slice;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Terms that differ in only a few places, as numbered IRIs, numbers and dates do. Each such place
+ * is a digit, whose radix is the count of bytes that occur there, with the term's end as the least.
+ * So numbers are in the order of their terms, and consecutive ones are not stored at all.
+ */
+final class NumberPiece extends Piece {
+  /** Fewer are not worth a piece. */
+  static final int LEAST_TERMS = 128;
+
+  private static final int MOST_LENGTH = 255;
+  private static final int MOST_TAIL = 40;
+
+  /** In an alphabet: the term has ended. No text in UTF-8 has this byte. */
+  private static final byte END = (byte) 0xFF;
+
+  /** The longest term's length, with the bytes that do not vary. */
+  private final byte[] template;
+
+  /** For each digit, least significant first: its place, its radix, and its alphabet. */
+  private final byte[] digits;
+
+  private final long first;
+  private final @Nullable Sequence numbers;
+
+  NumberPiece(Blob blob, Decoder header) {
+    super(blob, header.natural());
+    template = header.bytes();
+    digits = header.bytes();
+    first = header.number();
+    numbers = header.bool() ? Sequence.read(blob, header) : null;
+  }
+
+  @Override
+  void read(int index, Slice into) {
+    long number = numbers == null ? first + index : numbers.get(index);
+    int length = template.length;
+    byte[] term = into.reserve(length);
+    System.arraycopy(template, 0, term, 0, length);
+    for (int at = 0; at < digits.length; ) {
+      int place = Byte.toUnsignedInt(digits[at]);
+      int radix = Byte.toUnsignedInt(digits[at + 1]);
+      long rest = number / radix;
+      byte letter = digits[at + 2 + (int) (number - rest * radix)];
+      term[place] = letter;
+      length = letter == END ? place : length;
+      number = rest;
+      at += 2 + radix;
+    }
+    into.set(term, 0, length);
+  }
+
+  @Override
+  int find(byte[] array, int offset, int length, Slice scratch) {
+    long number = length > template.length ? -1 : numberOf(digits, array, offset, length);
+    if (number < first) {
+      return -1;
+    }
+    int index =
+        numbers == null ? (int) Math.min(count - 1, number - first) : lastUpTo(numbers, number);
+    read(index, scratch);
+    return Arrays.equals(scratch.array(), 0, scratch.length(), array, offset, offset + length)
+        ? index
+        : -1;
+  }
+
+  private int lastUpTo(Sequence sequence, long number) {
+    int low = 0;
+    for (int size = count; size > 1; size -= size >>> 1) {
+      low += sequence.get(low + (size >>> 1)) <= number ? size >>> 1 : 0;
+    }
+    return low;
+  }
+
+  /** By a term's varying places alone, or -1 if one has a byte that none of the piece's has. */
+  private static long numberOf(byte[] digits, byte[] array, int offset, int length) {
+    long number = 0;
+    long weight = 1;
+    for (int at = 0; at < digits.length; ) {
+      int place = Byte.toUnsignedInt(digits[at]);
+      int radix = Byte.toUnsignedInt(digits[at + 1]);
+      byte letter = place < length ? array[offset + place] : END;
+      int digit = 0;
+      while (digits[at + 2 + digit] != letter) {
+        if (++digit == radix) {
+          return -1;
+        }
+      }
+      number += weight * digit;
+      weight *= radix;
+      at += 2 + radix;
+    }
+    return number;
+  }
+
+  @Override
+  long touch(int index, int step) {
+    return numbers == null || step > 1 ? 0 : step == 0 ? numbers.touch(index) : numbers.get(index);
+  }
+
+  /** Finds how many terms fit one template, and writes them. For one thread. */
+  static final class Writer {
+    /** By place, a bit for the end and then one for each byte but {@link #END}. */
+    private final long[] seen = new long[4 * (MOST_LENGTH + 1)];
+
+    private final int[] radixes = new int[MOST_LENGTH + 1];
+
+    /** The end of the terms from one on that can be a piece. */
+    int reach(TermBuffer terms, int from) {
+      int common = terms.length(from);
+      int longest = common;
+      if (longest > MOST_LENGTH || longest - sharedAhead(terms, from) > MOST_TAIL) {
+        return from + 1;
+      }
+      begin(terms, from, longest);
+      double numbersNeeded = 1;
+      int end = from + 1;
+      for (; end < terms.count && terms.length(end) <= MOST_LENGTH; end++) {
+        int shared = terms.shared(end - 1, end);
+        // Another namespace might fit too, but would be spelt more slowly.
+        if (shared < common
+            && (end - from < LEAST_TERMS
+                ? sharedAhead(terms, end) > shared + 1
+                : !isDigit(terms.bytes[terms.start(end) + shared]))) {
+          break;
+        }
+        common = Math.min(common, shared);
+        for (; longest < terms.length(end); longest++) {
+          open(longest, END);
+        }
+        for (int place = shared; place < longest; place++) {
+          if (note(place, letter(terms, end, place))) {
+            numbersNeeded *= radixes[place] / (radixes[place] - 1.0);
+          }
+        }
+        if (numbersNeeded > 0x1p54
+            || longest - common > MOST_TAIL
+            || hasEndByte(terms, end, shared)) {
+          break;
+        }
+      }
+      return hasEndByte(terms, from, 0) ? from + 1 : end;
+    }
+
+    /** The prefix that a piece from a term on would have at best. */
+    private static int sharedAhead(TermBuffer terms, int from) {
+      return terms.shared(from, Math.min(terms.count, from + LEAST_TERMS) - 1);
+    }
+
+    /** Writes terms that {@link #reach} has allowed. */
+    Blob write(TermBuffer terms, int from, int to, BitBuffer out, Allocator allocator) {
+      int longest = from;
+      for (int term = from; term < to; term++) {
+        longest = terms.length(term) > terms.length(longest) ? term : longest;
+      }
+      byte[] template = terms.prefix(longest, terms.length(longest));
+      begin(terms, from, template.length);
+      int common = terms.shared(from, to - 1);
+      for (int term = from + 1; term < to; term++) {
+        for (int place = common; place < template.length; place++) {
+          note(place, letter(terms, term, place));
+        }
+      }
+      byte[] digits = digits(template.length);
+      IntToLongFunction numbers =
+          index ->
+              numberOf(digits, terms.bytes, terms.start(from + index), terms.length(from + index));
+      long first = numbers.applyAsLong(0);
+      boolean hasGaps = numbers.applyAsLong(to - from - 1) - first != to - from - 1;
+      Encoder header = new Encoder().bool(false).number(to - from).bytes(template).bytes(digits);
+      header.number(first).bool(hasGaps);
+      if (hasGaps) {
+        Sequence.write(numbers, to - from, out, header);
+      }
+      return out.finish(header, allocator);
+    }
+
+    private byte[] digits(int length) {
+      ByteBuffer digits = ByteBuffer.allocate(Arrays.stream(radixes, 0, length).sum() + 2 * length);
+      for (int place = length - 1; place >= 0; place--) {
+        if (radixes[place] > 1) {
+          digits.put((byte) place).put((byte) radixes[place]);
+          BitSet.valueOf(Arrays.copyOfRange(seen, 4 * place, 4 * place + 4)).stream()
+              .forEach(bit -> digits.put((byte) (bit - 1)));
+        }
+      }
+      return Arrays.copyOf(digits.array(), digits.position());
+    }
+
+    private void begin(TermBuffer terms, int term, int length) {
+      for (int place = 0; place < length; place++) {
+        open(place, letter(terms, term, place));
+      }
+    }
+
+    private void open(int place, byte letter) {
+      Arrays.fill(seen, 4 * place, 4 * place + 4, 0);
+      radixes[place] = 0;
+      note(place, letter);
+    }
+
+    /** Returns whether the letter is new there. */
+    private boolean note(int place, byte letter) {
+      int bit = (letter + 1) & 0xFF;
+      int word = 4 * place + (bit >>> 6);
+      if ((seen[word] >>> bit & 1) != 0) {
+        return false;
+      }
+      seen[word] |= 1L << bit;
+      radixes[place]++;
+      return true;
+    }
+
+    private static byte letter(TermBuffer terms, int term, int place) {
+      return place < terms.length(term) ? terms.bytes[terms.start(term) + place] : END;
+    }
+
+    /** Leaving out the byte before it too keeps a radix below 256. */
+    private static boolean hasEndByte(TermBuffer terms, int term, int from) {
+      for (int place = from; place < terms.length(term); place++) {
+        if ((terms.bytes[terms.start(term) + place] | 1) == END) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private static boolean isDigit(byte letter) {
+      return letter >= '0' && letter <= '9';
+    }
+  }
+}

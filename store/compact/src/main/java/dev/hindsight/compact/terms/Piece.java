@@ -1,0 +1,29 @@
+package dev.hindsight.compact.terms;
+
+import dev.hindsight.compact.memory.Blob;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Slice;
+
+/** Neighbouring terms of a run, numbered from 0, that are spelt in one way. */
+abstract sealed class Piece permits NumberPiece, TextPiece {
+  final Blob blob;
+  final int count;
+
+  Piece(Blob blob, int count) {
+    this.blob = blob;
+    this.count = count;
+  }
+
+  static Piece of(Blob blob, Symbols symbols) {
+    Decoder header = blob.header();
+    return header.bool() ? new TextPiece(blob, header, symbols) : new NumberPiece(blob, header);
+  }
+
+  abstract void read(int index, Slice into);
+
+  /** A term's number, or -1. The scratch slice is overwritten. */
+  abstract int find(byte[] array, int offset, int length, Slice scratch);
+
+  /** Reads what {@link #read} will read at one step of its chain of cache misses, from 0 to 2. */
+  abstract long touch(int index, int step);
+}

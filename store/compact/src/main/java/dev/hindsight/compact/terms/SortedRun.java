@@ -1,0 +1,169 @@
+package dev.hindsight.compact.terms;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.compact.memory.Allocator;
+import dev.hindsight.compact.memory.BitBuffer;
+import dev.hindsight.compact.memory.Blob;
+import dev.hindsight.compact.memory.ImageReader;
+import dev.hindsight.compact.memory.ImageWriter;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Slice;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Terms in the order of their bytes, numbered from 0. Immutable. */
+public final class SortedRun {
+  private static final int PAGE_BITS = 10;
+  private static final int MOST_FENCE_BYTES = 256;
+
+  final int count;
+  final Symbols symbols;
+  private final Piece[] pieces;
+
+  /** By piece, the number of its first term; and then the count. */
+  private final int[] starts;
+
+  /** By piece, the start of its first term. */
+  private final byte[][] fences;
+
+  /** By page of numbers, the piece that has its first. */
+  private final int[] pages;
+
+  SortedRun(List<Blob> blobs, Symbols symbols) {
+    this.symbols = symbols;
+    pieces = blobs.stream().map(blob -> Piece.of(blob, symbols)).toArray(Piece[]::new);
+    starts = new int[pieces.length + 1];
+    fences = new byte[pieces.length][];
+    Slice first = new Slice();
+    for (int i = 0; i < pieces.length; i++) {
+      starts[i + 1] = Math.addExact(starts[i], pieces[i].count);
+      pieces[i].read(0, first);
+      fences[i] = Arrays.copyOf(first.array(), Math.min(MOST_FENCE_BYTES, first.length()));
+    }
+    count = starts[pieces.length];
+    pages = new int[Math.ceilDiv(count, 1 << PAGE_BITS)];
+    for (int page = 0, piece = 0; page < pages.length; page++) {
+      while (starts[piece + 1] <= page << PAGE_BITS) {
+        piece++;
+      }
+      pages[page] = piece;
+    }
+  }
+
+  private int pieceOf(int index) {
+    int piece = pages[index >>> PAGE_BITS];
+    while (starts[piece + 1] <= index) {
+      piece++;
+    }
+    return piece;
+  }
+
+  void read(int index, Slice into) {
+    int piece = pieceOf(index);
+    pieces[piece].read(index - starts[piece], into);
+  }
+
+  long touch(int index, int step) {
+    int piece = pieceOf(index);
+    return pieces[piece].touch(index - starts[piece], step);
+  }
+
+  /** A term's number, or -1. The scratch slice is overwritten. */
+  int find(byte[] array, int offset, int length, Slice scratch) {
+    if (count == 0) {
+      return -1;
+    }
+    int low = 0;
+    for (int size = pieces.length; size > 1; size -= size >>> 1) {
+      low += startsAfter(low + (size >>> 1), array, offset, length, scratch) ? 0 : size >>> 1;
+    }
+    int index = pieces[low].find(array, offset, length, scratch);
+    return index < 0 ? -1 : starts[low] + index;
+  }
+
+  private boolean startsAfter(int piece, byte[] array, int offset, int length, Slice scratch) {
+    byte[] first = fences[piece];
+    int end = first.length;
+    if (end == MOST_FENCE_BYTES
+        && length >= end
+        && Arrays.equals(first, 0, end, array, offset, offset + end)) {
+      pieces[piece].read(0, scratch);
+      first = scratch.array();
+      end = scratch.length();
+    }
+    return Arrays.compareUnsigned(first, 0, end, array, offset, offset + length) > 0;
+  }
+
+  long bytes() {
+    return Arrays.stream(pieces).mapToLong(piece -> piece.blob.bytes()).sum();
+  }
+
+  /** The run that is saved before it may have the same symbols. */
+  void save(ImageWriter out, @Nullable SortedRun previous) throws IOException {
+    boolean same = previous != null && previous.symbols == symbols;
+    out.record(new Encoder().bytes(same ? new byte[0] : symbols.table()).number(pieces.length));
+    for (Piece piece : pieces) {
+      out.blob(piece.blob);
+    }
+  }
+
+  static SortedRun open(ImageReader in, @Nullable SortedRun previous) throws IOException {
+    Decoder record = in.record();
+    byte[] table = record.bytes();
+    List<Blob> blobs = new ArrayList<>();
+    for (int left = record.natural(); left > 0; left--) {
+      blobs.add(in.blob());
+    }
+    return new SortedRun(
+        blobs, table.length == 0 ? requireNonNull(previous).symbols : new Symbols(table));
+  }
+
+  /** Cuts terms that come in order into pieces. For one thread. */
+  static final class Writer {
+    private final Symbols.Matcher matcher;
+    private final Allocator allocator;
+    private final TermBuffer terms = new TermBuffer();
+    private final BitBuffer out = new BitBuffer();
+    private final NumberPiece.Writer numbers = new NumberPiece.Writer();
+    private final List<Blob> blobs;
+
+    /** Its pieces are added to a list. */
+    Writer(Symbols.Matcher matcher, Allocator allocator, List<Blob> blobs) {
+      this.matcher = matcher;
+      this.allocator = allocator;
+      this.blobs = blobs;
+    }
+
+    void add(Slice term) {
+      terms.add(term);
+      if (terms.isFull()) {
+        flush();
+      }
+    }
+
+    void flush() {
+      int text = 0;
+      for (int from = 0, end; from < terms.count; from = end) {
+        end = numbers.reach(terms, from);
+        if (end - from >= NumberPiece.LEAST_TERMS) {
+          writeText(text, from);
+          blobs.add(numbers.write(terms, from, end, out, allocator));
+          text = end;
+        }
+      }
+      writeText(text, terms.count);
+      terms.count = 0;
+    }
+
+    private void writeText(int from, int to) {
+      if (from < to) {
+        blobs.add(TextPiece.write(terms, from, to, matcher, out, allocator));
+      }
+    }
+  }
+}

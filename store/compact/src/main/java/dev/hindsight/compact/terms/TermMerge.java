@@ -1,0 +1,310 @@
+package dev.hindsight.compact.terms;
+
+import dev.hindsight.compact.memory.Allocator;
+import dev.hindsight.compact.memory.BitBuffer;
+import dev.hindsight.compact.memory.Blob;
+import dev.hindsight.compact.memory.Sequence;
+import dev.hindsight.compact.memory.Workers;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Slice;
+import dev.hindsight.storage.QuadSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+
+/**
+ * Gives the terms of some sources their ids in a dictionary. The terms are cut into ranges, which
+ * threads merge each by itself, and those that are new become a run.
+ */
+public final class TermMerge implements AutoCloseable {
+  private static final int TERMS_PER_FENCE = 1 << 12;
+  private static final int FENCES_PER_RANGE = 48;
+  private static final int MOST_FENCE_BYTES = 256;
+  private static final int SAMPLED_TERMS = 1 << 16;
+
+  /** Fewer are added one by one. */
+  private static final int LEAST_TERMS_PER_RUN = 1 << 16;
+
+  private static final int PAGE_BITS = 16;
+
+  /** One source's ids, by ordinal. They last until the merge is closed. */
+  public static final class Ids {
+    /** By page. */
+    private final Sequence[] pages;
+
+    private Ids(int terms) {
+      pages = new Sequence[(terms >>> PAGE_BITS) + 1];
+    }
+
+    public int of(int ordinal) {
+      return (int) pages[ordinal >>> PAGE_BITS].get(ordinal & ((1 << PAGE_BITS) - 1));
+    }
+  }
+
+  private final List<QuadSource> sources;
+  private final Workers workers;
+  private final Allocator scratch = new Allocator();
+  private final List<Ids> ids;
+
+  /** By range and source, the first ordinal; and then each source's end. */
+  private final int[][] starts;
+
+  /** By range and source: each term's id, or its number among the range's new terms less 2^31. */
+  private final Blob[][] numbers;
+
+  private final int[] newTerms;
+
+  public TermMerge(List<QuadSource> sources, Workers workers) {
+    this.sources = sources;
+    this.workers = workers;
+    ids = sources.stream().map(source -> new Ids(source.termCount())).toList();
+    starts = cut();
+    numbers = new Blob[starts.length - 1][sources.size()];
+    newTerms = new int[numbers.length];
+  }
+
+  /** Makes a new dictionary of them. */
+  public Dictionary build(Allocator allocator) {
+    SortedRun run = write(_ -> 0, allocator);
+    Dictionary.requireIds(run.count);
+    finish(1, Map.of());
+    return new Dictionary(List.of(run), allocator);
+  }
+
+  /** Adds those that a dictionary lacks. One merge at a time may, beside small writes. */
+  public void addTo(Dictionary dictionary, Allocator allocator) {
+    Dictionary.Snapshot before = dictionary.snapshot();
+    if (termCount() < LEAST_TERMS_PER_RUN || !dictionary.takesRun()) {
+      workers.forEach(
+          numbers.length, range -> merge(range, term -> dictionary.intern(term.toTerm()), _ -> {}));
+      finish(0, Map.of());
+      return;
+    }
+    ThreadLocal<Slice> spare = ThreadLocal.withInitial(Slice::new);
+    SortedRun run =
+        write(
+            term -> before.find(term.array(), term.offset(), term.length(), spare.get()),
+            allocator);
+    spare.remove();
+    finish(dictionary.addRun(run), dictionary.addedToo(run, before));
+  }
+
+  /** By the source's place in the list. */
+  public Ids idsOf(int source) {
+    return ids.get(source);
+  }
+
+  private long termCount() {
+    return sources.stream().mapToLong(QuadSource::termCount).sum();
+  }
+
+  private int[][] cut() {
+    byte[][][] sampled = new byte[sources.size()][][];
+    workers.forEach(sources.size(), source -> sampled[source] = fences(sources.get(source)));
+    byte[][] fences =
+        Arrays.stream(sampled)
+            .flatMap(Arrays::stream)
+            .sorted(Arrays::compareUnsigned)
+            .toArray(byte[][]::new);
+    int ranges = 1 + Math.max(0, fences.length - 1) / FENCES_PER_RANGE;
+    int[][] cuts = new int[ranges + 1][sources.size()];
+    workers.forEach(
+        sources.size(),
+        source -> {
+          QuadSource.TermReader terms = sources.get(source).terms();
+          cuts[0][source] = 1;
+          cuts[ranges][source] = sources.get(source).termCount() + 1;
+          for (int range = 1; range < ranges; range++) {
+            cuts[range][source] =
+                firstFrom(
+                    fences[range * FENCES_PER_RANGE],
+                    terms,
+                    cuts[range - 1][source],
+                    cuts[ranges][source]);
+          }
+        });
+    return cuts;
+  }
+
+  private static byte[][] fences(QuadSource source) {
+    QuadSource.TermReader terms = source.terms();
+    Slice term = new Slice();
+    byte[][] fences = new byte[source.termCount() / TERMS_PER_FENCE][];
+    for (int i = 0; i < fences.length; i++) {
+      terms.read((i + 1) * TERMS_PER_FENCE, term);
+      fences[i] =
+          Arrays.copyOfRange(
+              term.array(), term.offset(), Math.min(term.end(), term.offset() + MOST_FENCE_BYTES));
+    }
+    return fences;
+  }
+
+  /** Gallops, since it is mostly near. */
+  private static int firstFrom(byte[] fence, QuadSource.TermReader terms, int from, int end) {
+    Slice term = new Slice();
+    int low = from;
+    int high = end;
+    for (long step = 1; low < high; step = Math.min(8 * step, Integer.MAX_VALUE)) {
+      int middle = (int) Math.min(low + step - 1, (low + high) >>> 1);
+      terms.read(middle, term);
+      if (Arrays.compareUnsigned(term.array(), term.offset(), term.end(), fence, 0, fence.length)
+          < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private SortedRun write(ToIntFunction<Slice> known, Allocator allocator) {
+    double share = (double) SAMPLED_TERMS / Math.max(1, termCount());
+    List<byte[]> sample = new ArrayList<>();
+    for (QuadSource source : sources) {
+      sample.addAll(
+          TermSample.of(source.terms(), source.termCount(), (int) (share * source.termCount())));
+    }
+    Symbols.Matcher matcher = Symbols.train(sample).matcher();
+    List<List<Blob>> pieces =
+        Stream.<List<Blob>>generate(ArrayList::new).limit(numbers.length).toList();
+    try {
+      workers.forEach(
+          numbers.length,
+          range -> {
+            SortedRun.Writer writer = new SortedRun.Writer(matcher, allocator, pieces.get(range));
+            merge(range, known, writer::add);
+            writer.flush();
+          });
+    } catch (RuntimeException | Error failure) {
+      pieces.forEach(own -> own.forEach(allocator::free));
+      throw failure;
+    }
+    return new SortedRun(pieces.stream().flatMap(List::stream).toList(), matcher.symbols());
+  }
+
+  /** One source's place in a range. */
+  private final class Head implements Comparable<Head> {
+    final Slice term = new Slice();
+    final int source;
+    final int[] found;
+    private final QuadSource.TermReader terms;
+    private final int first;
+    private int at;
+
+    Head(int range, int source) {
+      this.source = source;
+      first = starts[range][source];
+      found = new int[starts[range + 1][source] - first];
+      terms = sources.get(source).terms();
+      terms.read(first, term);
+    }
+
+    /** Gives its term a number, and moves to the next if there is one. */
+    boolean advance(int number) {
+      found[at++] = number;
+      if (at < found.length) {
+        terms.read(first + at, term);
+      }
+      return at < found.length;
+    }
+
+    @Override
+    public int compareTo(Head other) {
+      return Arrays.compareUnsigned(
+          term.array(),
+          term.offset(),
+          term.end(),
+          other.term.array(),
+          other.term.offset(),
+          other.term.end());
+    }
+  }
+
+  private void merge(int range, ToIntFunction<Slice> known, Consumer<Slice> fresh) {
+    PriorityQueue<Head> heads = new PriorityQueue<>();
+    for (int source = 0; source < sources.size(); source++) {
+      if (starts[range][source] < starts[range + 1][source]) {
+        heads.add(new Head(range, source));
+      }
+    }
+    List<Head> all = List.copyOf(heads);
+    int count = 0;
+    for (Head least; (least = heads.poll()) != null; ) {
+      int number = known.applyAsInt(least.term);
+      if (number == 0) {
+        fresh.accept(least.term);
+        number = Integer.MIN_VALUE + count++;
+      }
+      while (!heads.isEmpty() && heads.element().compareTo(least) == 0) {
+        Head equal = heads.remove();
+        if (equal.advance(number)) {
+          heads.add(equal);
+        }
+      }
+      if (least.advance(number)) {
+        heads.add(least);
+      }
+    }
+    newTerms[range] = count;
+    BitBuffer out = new BitBuffer();
+    for (Head head : all) {
+      Encoder header = new Encoder();
+      Sequence.write(index -> head.found[index], head.found.length, out, header);
+      numbers[range][head.source] = out.finish(header, scratch);
+    }
+  }
+
+  /** Turns the numbers of each range into ids, in pages by ordinal. */
+  private void finish(int firstId, Map<Integer, Integer> addedToo) {
+    int[] firstNumbers = new int[numbers.length];
+    for (int range = 1; range < numbers.length; range++) {
+      firstNumbers[range] = firstNumbers[range - 1] + newTerms[range - 1];
+    }
+    workers.forEach(
+        sources.size(),
+        source -> {
+          BitBuffer out = new BitBuffer();
+          int last = sources.get(source).termCount();
+          int[] page = new int[Math.min(1 << PAGE_BITS, last + 1)];
+          for (int range = 0; range < numbers.length; range++) {
+            Blob blob = numbers[range][source];
+            if (blob == null) {
+              continue;
+            }
+            Sequence found = Sequence.read(blob, blob.header());
+            for (int ordinal = starts[range][source];
+                ordinal < starts[range + 1][source];
+                ordinal++) {
+              int id = (int) found.get(ordinal - starts[range][source]);
+              if (id < 0) {
+                int number = firstNumbers[range] + (id - Integer.MIN_VALUE);
+                id =
+                    addedToo.isEmpty()
+                        ? firstId + number
+                        : addedToo.getOrDefault(number, firstId + number);
+              }
+              int place = ordinal & ((1 << PAGE_BITS) - 1);
+              page[place] = id;
+              if (place == page.length - 1 || ordinal == last) {
+                Encoder header = new Encoder();
+                Sequence.write(index -> page[index], place + 1, out, header);
+                Blob packed = out.finish(header, scratch);
+                ids.get(source).pages[ordinal >>> PAGE_BITS] =
+                    Sequence.read(packed, packed.header());
+              }
+            }
+            scratch.free(blob);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    scratch.close();
+  }
+}

@@ -1,0 +1,176 @@
+package dev.hindsight.compact;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.compact.memory.Workers;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import dev.hindsight.storage.ShardChange;
+import dev.hindsight.storage.ShardView;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Terms of every spelling come back as they went in, by each way into a copy. */
+class DictionaryTest {
+  private static final Term PREDICATE = Term.iri("urn:p");
+
+  @TempDir Path folder;
+  private final Random random = new Random(Long.getLong("seed", 1));
+
+  private List<Term> terms(int each) {
+    String page = "word ".repeat(4000);
+    List<IntFunction<Term>> kinds =
+        List.of(
+            n -> Term.iri("http://example.org/fixed/DB%07d".formatted(n)),
+            n -> Term.iri("http://example.org/natural/" + n),
+            n -> Term.iri("http://example.org/gaps/" + (n * 37L + random.nextInt(37)) + "/about"),
+            _ -> Term.iri("urn:uuid:" + new UUID(random.nextLong(), random.nextLong())),
+            _ -> Term.iri("http://example.org/hash/" + Integer.toHexString(random.nextInt())),
+            n -> Term.iri("http://example.org/" + "deep/".repeat(80) + n),
+            n -> Term.blank("b" + Integer.toString(n, 36)),
+            n -> Term.integer(n - 500),
+            n -> Term.of(TermKind.INTEGER, "+00" + n),
+            _ -> Term.of(TermKind.DECIMAL, random.nextInt(1000) + "." + random.nextInt(1000)),
+            n -> Term.of(TermKind.DATE, LocalDate.ofEpochDay(n).toString()),
+            n -> Term.language("größe \"" + random.nextInt(50) + "\" 薬 of\0 " + n, "de"),
+            n -> Term.string("a".repeat(n % 300)),
+            n -> Term.string(n % 50 == 0 ? page + n : ""),
+            n -> Term.wrap(new byte[] {TermKind.STRING.tag(), 'z', (byte) (n >>> 8), (byte) n}));
+    return kinds.stream()
+        .flatMap(kind -> IntStream.range(0, each).mapToObj(kind))
+        .distinct()
+        .toList();
+  }
+
+  private static List<Quad> quadsOf(List<Term> terms) {
+    return terms.stream().map(term -> new Quad(PREDICATE, PREDICATE, term, PREDICATE)).toList();
+  }
+
+  private CompactStore build(List<Term> terms) throws IOException {
+    try (Segments segments = new Segments(folder)) {
+      segments.add(0, quadsOf(terms.subList(0, terms.size() * 2 / 3)), false);
+      segments.add(1, quadsOf(terms.subList(terms.size() / 3, terms.size())), false);
+      return CompactStore.build(segments.parts, new Workers(2, () -> {}));
+    }
+  }
+
+  private static void assertHolds(CompactStore store, Collection<Term> terms) {
+    try (ShardView view = store.view(store.appliedVersion(), -1)) {
+      Reads reads = new Reads(view);
+      for (Term term : terms) {
+        assertEquals(term, reads.term(reads.id(term)));
+      }
+      ShardView.Cursor cursor = view.cursor();
+      cursor.seekTriples(0, reads.id(PREDICATE), 0, null);
+      // A term with two ids would make two triples.
+      assertEquals(Set.copyOf(terms).size(), cursor.skipAll());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 130, 18_000})
+  void aBuildNumbersTermsInOrderAndFindsNoOthers(int each) throws IOException {
+    List<Term> all = terms(each);
+    Map<Boolean, List<Term>> held =
+        all.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    term -> term.text().contains("fixed") || random.nextInt(9) > 0));
+    try (CompactStore store = build(held.get(true));
+        ShardView view = store.view(0, -1)) {
+      assertHolds(store, held.get(true));
+      Reads reads = new Reads(view);
+      int[] ids = IntStream.rangeClosed(1, view.sortedTerms().count()).toArray();
+      List<Term> byId =
+          Arrays.stream(ids).mapToObj(reads::term).filter(term -> !term.equals(PREDICATE)).toList();
+      assertEquals(held.get(true).stream().sorted().toList(), byId);
+      view.warmReads(ids, ids.length);
+      held.get(false).forEach(term -> assertEquals(0, reads.id(term), term::toString));
+    }
+  }
+
+  @Test
+  void aTermThatIsWrittenWhileALoadBringsItHasOneId() throws IOException {
+    List<Term> all = new ArrayList<>(terms(8000));
+    Collections.shuffle(all, random);
+    Iterator<Term> written = all.iterator();
+    try (CompactStore store = build(all.subList(all.size() - 9000, all.size()));
+        Segments segments = new Segments(folder).add(2, quadsOf(all), false)) {
+      Runnable write =
+          () -> {
+            for (int i = 0; i < 50 && written.hasNext(); i++) {
+              store.apply(
+                  0, ShardChange.of(List.of(), List.of(), quadsOf(List.of(written.next()))), null);
+            }
+          };
+      store.apply(2, ShardChange.NONE, store.stage(segments.parts, new Workers(1, write)));
+      assertHolds(store, all);
+    }
+  }
+
+  @Test
+  void writtenTermsKeepTheirIdsWhenPackedAndSaved() throws IOException {
+    List<Term> all = new ArrayList<>(terms(4000));
+    IntStream.range(0, 90).forEach(n -> all.add(Term.string(n + "long".repeat(16_000))));
+    Collections.shuffle(all, random);
+    try (CompactStore store = build(List.of())) {
+      quadsOf(all)
+          .forEach(
+              quad -> store.apply(0, ShardChange.of(List.of(), List.of(), List.of(quad)), null));
+      long before = store.wornBytes();
+      store.settle();
+      assertTrue(store.wornBytes() < before);
+      assertHolds(store, all);
+      store.save(folder.resolve("saved"));
+    }
+    try (CompactStore store = CompactStore.open(folder.resolve("saved"))) {
+      all.add(Term.string("one more"));
+      store.apply(
+          0,
+          ShardChange.of(List.of(), List.of(), quadsOf(List.of(all.getFirst(), all.getLast()))),
+          null);
+      assertHolds(store, all);
+    }
+  }
+
+  @Test
+  void damageToAnySavedFileIsNoticed() throws IOException {
+    try (CompactStore store = build(terms(9000))) {
+      List<Path> files = store.save(folder.resolve("saved")).files();
+      assertTrue(files.size() > 1);
+      for (Path file : files) {
+        byte[] sound = Files.readAllBytes(file);
+        byte[] flipped = sound.clone();
+        flipped[random.nextInt(flipped.length)] ^= 4;
+        for (byte[] damaged :
+            List.of(flipped, Arrays.copyOf(sound, sound.length - 1), new byte[0])) {
+          Files.write(file, damaged);
+          assertThrows(IOException.class, () -> CompactStore.open(folder.resolve("saved")));
+        }
+        Files.write(file, sound);
+      }
+    }
+  }
+}

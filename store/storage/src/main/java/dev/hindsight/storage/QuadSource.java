@@ -1,0 +1,50 @@
+package dev.hindsight.storage;
+
+import dev.hindsight.core.Slice;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/**
+ * Quads in the orders in which a copy is built from them. Terms are numbered from 1 in the order of
+ * their bytes. For any thread, but each reader is for one.
+ */
+public interface QuadSource extends AutoCloseable {
+  /**
+   * Checks a segment file in full. It must have no deletions, as a load's or an extract has not.
+   */
+  static QuadSource open(Path file) throws IOException {
+    return new SegmentSource(Segment.openLoaded(file, false, Residence.BUDGETED));
+  }
+
+  int termCount();
+
+  TermReader terms();
+
+  /** The ordinals of its graphs, ascending. A graph's number is its place here. */
+  int[] graphs();
+
+  /** The quads of a graph, by its number. */
+  long quadsIn(int graph);
+
+  /** The ordinals of its predicates, ascending. */
+  int[] predicates();
+
+  long quadsOf(int predicate);
+
+  /** One predicate's quads by subject and then object, or backward by object and then subject. */
+  RowReader rows(int predicate, boolean backward);
+
+  @Override
+  void close();
+
+  /** It is quickest when ordinals ascend. */
+  interface TermReader {
+    void read(int ordinal, Slice into);
+  }
+
+  /** Reads rows from first to last. */
+  interface RowReader {
+    /** Fills the start of columns of one length, and counts the rows. 0 means that none is left. */
+    int next(int[] keys, int[] values, int[] graphNumbers);
+  }
+}
