@@ -107,19 +107,23 @@ final class Escapes {
   }
 
   /**
-   * Copies eight bytes at a time while none is a control character, a quote or a backslash, and
-   * counts them. It may write up to seven more.
+   * Copies a text eight bytes at a time, and says whether that will do: it has no control
+   * character, quote or backslash. It may write up to eight more.
    */
-  static int copyPlainWords(byte[] text, int start, int end, byte[] into, int to) {
-    int at = start;
-    for (; at < end && at <= text.length - Long.BYTES; at += Long.BYTES) {
-      long word = (long) WORDS.get(text, at);
-      if (unplain(word) << (Byte.SIZE * Math.max(0, at + Long.BYTES - end)) != 0) {
-        break;
-      }
-      WORDS.set(into, to + at - start, word);
+  static boolean copyIfPlain(byte[] text, int start, int end, byte[] into, int to) {
+    if (end > text.length - Long.BYTES) {
+      return false;
     }
-    return Math.min(at, end) - start;
+    long found = 0;
+    int at = start;
+    for (; at < end - Long.BYTES; at += Long.BYTES) {
+      long word = (long) WORDS.get(text, at);
+      WORDS.set(into, to + at - start, word);
+      found |= unplain(word);
+    }
+    long last = (long) WORDS.get(text, at);
+    WORDS.set(into, to + at - start, last);
+    return at == end || (found | unplain(last) << (Byte.SIZE * (at + Long.BYTES - end))) == 0;
   }
 
   /** The high bit of the first such byte, and perhaps of later ones. */

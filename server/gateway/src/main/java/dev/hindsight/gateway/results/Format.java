@@ -119,7 +119,7 @@ public enum Format {
 
   SolutionWriter solutions(List<String> variables) {
     return switch (this) {
-      case JSON -> new JsonSolutions(variables);
+      case JSON -> JsonSolutions.of(variables);
       case XML -> new XmlSolutions(variables);
       default -> new TableSolutions(this, variables);
     };

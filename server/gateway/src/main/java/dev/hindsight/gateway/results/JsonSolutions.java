@@ -2,37 +2,58 @@ package dev.hindsight.gateway.results;
 
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.TermKind;
-import java.util.Arrays;
+import dev.hindsight.core.Terms;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** SPARQL 1.1 Query Results JSON. */
 final class JsonSolutions implements SolutionWriter {
   /** What comes between a binding's name and its text, or its qualifier, by the kind of term. */
-  private static final byte[][] OPENINGS =
-      Stream.of(TermKind.values()).map(JsonSolutions::opening).toArray(byte[][]::new);
+  private static final String[] OPENINGS =
+      Stream.of(TermKind.values()).map(JsonSolutions::opening).toArray(String[]::new);
 
   private static final byte[] VALUE = Output.encode("\",\"value\":\"");
-  private static final byte[] HEAD = Output.encode("{\"head\":{\"vars\":[");
-  private static final byte[] BINDINGS = Output.encode("]},\"results\":{\"bindings\":[");
+
   private static final byte[] END = Output.encode("\n]}}\n");
 
-  /** Names of variables hold nothing that needs escaping. */
-  private final byte[][] names;
+  private static final int MAX_KEPT_HEAD_BYTES = 512;
 
-  // By variable: the kind of its last term, and its name with the opening for that kind.
-  private final TermKind[] kinds;
-  private final byte[][] openings;
+  /** Those of recent answers, since the same variables recur. A lost update does no harm. */
+  private static final @Nullable JsonSolutions[] RECENT = new JsonSolutions[2048];
 
-  JsonSolutions(List<String> variables) {
-    kinds = new TermKind[variables.size()];
-    openings = new byte[kinds.length][];
-    names = new byte[variables.size()][];
-    Arrays.setAll(names, at -> Output.encode('"' + variables.get(at) + '"'));
+  private final List<String> variables;
+  private final byte[] head;
+
+  /** By variable and kind of term: the name with that kind's opening, once it has been needed. */
+  private final AtomicReferenceArray<byte[]> openings;
+
+  private JsonSolutions(List<String> variables) {
+    this.variables = List.copyOf(variables);
+    // Names of variables hold nothing that needs escaping.
+    head =
+        Output.encode(
+            "{\"head\":{\"vars\":["
+                + (variables.isEmpty() ? "" : '"' + String.join("\",\"", variables) + '"')
+                + "]},\"results\":{\"bindings\":[");
+    openings = new AtomicReferenceArray<>(variables.size() * OPENINGS.length);
   }
 
-  private static byte[] opening(TermKind kind) {
+  /** Threads may share it. */
+  static JsonSolutions of(List<String> variables) {
+    int place = variables.hashCode() & (RECENT.length - 1);
+    JsonSolutions writer = RECENT[place];
+    if (writer == null || !writer.variables.equals(variables)) {
+      writer = new JsonSolutions(variables);
+      if (writer.head.length <= MAX_KEPT_HEAD_BYTES) {
+        RECENT[place] = writer;
+      }
+    }
+    return writer;
+  }
+
+  private static String opening(TermKind kind) {
     String type =
         switch (kind) {
           case BLANK -> "bnode\",\"value";
@@ -42,45 +63,51 @@ final class JsonSolutions implements SolutionWriter {
           case TYPED -> "literal\",\"datatype";
           default -> "literal\",\"datatype\":\"" + kind.datatype() + "\",\"value";
         };
-    return Output.encode(":{\"type\":\"" + type + "\":\"");
+    return ":{\"type\":\"" + type + "\":\"";
   }
 
   @Override
   public void start(Output out) {
-    out.put(HEAD);
-    for (int at = 0; at < names.length; at++) {
-      (at == 0 ? out : out.put(',')).put(names[at]);
-    }
-    out.put(BINDINGS);
+    out.put(head);
   }
 
   @Override
-  public void row(Output out, @Nullable Slice[] terms, boolean first) {
-    (first ? out : out.put(',')).put('\n').put('{');
-    boolean empty = true;
-    for (int at = 0; at < terms.length; at++) {
-      Slice term = terms[at];
-      if (term != null) {
-        TermKind kind = term.kind();
-        (empty ? out : out.put(',')).put(opening(at, kind));
-        if (kind.isQualified()) {
-          out.qualifier(term, Escapes.QUOTED).put(VALUE);
+  public void row(Output out, int[][] columns, int row, Terms terms, Slice term, boolean first) {
+    (first ? out : out.put(',')).put('\n');
+    char before = '{';
+    for (int column = 0; column < columns.length; column++) {
+      int id = columns[column][row];
+      if (id != Terms.UNBOUND) {
+        out.put(before);
+        before = ',';
+        if (!out.repeat(column, id)) {
+          int start = out.length();
+          terms.read(id, term);
+          binding(out, column, term);
+          out.wrote(column, id, start);
         }
-        out.quotedRest(term).put('}');
-        empty = false;
       }
     }
-    out.put('}');
+    (before == '{' ? out.put('{') : out).put('}');
+  }
+
+  private void binding(Output out, int variable, Slice term) {
+    TermKind kind = term.kind();
+    out.put(opening(variable, kind));
+    if (kind.isQualified()) {
+      out.qualifier(term, Escapes.QUOTED).put(VALUE);
+    }
+    out.quotedRest(term).put('}');
   }
 
   private byte[] opening(int variable, TermKind kind) {
-    if (kinds[variable] != kind) {
-      kinds[variable] = kind;
-      byte[] rest = OPENINGS[kind.ordinal()];
-      openings[variable] = Arrays.copyOf(names[variable], names[variable].length + rest.length);
-      System.arraycopy(rest, 0, openings[variable], names[variable].length, rest.length);
+    int at = variable * OPENINGS.length + kind.ordinal();
+    byte[] opening = openings.get(at);
+    if (opening == null) {
+      opening = Output.encode('"' + variables.get(variable) + '"' + OPENINGS[kind.ordinal()]);
+      openings.set(at, opening);
     }
-    return openings[variable];
+    return opening;
   }
 
   @Override

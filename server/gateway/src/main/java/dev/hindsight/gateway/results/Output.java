@@ -26,6 +26,7 @@ final class Output {
           });
 
   private byte[] bytes = new byte[FIRST_BYTES];
+  private final Passages passages = new Passages();
   private int length;
 
   static byte[] encode(String text) {
@@ -47,6 +48,26 @@ final class Output {
 
   void clear() {
     length = 0;
+    forgetIds();
+  }
+
+  /** Notes that the text from a place on is a column's cell for an id. */
+  void wrote(int column, int id, int start) {
+    passages.note(column, id, start, length);
+  }
+
+  /** Writes such a cell again, if it is remembered. */
+  boolean repeat(int column, int id) {
+    long passage = passages.find(column, id);
+    if (passage != 0) {
+      put(bytes, (int) (passage >>> Integer.SIZE), (int) passage);
+    }
+    return passage != 0;
+  }
+
+  /** For when ids may have come to mean other terms. */
+  void forgetIds() {
+    passages.forget();
   }
 
   Output put(char ascii) {
@@ -81,12 +102,12 @@ final class Output {
   Output quotedRest(Slice term) {
     int start = term.textOffset();
     reserve(term.end() - start + Long.BYTES);
-    int copied = Escapes.copyPlainWords(term.array(), start, term.end(), bytes, length);
-    length += copied;
-    return (start + copied == term.end()
-            ? this
-            : escaped(term.array(), start + copied, term.end(), Escapes.QUOTED))
-        .put('"');
+    if (Escapes.copyIfPlain(term.array(), start, term.end(), bytes, length)) {
+      length += term.end() - start;
+    } else {
+      escaped(term.array(), start, term.end(), Escapes.QUOTED);
+    }
+    return put('"');
   }
 
   /** A term's language tag or datatype. */

@@ -3,7 +3,6 @@ package dev.hindsight.gateway.results;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Terms;
 import dev.hindsight.gateway.http.Exchange;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,19 +10,14 @@ import org.jspecify.annotations.Nullable;
 public final class SolutionAnswer extends Answer {
   private final SolutionWriter writer;
   private final boolean ask;
-  private final Slice[] slices;
-  private final @Nullable Slice[] row;
+  private final Slice term = new Slice();
   private boolean matched;
 
   /** With no list of variables, the answer is whether there is a solution. */
   public SolutionAnswer(Exchange exchange, Format format, @Nullable List<String> variables) {
     super(exchange, format);
     ask = variables == null;
-    List<String> columns = variables == null ? List.of() : variables;
-    writer = format.solutions(columns);
-    slices = new Slice[columns.size()];
-    Arrays.setAll(slices, _ -> new Slice());
-    row = new Slice[slices.length];
+    writer = format.solutions(variables == null ? List.of() : variables);
   }
 
   @Override
@@ -33,16 +27,10 @@ public final class SolutionAnswer extends Answer {
       return;
     }
     Output out = output();
+    out.forgetIds();
     for (int at = 0; at < count; at++) {
       terms.readAhead(columns, at, count);
-      for (int column = 0; column < row.length; column++) {
-        int id = columns[column][at];
-        if (id != Terms.UNBOUND && (at == 0 || id != columns[column][at - 1])) {
-          terms.read(id, slices[column]);
-        }
-        row[column] = id == Terms.UNBOUND ? null : slices[column];
-      }
-      writer.row(out, row, count() == 0);
+      writer.row(out, columns, at, terms, term, count() == 0);
       wrote(out);
     }
   }
@@ -55,7 +43,7 @@ public final class SolutionAnswer extends Answer {
 
   @Override
   long termBytes() {
-    return bytesOf(slices);
+    return bytesOf(term);
   }
 
   @Override

@@ -1,14 +1,14 @@
 package dev.hindsight.gateway.results;
 
 import dev.hindsight.core.Slice;
-import org.jspecify.annotations.Nullable;
+import dev.hindsight.core.Terms;
 
-/** Writes the answer to a SELECT or an ASK. It keeps no row between calls. */
+/** Writes the answer to a SELECT or an ASK. */
 interface SolutionWriter {
   void start(Output out);
 
-  /** A term is null where its variable is unbound. */
-  void row(Output out, @Nullable Slice[] terms, boolean first);
+  /** Writes one row of some columns of ids, and reads their terms into the slice. */
+  void row(Output out, int[][] columns, int row, Terms terms, Slice term, boolean first);
 
   void end(Output out);
 

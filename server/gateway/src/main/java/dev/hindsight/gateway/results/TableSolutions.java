@@ -2,9 +2,9 @@ package dev.hindsight.gateway.results;
 
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.TermKind;
+import dev.hindsight.core.Terms;
 import java.util.List;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** SPARQL 1.1 Query Results CSV and TSV, and CSV that is safe to open in a spreadsheet. */
 record TableSolutions(Format format, List<String> variables) implements SolutionWriter {
@@ -20,15 +20,18 @@ record TableSolutions(Format format, List<String> variables) implements Solution
   }
 
   @Override
-  public void row(Output out, @Nullable Slice[] terms, boolean first) {
-    for (int at = 0; at < terms.length; at++) {
+  public void row(Output out, int[][] columns, int row, Terms terms, Slice term, boolean first) {
+    for (int at = 0; at < columns.length; at++) {
       if (at > 0) {
         out.put(format == Format.TSV ? '\t' : ',');
       }
-      Slice term = terms[at];
-      if (term != null && (format == Format.TSV || term.kind() == TermKind.BLANK)) {
+      if (columns[at][row] == Terms.UNBOUND) {
+        continue;
+      }
+      terms.read(columns[at][row], term);
+      if (format == Format.TSV || term.kind() == TermKind.BLANK) {
         LineTriples.term(out, term);
-      } else if (term != null) {
+      } else {
         cell(out, term);
       }
     }

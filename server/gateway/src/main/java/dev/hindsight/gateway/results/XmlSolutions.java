@@ -2,9 +2,9 @@ package dev.hindsight.gateway.results;
 
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.TermKind;
+import dev.hindsight.core.Terms;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** SPARQL Query Results XML. */
 final class XmlSolutions implements SolutionWriter {
@@ -49,11 +49,11 @@ final class XmlSolutions implements SolutionWriter {
   }
 
   @Override
-  public void row(Output out, @Nullable Slice[] terms, boolean first) {
+  public void row(Output out, int[][] columns, int row, Terms terms, Slice term, boolean first) {
     out.put(RESULT);
-    for (int at = 0; at < terms.length; at++) {
-      Slice term = terms[at];
-      if (term != null) {
+    for (int at = 0; at < columns.length; at++) {
+      if (columns[at][row] != Terms.UNBOUND) {
+        terms.read(columns[at][row], term);
         out.put(bindings[at]);
         switch (term.kind()) {
           case IRI -> out.put(URI).text(term, Escapes.XML).put(URI_END);
