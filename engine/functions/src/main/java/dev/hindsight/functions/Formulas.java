@@ -67,7 +67,9 @@ final class Formulas {
       case "&&" -> new Conjunction(in, connective(in, false));
       case "||" -> connective(in, true);
       case "!" -> not(in[0]);
-      case "=" -> Comparison.of(in, EQUAL, relation(in, Comparisons::equal));
+      case "=" ->
+          TagCondition.orElse(
+              Comparison.of(in, EQUAL, relation(in, Comparisons::equal)), arguments);
       case "!=" -> Comparison.of(in, LESS | GREATER, not(relation(in, Comparisons::equal)));
       case "<" -> order(in, LESS, (left, right) -> Comparisons.less(left, right, false));
       case "<=" -> order(in, LESS | EQUAL, (left, right) -> Comparisons.less(left, right, true));
@@ -113,7 +115,7 @@ final class Formulas {
       case "strafter" -> binary(in, (text, part) -> Strings.beside(text, part, false));
       case "encode_for_uri" -> unary(in, Strings::encodeForUri);
       case "concat" -> variadic(in, (_, values) -> Strings.concat(values));
-      case "langmatches" -> relation(in, Strings::languageMatches);
+      case "langmatches" -> TagCondition.orElse(relation(in, Strings::languageMatches), arguments);
       case "regex" -> regex(in, arguments);
       case "replace" -> variadic(in, Regex::replace);
       case "md5" -> unary(in, term -> Strings.digest(term, "MD5"));

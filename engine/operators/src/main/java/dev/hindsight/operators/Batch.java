@@ -2,6 +2,7 @@ package dev.hindsight.operators;
 
 import dev.hindsight.core.Terms;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -105,7 +106,26 @@ public record Batch(int[][] columns, int size) {
         rows[count++] = row;
       }
     }
+    return keep(rows, count);
+  }
+
+  /** The same as {@link #select}, for ascending rows. */
+  Batch keep(int[] rows, int count) {
     return count == size ? this : select(rows, count);
+  }
+
+  /** Some neighbouring rows. */
+  Batch range(int from, int to) {
+    if (from == 0) {
+      return to == size ? this : new Batch(columns, to);
+    }
+    int[][] cut = new int[columns.length][];
+    for (int slot = 0; slot < columns.length; slot++) {
+      if (columns[slot] != null) {
+        cut[slot] = Arrays.copyOfRange(columns[slot], from, to);
+      }
+    }
+    return new Batch(cut, to - from);
   }
 
   /** Pushes this batch on, unless it is empty. */

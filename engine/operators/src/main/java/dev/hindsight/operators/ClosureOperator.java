@@ -27,7 +27,10 @@ final class ClosureOperator implements Operator {
   public boolean run(Run run, Batch input, Sink sink) {
     PathGraph graph =
         run.local(this, () -> new PathGraph(run, plan, step, stepBack, input.columns().length));
-    Batch aimed = input.where(row -> isAimed(input, row));
+    Batch aimed =
+        input.column(plan.end()) == null
+            ? input.range(0, 0)
+            : input.where(row -> isAimed(input, row));
     Batch free = aimed.size() == 0 ? input : input.where(row -> !isAimed(input, row));
     return (aimed.size() == 0
             || new PathSearch(graph, plan, aimed).connectedRows(plainWork(run, aimed)).pushTo(sink))

@@ -25,6 +25,11 @@ final class ConjunctionMembers {
   private final long[] needs;
   private final long[] after;
 
+  // The unions of those, for any set of members.
+  private final Unions allMentions;
+  private final Unions allBinds;
+  private final Unions allAfter;
+
   ConjunctionMembers(Plan.Conjunction plan) {
     this.plan = plan;
     List<Plan.Member> members = plan.members();
@@ -48,6 +53,9 @@ final class ConjunctionMembers {
     binds = members.stream().mapToLong(it -> mask(it.binds())).toArray();
     needs = members.stream().mapToLong(it -> mask(it.needs())).toArray();
     after = members.stream().mapToLong(Plan.Member::after).toArray();
+    allMentions = new Unions(mentions);
+    allBinds = new Unions(binds);
+    allAfter = new Unions(after);
   }
 
   private Plan.Member get(int member) {
@@ -69,7 +77,7 @@ final class ConjunctionMembers {
 
   /** The variables that every row binds once some members have run. */
   long bound(long placed) {
-    return given | union(binds, placed);
+    return given | allBinds.of(placed);
   }
 
   /** The variables that some rows of a batch bind. */
@@ -99,8 +107,8 @@ final class ConjunctionMembers {
   /** Whether no other member gains anything from this one's running next, but fewer rows. */
   boolean isLeaf(int member, long placed) {
     long others = all & ~placed & ~(1L << member);
-    return (fresh(member, placed) & union(mentions, others)) == 0
-        && (union(after, others) >>> member & 1) == 0;
+    return (fresh(member, placed) & allMentions.of(others)) == 0
+        && (allAfter.of(others) >>> member & 1) == 0;
   }
 
   /**
@@ -164,7 +172,7 @@ final class ConjunctionMembers {
   }
 
   private long live(long placed) {
-    return kept | union(mentions, all & ~placed);
+    return kept | allMentions.of(all & ~placed);
   }
 
   private long mask(int[] some) {
@@ -176,11 +184,25 @@ final class ConjunctionMembers {
     return mask;
   }
 
-  private static long union(long[] byMember, long members) {
-    long union = 0;
-    for (long rest = members; rest != 0; rest &= rest - 1) {
-      union |= byMember[Long.numberOfTrailingZeros(rest)];
+  /** The union of some members' masks, from a table for each four members. */
+  private static final class Unions {
+    private final long[] table;
+
+    Unions(long[] byMember) {
+      table = new long[16 * Math.ceilDiv(byMember.length, 4)];
+      for (int at = 0; at < table.length; at++) {
+        int member = at / 16 * 4 + Integer.numberOfTrailingZeros(at % 16);
+        table[at] =
+            at % 16 == 0 || member >= byMember.length ? 0 : table[at & (at - 1)] | byMember[member];
+      }
     }
-    return union;
+
+    long of(long members) {
+      long union = 0;
+      for (int at = 0; at < table.length; at += 16) {
+        union |= table[at + ((int) (members >>> (at / 4)) & 15)];
+      }
+      return union;
+    }
   }
 }

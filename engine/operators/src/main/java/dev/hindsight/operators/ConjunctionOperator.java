@@ -124,8 +124,7 @@ final class ConjunctionOperator implements Operator {
         }
         int left = rows.size() - done;
         run.count(leg.counter(), -left, 0);
-        Batch rest =
-            done == 0 ? rows : rows.select(IntStream.range(done, rows.size()).toArray(), left);
+        Batch rest = rows.range(done, rows.size());
         // The allowance grows with each detour, so two orders cannot hand rows back for ever.
         return new Visit(detour, rest, 2 * allowance + 1, false).timed();
       }

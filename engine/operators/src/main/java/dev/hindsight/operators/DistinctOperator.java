@@ -46,7 +46,8 @@ record DistinctOperator(Operator source, int[] slots, boolean spills, boolean or
     @Override
     public boolean accept(Batch batch) {
       int[][] columns = batch.columns(slots);
-      Batch fresh = batch.where(row -> tuples.addIfNew(columns, row));
+      int[] rows = new int[batch.size()];
+      Batch fresh = batch.keep(rows, tuples.expect(rows.length).addNew(columns, rows));
       run.reserve(JoinTable.bytes(slots.length, fresh.size()));
       boolean wanted = spilled != null || fresh.pushTo(sink);
       if (wanted && spills && run.shouldSpill(bytes())) {

@@ -49,7 +49,7 @@ final class Evaluation {
         count += passed;
       }
     }
-    return count == kept.length ? input : input.select(kept, count);
+    return input.keep(kept, count);
   }
 
   /** The id of its value in each row. */

@@ -1,7 +1,7 @@
 package dev.hindsight.operators;
 
 import dev.hindsight.core.Term;
-import java.util.Arrays;
+import dev.hindsight.core.Terms;
 
 /** EXISTS for a whole batch at once. The work for a row stops soon after its first match. */
 record ExistsOperator(Operator pattern, int origin, int mark) implements Operator {
@@ -9,10 +9,12 @@ record ExistsOperator(Operator pattern, int origin, int mark) implements Operato
   public boolean run(Run run, Batch input, Sink sink) {
     FirstMatches found = new FirstMatches(origin, input.size());
     run.seeking(found, () -> pattern.run(run, input.numbered(origin), found::accept));
-    int yes = run.terms().intern(Term.TRUE);
-    int no = run.terms().intern(Term.FALSE);
     int[] marks = new int[input.size()];
-    Arrays.setAll(marks, row -> found.hasMatch(row) ? yes : no);
+    int yes = found.hasAnyMatch() ? run.terms().intern(Term.TRUE) : Terms.UNBOUND;
+    int no = found.isSettled() ? Terms.UNBOUND : run.terms().intern(Term.FALSE);
+    for (int row = 0; row < marks.length; row++) {
+      marks[row] = found.hasMatch(row) ? yes : no;
+    }
     return sink.accept(input.with(mark, marks));
   }
 

@@ -18,12 +18,23 @@ abstract sealed class Finding permits NearFinding, FarFinding {
 
   final long[] degrees;
 
+  /** What the scouts found at the same pattern with other keys. */
+  @Nullable Finding earlier;
+
   private int @Nullable [][] drawn;
 
   Finding(MatchOperator pattern, int[][] keys, int scouts) {
     this.pattern = pattern;
     this.keys = keys;
     degrees = new long[scouts];
+  }
+
+  /** Whether it is for these very columns. */
+  final boolean hasKeys(int[][] others) {
+    return keys[0] == others[0]
+        && keys[1] == others[1]
+        && keys[2] == others[2]
+        && keys[3] == others[3];
   }
 
   /** Writes one match for each scout that has any, by place. */
@@ -52,14 +63,17 @@ abstract sealed class Finding permits NearFinding, FarFinding {
 
   /** The end of the scouts from one on that have its keys, and so share a list. */
   final int endOfEqualKeys(int first) {
-    for (int end = first + 1; end < degrees.length; end++) {
-      for (int[] column : keys) {
-        if (column != null && column[end] != column[first]) {
-          return end;
+    int end = degrees.length;
+    for (int[] column : keys) {
+      if (column != null) {
+        int same = first + 1;
+        while (same < end && column[same] == column[first]) {
+          same++;
         }
+        end = same;
       }
     }
-    return degrees.length;
+    return end;
   }
 
   /** Scouts that share a list take evenly spaced matches. Where they lie varies by list. */

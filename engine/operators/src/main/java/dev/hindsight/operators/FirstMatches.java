@@ -45,6 +45,14 @@ public final class FirstMatches {
     return open > 0;
   }
 
+  boolean hasAnyMatch() {
+    return open < matched.length;
+  }
+
+  boolean isSettled() {
+    return open == 0;
+  }
+
   boolean hasMatch(int testedRow) {
     return matched[testedRow];
   }

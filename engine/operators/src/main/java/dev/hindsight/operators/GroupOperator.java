@@ -71,6 +71,7 @@ final class GroupOperator implements Operator {
       int[] numbers = new int[batch.size()];
       // With no keys, every row is in the first one's group.
       int looked = keys.length == 0 ? Math.min(1, numbers.length) : numbers.length;
+      groups.expect(looked / 2);
       for (int from = 0; from < looked; from += ROWS_PER_STEP) {
         int to = Math.min(looked, from + ROWS_PER_STEP);
         groups.addAll(keyColumns, from, to, numbers);

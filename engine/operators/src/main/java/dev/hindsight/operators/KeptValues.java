@@ -10,7 +10,10 @@ import dev.hindsight.storage.ShardView.SortedTerms;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link TermValues} of each dictionary, for as long as that is in use and memory allows. */
+/**
+ * The {@link TermValues} and {@link RecentTerms} of each dictionary, for as long as that is in use
+ * and memory allows.
+ */
 final class KeptValues implements MemoryAccount.Cache {
   static final KeptValues PROCESS = new KeptValues(MemoryAccount.PROCESS);
 
@@ -32,9 +35,9 @@ final class KeptValues implements MemoryAccount.Cache {
   }
 
   /** The terms are those of any view with this dictionary. */
-  TermValues of(SortedTerms dictionary, Terms terms) {
+  Kept of(SortedTerms dictionary, Terms terms) {
     Kept kept = byDictionary.getIfPresent(dictionary);
-    return (kept != null ? kept : byDictionary.get(dictionary, _ -> new Kept(terms))).values;
+    return kept != null ? kept : byDictionary.get(dictionary, _ -> new Kept(terms));
   }
 
   @Override
@@ -54,13 +57,16 @@ final class KeptValues implements MemoryAccount.Cache {
     }
   }
 
-  private final class Kept {
+  /** That of one dictionary. */
+  final class Kept {
     final TermValues values;
+    final RecentTerms recent;
     private long ownBytes;
     private volatile boolean dropped;
 
     Kept(Terms terms) {
       values = new TermValues(terms, this::mayGrow);
+      recent = new RecentTerms(terms.sortedIds(), this::mayGrow);
     }
 
     private boolean mayGrow(long more) {

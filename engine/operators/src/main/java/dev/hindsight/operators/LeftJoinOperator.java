@@ -10,13 +10,27 @@ record LeftJoinOperator(Operator right, int origin) implements Operator {
             run,
             input.numbered(origin),
             output -> {
+              int[] origins = output.columns()[origin];
               for (int row = 0; row < output.size(); row++) {
-                extended[output.value(origin, row) - 1] = true;
+                extended[origins[row] - 1] = true;
               }
               return buffer.accept(output.without(origin));
             })
-        && input.where(row -> !extended[row]).pushTo(buffer)
+        && others(input, extended).pushTo(buffer)
         && buffer.flush();
+  }
+
+  private static Batch others(Batch input, boolean[] extended) {
+    int count = 0;
+    for (boolean each : extended) {
+      count += each ? 0 : 1;
+    }
+    int[] rows = new int[count];
+    for (int row = 0, at = 0; at < count; row++) {
+      rows[at] = row;
+      at += extended[row] ? 0 : 1;
+    }
+    return input.keep(rows, count);
   }
 
   @Override

@@ -3,12 +3,8 @@ package dev.hindsight.operators;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,9 +42,14 @@ final class Lookahead {
   record Advice(Leg leg, double saving) {}
 
   /** An order. One that restarts has its {@code first} member; for the rows in hand that is -1. */
-  private record Way(Prospect end, int first, double price) {
+  private record Way(Prospect end, int first, double price) implements Comparable<Way> {
     boolean restarts() {
       return first >= 0;
+    }
+
+    @Override
+    public int compareTo(Way other) {
+      return Double.compare(price, other.price);
     }
   }
 
@@ -70,10 +71,12 @@ final class Lookahead {
    */
   private long sunk;
 
+  private long startsWithHubs;
+
+  private final int[][] state = {new int[1], new int[1]};
   private final List<Hub> hubs = new ArrayList<>();
 
-  private final PriorityQueue<Way> open =
-      new PriorityQueue<>(Comparator.comparingDouble(Way::price));
+  private final PriorityQueue<Way> open = new PriorityQueue<>();
 
   Lookahead(ConjunctionMembers members, ShardRun run, Batch input, long readsBefore) {
     this.readsBefore = readsBefore;
@@ -88,7 +91,7 @@ final class Lookahead {
     int scouts = scoutsFor((double) pending);
     sunk = run.probes() + run.entries() - readsBefore;
     int member = halt.leg.member();
-    hubs.add(
+    met(
         new Hub(
             halt.firstMember,
             member,
@@ -128,8 +131,12 @@ final class Lookahead {
   /** Notes that an order from {@code first} has so many matches where it ends. */
   void met(int first, Prospect end, long matches) {
     Prospect before = requireNonNull(end.previous);
-    hubs.add(
-        new Hub(first, end.member, members.fresh(end.member, before.placed), matches, before.rows));
+    met(new Hub(first, end.member, members.fresh(end.member, before.placed), matches, before.rows));
+  }
+
+  private void met(Hub hub) {
+    hubs.add(hub);
+    startsWithHubs |= 1L << hub.first;
   }
 
   /** The cheapest whole order that begins at a constant or as {@code first}, if one is found. */
@@ -153,10 +160,10 @@ final class Lookahead {
 
   /** The cheapest whole order, or null if there are more than the stake is worth. */
   private @Nullable Way search(long inHand, long stake) {
-    Set<Long> settled = new HashSet<>();
+    TupleSet settled = new TupleSet(2).expect(LEAST_EXTENSIONS / 4);
     // A new start that leads to the rows in hand is no better for having missed their hubs.
     if (inHand != 0) {
-      settled.add(~inHand);
+      settle(settled, inHand, true);
     }
     long present = members.present(input);
     while (settled.size() < Math.clamp(stake, LEAST_EXTENSIONS, MOST_EXTENSIONS)) {
@@ -164,14 +171,18 @@ final class Lookahead {
       if (way.end.placed == members.all) {
         return way;
       }
-      if (settled.add(way.restarts() ? ~way.end.placed : way.end.placed)) {
+      if (settle(settled, way.end.placed, way.restarts())) {
         run.spend(members.count);
-        for (Prospect longer : extensions(way.end, present)) {
-          offer(longer, way.first);
-        }
+        extend(way, present);
       }
     }
     return null;
+  }
+
+  private boolean settle(TupleSet settled, long placed, boolean restarts) {
+    state[0][0] = (int) placed;
+    state[1][0] = restarts ? 1 : 0;
+    return settled.addIfNew(state, 0);
   }
 
   /** Offers the first step of every way, and returns the rows in hand. */
@@ -196,7 +207,7 @@ final class Lookahead {
         // Scouts see nothing past a path or a union, so only experience speaks for that.
         if (members.operators[member] instanceof MatchOperator
             || members.inlineRows(member) > 0
-            || hubs.stream().anyMatch(hub -> hub.first == member)) {
+            || (startsWithHubs >>> member & 1) != 0) {
           offer(start.then(member), member);
         }
       }
@@ -211,9 +222,10 @@ final class Lookahead {
     double stride = (double) (rows.size() - first) / Math.max(1, count - onFirst);
     int[] picked = new int[count];
     double[] weights = new double[count];
-    Arrays.setAll(
-        picked, at -> at < onFirst ? from : first + (int) ((at - onFirst + 0.5) * stride));
-    Arrays.setAll(weights, at -> at < onFirst ? 1.0 / onFirst : stride);
+    for (int at = 0; at < count; at++) {
+      picked[at] = at < onFirst ? from : first + (int) ((at - onFirst + 0.5) * stride);
+      weights[at] = at < onFirst ? 1.0 / onFirst : stride;
+    }
     return new Prospect(members, scouts, placed, rows.select(picked, count), weights);
   }
 
@@ -238,7 +250,8 @@ final class Lookahead {
   }
 
   /** Leaves have their obvious places, so only the other members make orders branch. */
-  private List<Prospect> extensions(Prospect end, long present) {
+  private void extend(Way way, long present) {
+    Prospect end = way.end;
     long branching = 0;
     Prospect leaf = null;
     for (long rest = sensible(end.placed, present, true); rest != 0; rest &= rest - 1) {
@@ -251,13 +264,12 @@ final class Lookahead {
       }
     }
     if (leaf != null && (branching == 0 || urgency(leaf) > 0)) {
-      return List.of(leaf);
+      offer(leaf, way.first);
+      return;
     }
-    List<Prospect> longer = new ArrayList<>();
     for (; branching != 0; branching &= branching - 1) {
-      longer.add(end.then(Long.numberOfTrailingZeros(branching)));
+      offer(end.then(Long.numberOfTrailingZeros(branching)), way.first);
     }
-    return longer;
   }
 
   /** Positive for a leaf that is likely to drop rows, or can do nothing else. */
@@ -303,10 +315,13 @@ final class Lookahead {
       moved |= follows == null ? 0 : 1L << step.member;
       order.add(follows == null ? order.size() : order.indexOf(follows) + 1, step);
     }
-    return Leg.of(
-        members,
-        order.stream().mapToInt(step -> step.member).toArray(),
-        order.stream().mapToDouble(step -> step.fanOut).toArray());
+    int[] inTurn = new int[order.size()];
+    double[] fanOuts = new double[inTurn.length];
+    for (int at = 0; at < inTurn.length; at++) {
+      inTurn[at] = order.get(at).member;
+      fanOuts[at] = order.get(at).fanOut;
+    }
+    return Leg.of(members, inTurn, fanOuts);
   }
 
   /** The earlier step that this one should follow directly, if any, of those not moved. */

@@ -20,7 +20,7 @@ final class NearFinding extends Finding {
     ids = pattern.constants(run);
     for (int first = 0, end; first < scouts; first = end) {
       end = endOfEqualKeys(first);
-      prepare(first);
+      prepare(first, end);
       Arrays.fill(degrees, first, end, seek(first) ? cursor.estimate() : 0);
     }
   }
@@ -30,15 +30,15 @@ final class NearFinding extends Finding {
     preparedTo = 0;
     for (int first = 0, end; first < degrees.length; first = end) {
       end = endOfEqualKeys(first);
-      prepare(first);
+      prepare(first, end);
       if (degrees[first] > 0 && seek(first)) {
         spread(values, first, end);
       }
     }
   }
 
-  private void prepare(int scout) {
-    if (scout >= preparedTo && keys[1] == null && endOfEqualKeys(scout) < degrees.length) {
+  private void prepare(int scout, int endOfEqual) {
+    if (scout >= preparedTo && keys[1] == null && endOfEqual < degrees.length) {
       cursor.prepare(ids, keys[0], keys[2], scout, degrees.length);
       preparedTo = scout + ShardView.Cursor.PREPARED;
     }

@@ -44,7 +44,7 @@ final class PathGraph {
   int[] nodesOf(Batch batch, int slot) {
     int[][] columns = batch.columns(slotsOfNode(slot));
     int[] numbers = new int[batch.size()];
-    Arrays.setAll(numbers, row -> nodes.add(columns, row));
+    nodes.expect(numbers.length).addAll(columns, 0, numbers.length, numbers);
     return numbers;
   }
 

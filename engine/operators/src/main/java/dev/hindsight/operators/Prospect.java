@@ -3,7 +3,6 @@ package dev.hindsight.operators;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The first members of an order, with the rows and the cost that {@link Scouts} predict. */
@@ -102,10 +101,10 @@ final class Prospect {
 
   private Prospect then(int next, Finding finding) {
     long most = members.needsOneMatch(next, placed) ? 1 : Long.MAX_VALUE;
-    IntToLongFunction matches = scout -> Math.min(most, finding.degrees[scout]);
-    Prospect longer = new Prospect(this, next, fanOut(matches), 1);
+
+    Prospect longer = new Prospect(this, next, fanOut(finding.degrees, most), 1);
     if (members.isLeaf(next, placed)) {
-      longer.weigh(matches);
+      longer.weigh(finding.degrees, most);
     } else {
       longer.untaken = finding;
     }
@@ -117,22 +116,22 @@ final class Prospect {
     int[][] values =
         scouts.through(
             members.operators[next], columns, weights, members.inlineRows(next), degrees);
-    Prospect longer = new Prospect(this, next, fanOut(scout -> degrees[scout]), 1);
+    Prospect longer = new Prospect(this, next, fanOut(degrees, Long.MAX_VALUE), 1);
     if (members.fresh(next, placed) == 0) {
-      longer.weigh(scout -> degrees[scout]);
+      longer.weigh(degrees, Long.MAX_VALUE);
     } else {
       longer.goOn(values, degrees);
     }
     return longer;
   }
 
-  private double fanOut(IntToLongFunction matches) {
+  private double fanOut(long[] degrees, long most) {
     double before = 0;
     double after = 0;
     int alive = 0;
     for (int scout = 0; scout < weights.length; scout++) {
       before += weights[scout];
-      after += weights[scout] * matches.applyAsLong(scout);
+      after += weights[scout] * Math.min(most, degrees[scout]);
       alive += weights[scout] > 0 ? 1 : 0;
     }
     // That no scout found a match does not mean that no row will.
@@ -143,11 +142,15 @@ final class Prospect {
    * Where each row has a scout, it matters which of them a test drops: that may be the one that
    * leads to a hub. In a mere sample, those that are dropped still tell of the others.
    */
-  private void weigh(IntToLongFunction matches) {
+  private void weigh(long[] degrees, long most) {
     if (requireNonNull(previous).rows <= weights.length) {
       double[] after = new double[weights.length];
-      Arrays.setAll(after, scout -> weights[scout] * matches.applyAsLong(scout));
-      weights = Arrays.stream(after).anyMatch(weight -> weight > 0) ? after : weights;
+      boolean any = false;
+      for (int scout = 0; scout < after.length; scout++) {
+        after[scout] = weights[scout] * Math.min(most, degrees[scout]);
+        any |= after[scout] > 0;
+      }
+      weights = any ? after : weights;
     }
   }
 

@@ -43,6 +43,10 @@ public abstract class Run implements Scope {
   private final long[] rowsOut;
   private final List<IdHolder> holders = new ArrayList<>(0);
   private Term[] parameters;
+
+  /** Those that have been looked up, and cannot be forgotten. */
+  private int[] parameterIds;
+
   private IdentityHashMap<Object, Object> locals = new IdentityHashMap<>(8);
   private @Nullable StepClock clock;
   private @Nullable FirstMatches firstMatches;
@@ -62,6 +66,7 @@ public abstract class Run implements Scope {
       MemoryAccount account) {
     memory = account.open();
     this.parameters = parameters;
+    parameterIds = new int[parameters.length];
     this.nowMillis = nowMillis;
     this.batchRows = batchRows;
     this.memoryLimitBytes = memoryLimitBytes;
@@ -221,6 +226,14 @@ public abstract class Run implements Scope {
 
   /** The id of a constant or parameter; unbound for a variable. */
   public final int constant(Operand operand) {
+    if (operand instanceof Operand.Parameter(int index)) {
+      int id =
+          parameterIds[index] != Terms.UNBOUND
+              ? parameterIds[index]
+              : terms().intern(parameters[index]);
+      parameterIds[index] = Math.max(id, Terms.UNBOUND);
+      return id;
+    }
     Term term = term(operand);
     return term == null ? Terms.UNBOUND : terms().intern(term);
   }
@@ -228,12 +241,16 @@ public abstract class Run implements Scope {
   /** Runs a body with one more parameter, and with nothing remembered from other values of it. */
   final boolean withParameter(int index, Term value, BooleanSupplier body) {
     Term[] outerParameters = parameters;
+    int[] outerIds = parameterIds;
     parameters = Arrays.copyOf(parameters, Math.max(parameters.length, index + 1));
     parameters[index] = value;
+    parameterIds = Arrays.copyOf(parameterIds, parameters.length);
+    parameterIds[index] = Terms.UNBOUND;
     try {
       return withOwnLocals(body);
     } finally {
       parameters = outerParameters;
+      parameterIds = outerIds;
     }
   }
 

@@ -1,11 +1,7 @@
 package dev.hindsight.operators;
 
 import dev.hindsight.storage.ShardView;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +14,9 @@ final class Scouts {
   private final ShardRun run;
   private final int count;
   private final ShardView.Cursor cursor;
-  private final List<Finding> findings = new ArrayList<>();
+
+  /** By member. */
+  private final @Nullable Finding[] latest = new Finding[Plan.Conjunction.MAX_MEMBERS];
 
   /** Null if all patterns are at hand. */
   private final @Nullable Terrain terrain;
@@ -42,18 +40,20 @@ final class Scouts {
         keys[place] = columns[pattern.slot(place)];
       }
     }
-    for (Finding known : findings) {
-      if (known.pattern == pattern && Arrays.equals(known.keys, keys)) {
+    for (Finding known = latest[member]; known != null; known = known.earlier) {
+      if (known.hasKeys(keys)) {
         return known;
       }
     }
     // Most starts are dropped for their size alone.
-    boolean isStart = Arrays.stream(keys).allMatch(Objects::isNull);
-    findings.add(
+    boolean isStart = keys[0] == null && keys[1] == null && keys[2] == null && keys[3] == null;
+    Finding found =
         terrain != null && terrain.isFar(member)
             ? new FarFinding(run, terrain, member, pattern, keys, count, goOn && !isStart)
-            : new NearFinding(run, cursor, pattern, keys, count));
-    return findings.getLast();
+            : new NearFinding(run, cursor, pattern, keys, count);
+    found.earlier = latest[member];
+    latest[member] = found;
+    return found;
   }
 
   /**
@@ -65,14 +65,14 @@ final class Scouts {
    */
   int[][] through(
       Operator operator, int[][] columns, double[] weights, int rowsEach, long[] degrees) {
-    int[] alive = IntStream.range(0, count).filter(scout -> weights[scout] > 0).toArray();
+
     int number = columns.length;
     int[][] longer = columns.clone();
     operator.run(
         run,
         new Batch(Arrays.copyOf(columns, number + 1), count)
             .numbered(number)
-            .select(alive, alive.length),
+            .where(scout -> weights[scout] > 0),
         rows -> {
           for (int row = 0; row < rows.size(); row++) {
             int scout = rows.value(number, row) - 1;

@@ -45,7 +45,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   /** Terms that the shard lacks. Their ids here are negative. */
   private @Nullable TermTable strangers;
 
-  private @Nullable TermValues values;
+  private KeptValues.@Nullable Kept kept;
   private int[] warmed = {};
   private long quietEntries = Long.MAX_VALUE;
   private ShardView.@Nullable Cursor spareCursor;
@@ -92,6 +92,24 @@ public abstract class ShardRun extends Run implements TermValues.Source {
     return -strangers.intern(array, offset, length);
   }
 
+  /** For constants and computed terms, which recur far more than those of rows. */
+  @Override
+  public final int intern(Term term) {
+    byte[] bytes = term.bytes();
+    if (sortedIds() == 0 || bytes.length > RecentTerms.MAX_BYTES) {
+      return intern(bytes, 0, bytes.length);
+    }
+    int id = strangers == null ? UNBOUND : -strangers.find(bytes, 0, bytes.length);
+    id = id != UNBOUND ? id : kept().recent.find(term);
+    if (id == UNBOUND) {
+      id = intern(bytes, 0, bytes.length);
+      if (id > 0 && id <= sortedIds()) {
+        kept().recent.add(term, id);
+      }
+    }
+    return id;
+  }
+
   @Override
   public final void read(int id, Slice into) {
     if (id > 0) {
@@ -108,8 +126,12 @@ public abstract class ShardRun extends Run implements TermValues.Source {
 
   @Override
   public final TermValues values() {
-    values = values == null ? KeptValues.PROCESS.of(view.sortedTerms(), this) : values;
-    return values;
+    return kept().values;
+  }
+
+  private KeptValues.Kept kept() {
+    kept = kept == null ? KeptValues.PROCESS.of(view.sortedTerms(), this) : kept;
+    return kept;
   }
 
   /** A term's {@link Term#hash}, or {@link Footprint#ANY} for none. */
@@ -136,10 +158,10 @@ public abstract class ShardRun extends Run implements TermValues.Source {
     if (table == null || table.bytesUsed() < KEPT_TERM_BYTES) {
       return work.getAsBoolean();
     }
-    int kept = table.size();
+    int earlier = table.size();
     boolean wanted = withOwnLocals(work);
     dropIds();
-    table.truncate(kept);
+    table.truncate(earlier);
     return wanted;
   }
 

@@ -13,7 +13,8 @@ public final class TupleSet {
   private int size;
 
   public TupleSet(int width) {
-    columns = new int[width][8];
+    columns = new int[width][];
+    Arrays.setAll(columns, _ -> new int[8]);
   }
 
   /** Makes room for more tuples in one step. */
@@ -55,6 +56,18 @@ public final class TupleSet {
       int found = buckets[bucket(mix(0, values[row]))] - 1;
       numbers[row] = found >= 0 && columns[0][found] == values[row] ? found : add(source, row);
     }
+  }
+
+  /**
+   * Adds as many rows as the array has places. It lists there those that were new, and counts them.
+   */
+  int addNew(int[][] source, int[] rows) {
+    int before = size;
+    for (int row = 0; row < rows.length; row++) {
+      rows[size - before] = row;
+      add(source, row);
+    }
+    return size - before;
   }
 
   public boolean addIfNew(int[][] source, int row) {

@@ -15,7 +15,9 @@ record WindowOperator(Operator source, long offset, long limit) implements Opera
         batch -> {
           long first = seen[0] - offset;
           seen[0] += batch.size();
-          wanted[0] = batch.where(row -> first + row >= 0 && first + row < limit).pushTo(sink);
+          int from = Math.clamp(-first, 0, batch.size());
+          int to = from + Math.clamp(limit - Math.max(0, first), 0, batch.size() - from);
+          wanted[0] = batch.range(from, to).pushTo(sink);
           return wanted[0] && seen[0] - offset < limit;
         });
     return wanted[0];

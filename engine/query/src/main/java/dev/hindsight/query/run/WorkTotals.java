@@ -1,39 +1,56 @@
 package dev.hindsight.query.run;
 
 import dev.hindsight.query.RunStats;
+import dev.hindsight.query.plan.Work;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Sums the work of a gateway's runs, trials included. */
 final class WorkTotals {
-  private record Total(String name, ToLongFunction<RunStats> amount, LongAdder sum) {
-    Total(String name, ToLongFunction<RunStats> amount) {
-      this("hindsight_work_" + name + "_total", amount, new LongAdder());
-    }
-  }
-
-  private final List<Total> totals =
+  private static final List<String> NAMES =
       List.of(
-          new Total("runs", _ -> 1),
-          new Total("disturbed_runs", run -> run.disturbed() ? 1 : 0),
-          new Total("stores", run -> Long.bitCount(run.stores())),
-          new Total("requests", run -> run.work().requests()),
-          new Total("rounds", run -> run.work().rounds()),
-          new Total("keys", run -> run.work().keys()),
-          new Total("probes", run -> run.work().probes()),
-          new Total("entries", run -> run.work().entries()),
-          new Total("cells", run -> run.work().cells()));
+          "runs",
+          "disturbed_runs",
+          "stores",
+          "requests",
+          "rounds",
+          "keys",
+          "probes",
+          "entries",
+          "cells");
+
+  private final LongAdder[] sums =
+      Stream.generate(LongAdder::new).limit(NAMES.size()).toArray(LongAdder[]::new);
 
   void add(RunStats run) {
-    for (Total total : totals) {
-      total.sum.add(total.amount.applyAsLong(run));
+    Work work = run.work();
+    long[] amounts = {
+      1,
+      run.disturbed() ? 1 : 0,
+      Long.bitCount(run.stores()),
+      work.requests(),
+      work.rounds(),
+      work.keys(),
+      work.probes(),
+      work.entries(),
+      work.cells()
+    };
+    for (int at = 0; at < sums.length; at++) {
+      if (amounts[at] != 0) {
+        sums[at].add(amounts[at]);
+      }
     }
   }
 
   Map<String, Number> metrics() {
-    return totals.stream().collect(Collectors.toMap(Total::name, total -> total.sum.sum()));
+    return IntStream.range(0, sums.length)
+        .boxed()
+        .collect(
+            Collectors.toMap(
+                at -> "hindsight_work_" + NAMES.get(at) + "_total", at -> sums[at].sum()));
   }
 }
