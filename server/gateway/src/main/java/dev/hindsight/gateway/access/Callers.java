@@ -7,6 +7,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.access.Standings.Standing;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.ledger.LedgerClient;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ public final class Callers {
   private final Policies policies;
   private final Users users;
   private final KeySalts salts;
+  private final Standings standings = new Standings();
   private final @Nullable RootToken root;
 
   /**
@@ -119,7 +122,8 @@ public final class Callers {
       return known != null ? known : users.verify(secret, hash, signOnAt(snapshot.get()), exchange);
     }
     Catalog latest = ledger.latest();
-    Token token = latest == null ? null : tokens.find(hash, latest);
+    Standing standing = latest == null ? null : standingOf(hash, latest);
+    Token token = standing == null ? null : standing.token();
     if (token == null) {
       token = tokens.require(hash, snapshot.get());
     }
@@ -128,6 +132,17 @@ public final class Callers {
       throw unauthenticated("the token expired at " + token.end());
     }
     return new Caller(hash, token.name(), null);
+  }
+
+  private @Nullable Standing standingOf(String hash, Catalog catalog) {
+    Map<String, Standing> known = standings.at(catalog);
+    Standing standing = known.get(hash);
+    Token token = standing == null ? tokens.find(hash, catalog) : null;
+    if (token != null) {
+      standing = new Standing(token, token.grant().rights(catalog.layout()));
+      known.put(hash, standing);
+    }
+    return standing;
   }
 
   private SignOn signOnAt(Catalog catalog) {
@@ -177,11 +192,18 @@ public final class Callers {
       }
       return signOn.rights(user.name(), user.groups(), catalog.layout());
     }
-    if (caller.isRoot()) {
+    Standing standing = standingOf(caller.identity(), catalog);
+    if (standing == null && caller.isRoot()) {
       requireNonNull(root).require(catalog);
-      return EVERYTHING;
+      standing = new Standing(null, EVERYTHING);
+      if (root.isNoted(catalog)) {
+        standings.at(catalog).put(caller.identity(), standing);
+      }
     }
-    return tokens.require(caller.identity(), catalog).grant().rights(catalog.layout());
+    if (standing == null) {
+      throw Tokens.unknown();
+    }
+    return standing.rights();
   }
 
   /**

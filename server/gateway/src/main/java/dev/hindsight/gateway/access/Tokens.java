@@ -73,9 +73,13 @@ public final class Tokens {
   Token require(String hash, Catalog catalog) {
     Token token = find(hash, catalog);
     if (token == null) {
-      throw Callers.unauthenticated("the token is not known, or was revoked");
+      throw unknown();
     }
     return token;
+  }
+
+  static HindsightException unknown() {
+    return Callers.unauthenticated("the token is not known, or was revoked");
   }
 
   private @Nullable Token stored(String hash, Catalog catalog) {
