@@ -29,6 +29,9 @@ final class Selector {
   /** Shapes with more items can take over a millisecond to plan. */
   private static final int MAX_ITEMS_ON_LOOP = 10;
 
+  /** The same where a pattern has one method and not four, and a greedy order often does. */
+  private static final int MAX_ITEMS_FOR_ONE_RUN = 16;
+
   /** An untried plan runs only if, on cautious estimates, it is this many times as cheap. */
   private static final double UNTRIED_MARGIN = 2;
 
@@ -131,7 +134,12 @@ final class Selector {
   }
 
   private static boolean isQuick(Cell cell) {
-    return cell.shape.outline.items() <= MAX_ITEMS_ON_LOOP;
+    return cell.shape.outline.items()
+        <= (runsOnceOnCopy(cell) ? MAX_ITEMS_FOR_ONE_RUN : MAX_ITEMS_ON_LOOP);
+  }
+
+  private static boolean runsOnceOnCopy(Cell cell) {
+    return cell.shape.isPassing() && ShapeClass.isOnCopy(cell.shapeClass());
   }
 
   private Selection refresh(Cell cell, Catalog catalog) {
@@ -152,6 +160,11 @@ final class Selector {
   }
 
   private Selection first(Cell cell, Catalog catalog) {
+    if (runsOnceOnCopy(cell)) {
+      // No decision concerns it, or it would be remembered.
+      Choices choices = Planner.chooseForOneRun(cell.shape.outline, catalog, cell.shapeClass());
+      return Selection.ofBaseline(catalog, baseline(cell, choices), "no better plan is known", 0);
+    }
     PreparedPlan baseline = baseline(cell, cell.choose(catalog, Estimates.CATALOG));
     Selection selection = decided(cell, Selection.ofBaseline(catalog, baseline, "", 0));
     if (selection.pinned() || decisions.current(cell.shape.id, cell.key) != null) {

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The IRIs by which queries call on other engines' features: computed predicates and hints. Here
@@ -48,6 +49,11 @@ public final class ForeignFeatures {
           """,
           Pattern.COMMENTS);
 
+  /** Predicates that were found not to be, since new shapes are mostly made of the same ones. */
+  private static final @Nullable Term[] ORDINARY = new Term[1024];
+
+  private static final int LONGEST_KEPT_BYTES = 256;
+
   private ForeignFeatures() {}
 
   /** Whether another engine reads, under this name, data that was never put in such a graph. */
@@ -61,8 +67,20 @@ public final class ForeignFeatures {
         .mapToObj(outline::pattern)
         .filter(Objects::nonNull)
         .flatMap(pattern -> Stream.ofNullable(pattern.fixedPredicate()))
-        .filter(iri -> START.matcher(iri.text()).lookingAt())
+        .filter(ForeignFeatures::isForeign)
         .toList();
+  }
+
+  private static boolean isForeign(Term predicate) {
+    int slot = predicate.hashCode() & (ORDINARY.length - 1);
+    if (predicate.equals(ORDINARY[slot])) {
+      return false;
+    }
+    boolean foreign = START.matcher(predicate.text()).lookingAt();
+    if (!foreign && predicate.bytes().length <= LONGEST_KEPT_BYTES) {
+      ORDINARY[slot] = predicate;
+    }
+    return foreign;
   }
 
   /** Whether the query may find a triple with this predicate. */

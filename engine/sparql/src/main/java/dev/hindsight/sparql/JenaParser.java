@@ -286,13 +286,11 @@ final class JenaParser extends SPARQLParser11 {
   // Jena would compile a constant pattern of REGEX or REPLACE now, in Java's dialect.
   @Override
   protected Expr asExpr(Node node) {
-    if (node.isLiteral()
-        && node.getLiteralLexicalForm().length() > Nodes.LONGEST_VALUE
-        && Nodes.term(node).kind() != TermKind.STRING) {
-      return new NodeValueNode(node);
-    }
-    if (!node.isLiteral() || Nodes.term(node).kind() != TermKind.STRING) {
+    if (!node.isLiteral()) {
       return super.asExpr(node);
+    }
+    if (Nodes.term(node).kind() != TermKind.STRING) {
+      return new NodeValueNode(node); // Nothing asks for its value, which Jena would work out.
     }
     return new NodeValueString(node.getLiteralLexicalForm(), node) {
       @Override

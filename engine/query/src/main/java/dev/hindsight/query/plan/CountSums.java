@@ -24,7 +24,12 @@ final class CountSums {
   private record Key(@Nullable Term predicate, long stores) {}
 
   /** A sum, with the mean degree in each weight of {@link ShapeClass}. */
-  record Tally(Counts counts, double[] subjectsByWeight, double[] objectsByWeight) {}
+  record Tally(
+      Counts counts,
+      double[] subjectsByWeight,
+      double[] objectsByWeight,
+      HeavyTerms heavySubjects,
+      HeavyTerms heavyObjects) {}
 
   private final Catalog catalog;
   private final Map<Key, Tally> sums = new ConcurrentHashMap<>();
@@ -67,7 +72,9 @@ final class CountSums {
           return new Tally(
               counts,
               byWeight(counts.triples(), counts.subjects()),
-              byWeight(counts.triples(), counts.objects()));
+              byWeight(counts.triples(), counts.objects()),
+              new HeavyTerms(counts.subjects()),
+              new HeavyTerms(counts.objects()));
         });
   }
 

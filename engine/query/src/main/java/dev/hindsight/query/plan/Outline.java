@@ -120,6 +120,9 @@ public final class Outline {
     if (coverage == Coverage.NONE) {
       return false;
     }
+    if ((catalog.layout().allStores() & stores & ~coverage.stores(null)) == 0) {
+      return true;
+    }
     List<Locality> known = localities;
     for (Locality each : known) {
       if (each.coverage == coverage

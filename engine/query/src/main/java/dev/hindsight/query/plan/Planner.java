@@ -31,6 +31,9 @@ public final class Planner {
   /** When unfinished plans are compared, each row in flight is charged for a further probe. */
   private static final double PENDING_ROW_MICROS = Work.KEY_MICROS + Work.PROBE_MICROS;
 
+  /** About what the search that follows the greedy one takes. */
+  private static final double WIDE_SEARCH_MICROS = 100;
+
   private static final List<Choices.Method> ALL_METHODS = List.of(Choices.Method.values());
 
   private record Option(int position, Choices.Method method) {}
@@ -45,6 +48,9 @@ public final class Planner {
   private final Map<Situation, Partial> planned = new HashMap<>();
   private final CostModel model;
   private final Policy policy;
+
+  /** A greedy order that promises less work is not worth a wider search. */
+  private double goodEnoughMicros;
 
   /** How often a policy has left more than one move to cost. */
   private int choices;
@@ -81,6 +87,16 @@ public final class Planner {
         shapeClass,
         estimates,
         ShapeClass.isOnCopy(shapeClass) ? Planner::sensibleOnCopy : Planner::sensible);
+  }
+
+  /**
+   * As {@link #choose} for a single run on a copy, whose search must not cost more than it saves.
+   */
+  public static Choices chooseForOneRun(Outline outline, Catalog catalog, long shapeClass) {
+    Planner planner =
+        new Planner(outline, catalog, -1L, shapeClass, Estimates.CATALOG, Planner::sensibleOnCopy);
+    planner.goodEnoughMicros = WIDE_SEARCH_MICROS;
+    return planner.best(outline);
   }
 
   /** The baseline on the stores if those in a mask were all. No other store's counts shape it. */
@@ -232,7 +248,7 @@ public final class Planner {
     int width = MOVES_PER_BLOCK / Math.max(1, size * size);
     int before = choices;
     Partial greedy = requireNonNull(search(block, entry, entryKey, 1, Double.POSITIVE_INFINITY));
-    if (choices == before || width <= 1) {
+    if (choices == before || width <= 1 || greedy.micros() < goodEnoughMicros) {
       return greedy;
     }
     Partial best = search(block, entry, entryKey, width, greedy.micros());

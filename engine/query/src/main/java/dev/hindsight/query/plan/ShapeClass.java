@@ -2,8 +2,6 @@ package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.Counts;
-import dev.hindsight.catalog.Degrees;
 import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,17 +21,17 @@ public final class ShapeClass {
 
   record Place(int item, Term predicate, boolean subject, int parameter) {}
 
-  /** For each place of an outline, its parameter and the degrees to weigh that by. */
-  record Scales(long epoch, int[] parameters, Degrees[] degrees) {
+  /** For each place of an outline, its parameter and the terms that are heavy there. */
+  record Scales(long epoch, int[] parameters, HeavyTerms[] heavy) {
     static Scales of(List<Place> places, Catalog catalog, long stores) {
       CountSums tallies = CountSums.of(catalog);
-      Degrees[] degrees = new Degrees[places.size()];
-      for (int place = 0; place < degrees.length; place++) {
-        Counts counts = tallies.tally(places.get(place).predicate, stores).counts();
-        degrees[place] = places.get(place).subject ? counts.subjects() : counts.objects();
+      HeavyTerms[] heavy = new HeavyTerms[places.size()];
+      for (int place = 0; place < heavy.length; place++) {
+        CountSums.Tally tally = tallies.tally(places.get(place).predicate, stores);
+        heavy[place] = places.get(place).subject ? tally.heavySubjects() : tally.heavyObjects();
       }
       return new Scales(
-          catalog.statisticsEpoch(), places.stream().mapToInt(Place::parameter).toArray(), degrees);
+          catalog.statisticsEpoch(), places.stream().mapToInt(Place::parameter).toArray(), heavy);
     }
   }
 
@@ -55,9 +53,10 @@ public final class ShapeClass {
 
   private static long of(Scales scales, Term[] parameters) {
     long shapeClass = 0;
-    for (int place = 0; place < scales.degrees.length; place++) {
-      long degree = scales.degrees[place].heavyDegree(parameters[scales.parameters[place]].hash());
-      shapeClass |= (long) weight(degree) << (BITS * place);
+    for (int place = 0; place < scales.heavy.length; place++) {
+      shapeClass |=
+          (long) scales.heavy[place].weightOf(parameters[scales.parameters[place]])
+              << (BITS * place);
     }
     return shapeClass;
   }

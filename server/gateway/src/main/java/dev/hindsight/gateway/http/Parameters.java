@@ -9,12 +9,14 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -27,13 +29,12 @@ import org.jspecify.annotations.Nullable;
 public final class Parameters {
   private static final int SHORT_FIELD_BYTES = 128;
 
-  private static final int DIGIT_SHIFT = 8;
-  private static final int NO_DIGIT_BIT = 12;
-  private static final int PERCENT_BIT = 13;
-
-  /** For each byte what it stands for outside an escape, and above that what it is inside one. */
-  private static final int[] MEANINGS =
-      IntStream.range(0, 256).map(Parameters::meaningOf).toArray();
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long EACH_BYTE = 0x0101010101010101L;
+  private static final long LOW_BITS = 0x7f * EACH_BYTE;
+  private static final int[] DIGITS =
+      IntStream.range(0, 256).map(unit -> Character.digit(unit, 16)).toArray();
 
   private final List<String> namesAndValues = new ArrayList<>(6);
 
@@ -60,49 +61,54 @@ public final class Parameters {
     return new Parameters();
   }
 
-  /**
-   * Adds URL-encoded pairs, decoding them in place. In a query every few characters are escaped, at
-   * no pattern that a processor could learn, so only the end of a field takes a branch.
-   */
+  /** Adds URL-encoded pairs, decoding them in place. */
   void add(byte[] encoded, int start) {
+    int out = start;
+    int field = start;
     String name = null;
-    for (int field = start; field <= encoded.length; ) {
-      int nameEnd = name == null ? '=' : '&';
-      int out = field;
-      int percents = 0; // A bit for each byte so far, the latest lowest.
-      int digits = 0;
-      int faults = 0;
-      int at = field;
-      for (; at < encoded.length && encoded[at] != '&' && encoded[at] != nameEnd; at++) {
-        int meaning = MEANINGS[encoded[at] & 0xff];
-        percents = percents << 1 | meaning >>> PERCENT_BIT;
-        digits = digits << 4 | (meaning >>> DIGIT_SHIFT & 0xf);
-        faults |= percents & 0b110 & -(meaning >>> NO_DIGIT_BIT & 1);
-        int escaped = -(percents >>> 2 & 1);
-        encoded[out] = (byte) ((digits & escaped) | (meaning & ~escaped));
-        out += ~(percents | percents >>> 1) & 1;
+    for (int at = start; at <= encoded.length; at++) {
+      // A value goes a word at a time, once that can overwrite nothing unread.
+      while (name != null && at - out >= Long.BYTES && at + Long.BYTES <= encoded.length) {
+        long word = (long) WORDS.get(encoded, at);
+        WORDS.set(encoded, out, word ^ (places(word, '+') >>> 7) * ('+' ^ ' '));
+        int plain = Long.numberOfTrailingZeros(places(word, '%') | places(word, '&')) / Byte.SIZE;
+        at += plain;
+        out += plain;
+        if (plain < Long.BYTES) {
+          break;
+        }
       }
-      if ((faults | (percents & 0b11)) != 0) {
-        throw bad("a parameter is not URL-encoded: '%' needs two hexadecimal digits");
-      }
-      String text = text(encoded, field, out - field);
-      if (name == null && at < encoded.length && encoded[at] == '=') {
-        name = text;
-      } else {
+      byte unit = at == encoded.length ? (byte) '&' : encoded[at];
+      if (unit == '%') {
+        int value = at + 2 < encoded.length ? digit(encoded[++at]) << 4 | digit(encoded[++at]) : -1;
+        if (value < 0) {
+          throw bad("a parameter is not URL-encoded: '%' needs two hexadecimal digits");
+        }
+        encoded[out++] = (byte) value;
+      } else if (unit == '&') {
+        String text = text(encoded, field, out - field);
         namesAndValues.add(name == null ? text : name);
         namesAndValues.add(name == null ? "" : text);
         name = null;
+        field = out;
+      } else if (unit == '=' && name == null) {
+        name = text(encoded, field, out - field);
+        field = out;
+      } else {
+        encoded[out++] = unit == '+' ? (byte) ' ' : unit;
       }
-      field = at + 1;
     }
   }
 
-  private static int meaningOf(int unit) {
-    return (unit == '+' ? ' ' : unit)
-        | (HexFormat.isHexDigit(unit)
-            ? HexFormat.fromHexDigit(unit) << DIGIT_SHIFT
-            : 1 << NO_DIGIT_BIT)
-        | (unit == '%' ? 1 << PERCENT_BIT : 0);
+  /** The top bit of each byte that is this character. */
+  private static long places(long word, char wanted) {
+    long others = word ^ wanted * EACH_BYTE;
+    return ~(((others & LOW_BITS) + LOW_BITS) | others | LOW_BITS);
+  }
+
+  /** Negative for any other byte. */
+  private static int digit(byte hexadecimal) {
+    return DIGITS[hexadecimal & 0xff];
   }
 
   static String text(byte[] bytes, int start, int length) {

@@ -15,7 +15,22 @@ import org.junit.jupiter.api.Test;
 
 class ParametersTest {
   private static final List<String> PIECES =
-      List.of("a", "2", "5", "g", "+", "&", "=", "%", "%2B", "%25", "%26", "%3d", "%C3%A9", "%00");
+      List.of(
+          "a",
+          "2",
+          "5",
+          "g",
+          "+",
+          "&",
+          "=",
+          "%",
+          "%2B",
+          "%25",
+          "%26",
+          "%3d",
+          "%C3%A9",
+          "%00",
+          "plain+words,*");
   private static final Pattern BAD_ESCAPE = Pattern.compile("%(?![0-9a-fA-F]{2})");
 
   private static List<String> decoded(String form) {
@@ -30,8 +45,8 @@ class ParametersTest {
   void formsAreDecodedAsTheJdkDoesOrRefused() {
     Random random = new Random(Long.getLong("seed", 1));
     for (int round = 0; round < 20_000; round++) {
-      StringBuilder text = new StringBuilder();
-      for (int left = random.nextInt(round % 50 == 0 ? 80 : 8); left > 0; left--) {
+      StringBuilder text = new StringBuilder(round % 2 == 0 ? "" : "q=%20%20%20%20");
+      for (int left = random.nextInt(16); left > 0; left--) {
         text.append(PIECES.get(random.nextInt(PIECES.size())));
       }
       String form = text.toString();
