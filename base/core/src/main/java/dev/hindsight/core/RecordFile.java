@@ -110,7 +110,10 @@ public final class RecordFile implements AutoCloseable {
 
   /** Writes and syncs records. After a failure the file must not be appended to again. */
   public void append(List<byte[]> payloads) throws IOException {
-    int end = length + payloads.stream().mapToInt(RecordFile::framedLength).sum();
+    int end = length;
+    for (byte[] payload : payloads) {
+      end += framedLength(payload);
+    }
     int writeTo = end <= zeroedTo ? end : end + Math.min(ZERO_AHEAD_BYTES, 4096 + end);
     ByteBuffer buffer = ByteBuffer.allocate(writeTo - length);
     for (byte[] payload : payloads) {

@@ -46,6 +46,11 @@ public record Roster(Map<Integer, List<String>> keepers) {
     return reachedByMajority(nodes, node -> test.test(node) ? 1 : 0) > 0;
   }
 
+  /** How many stores must hold an entry for it to settle. */
+  public int sufficient() {
+    return keepers.size() - keepers.size() / 2;
+  }
+
   /** The highest index that at least half of the stores hold. */
   public long settled(ToLongFunction<String> reached) {
     long[] held =
@@ -53,7 +58,7 @@ public record Roster(Map<Integer, List<String>> keepers) {
             .mapToLong(own -> reachedByMajority(own, reached))
             .sorted()
             .toArray();
-    return held.length == 0 ? Long.MAX_VALUE : held[held.length / 2];
+    return held.length == 0 ? Long.MAX_VALUE : held[held.length - sufficient()];
   }
 
   /** Whether so many stores include one of any that have sufficed to settle an entry. */

@@ -40,6 +40,11 @@ public final class BareKeeper implements Replicas, AutoCloseable {
   }
 
   @Override
+  public boolean areRead() {
+    return false;
+  }
+
+  @Override
   public int[] serving() {
     return IntStream.range(0, MOST_SHARDS).toArray();
   }

@@ -34,8 +34,8 @@ final class Recipients {
         (shard, items) -> {
           Replica replica = replicas.apply(shard);
           if (replica != null && replica.answers(delivery.history())) {
-            replica.deliver(items);
-            if (!delivery.journalled()) {
+            replica.deliver(items, delivery.way() == Delivery.Way.BATCHED);
+            if (delivery.way() == Delivery.Way.PASSED_ON) {
               synced.put(shard, replica.secure(items.getLast().link().version()));
             }
           }

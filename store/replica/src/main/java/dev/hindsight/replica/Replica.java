@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -47,6 +48,9 @@ final class Replica {
   /** A commit goes unheard only if its delivery was lost, and no other has followed. */
   private static final int TICKS_PER_POLL = 5;
 
+  /** Fewer cost less if each fetches its commits than if every commit is delivered at once. */
+  private static final int MANY_READS_PER_TICK = 16;
+
   private record Reader(long commit, long deadlineMillis, CompletableFuture<Void> caughtUp) {}
 
   private final Surroundings world;
@@ -75,6 +79,12 @@ final class Replica {
   private boolean doubtedSinceTick;
   private boolean reporting;
   private boolean syncing;
+  private boolean getsBatches;
+
+  /** Counted only up to many, so that readers do not contend for it. */
+  private final AtomicInteger reads = new AtomicInteger();
+
+  private volatile boolean wasOftenRead;
   private volatile State state = State.CATCHING_UP;
   private volatile boolean votes;
 
@@ -233,6 +243,18 @@ final class Replica {
     }
   }
 
+  /** It takes no lock. */
+  void noteRead() {
+    if (reads.get() < MANY_READS_PER_TICK) {
+      reads.incrementAndGet();
+    }
+  }
+
+  /** It takes no lock. */
+  boolean isOftenRead() {
+    return wasOftenRead || reads.get() >= MANY_READS_PER_TICK;
+  }
+
   /** Whether a query that needs this commit can be answered now. It takes no lock. */
   boolean hasApplied(long commit) {
     return readable >= commit;
@@ -261,7 +283,7 @@ final class Replica {
     } else {
       readers.add(new Reader(commit, world.timers().nowMillis() + READER_WAIT_MILLIS, caughtUp));
       backlog.heardOf(commit);
-      catchUp.advance(false);
+      catchUp.advance(getsBatches);
     }
   }
 
@@ -323,8 +345,12 @@ final class Replica {
   }
 
   /** Takes some of its shard's commits, in order. Their history must be one that it answers. */
-  void deliver(List<Delivery.Item> items) {
-    whileAlive(() -> catchUp.take(items));
+  void deliver(List<Delivery.Item> items, boolean batched) {
+    whileAlive(
+        () -> {
+          getsBatches = batched;
+          catchUp.take(items);
+        });
   }
 
   /**
@@ -394,6 +420,7 @@ final class Replica {
           long now = world.timers().nowMillis();
           failReaders(reader -> reader.deadlineMillis() <= now);
           doubtedSinceTick = false;
+          wasOftenRead = reads.getAndSet(0) >= MANY_READS_PER_TICK;
           if (answers(history())) {
             publish();
             evictions.sweep();

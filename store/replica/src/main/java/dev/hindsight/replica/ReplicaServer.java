@@ -98,6 +98,17 @@ public final class ReplicaServer implements ShardViews, Replicas, AutoCloseable 
   }
 
   @Override
+  public boolean areRead() {
+    for (int shard : hosting.ids()) {
+      Replica replica = replicaOf(shard);
+      if (replica != null && replica.isOftenRead()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
   public int[] serving() {
     int[] here = hosting.ids();
     int[] serving = new int[here.length];
@@ -140,6 +151,7 @@ public final class ReplicaServer implements ShardViews, Replicas, AutoCloseable 
     try {
       HostedShard.Life life = lifeOf(shard);
       life.replica().require(history);
+      life.replica().noteRead();
       long applied = life.disk().applied();
       if (applied > lastCommit && applied <= version) {
         throw new HindsightException(

@@ -112,7 +112,7 @@ final class MemoryLedger implements LedgerClient {
         (node, replicas) -> {
           if (item.link().version() <= heldVersion || shard.isMirror(node)) {
             CompletableFuture.runAsync(
-                () -> replicas.deliver(new Delivery(0, true, List.of(item))));
+                () -> replicas.deliver(new Delivery(0, Delivery.Way.DIRECT, List.of(item))));
           }
         });
   }

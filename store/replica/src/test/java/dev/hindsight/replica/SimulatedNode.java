@@ -330,6 +330,7 @@ public final class SimulatedNode implements Replicas {
     Replica replica = open(shard).replica;
     List<Commit> data = open(shard).disk.data;
     replica.require(catalog.history().name());
+    replica.noteRead();
     return replica
         .awaitApplied(catalog.lastCommit(shard))
         .thenApply(
@@ -364,6 +365,12 @@ public final class SimulatedNode implements Replicas {
   @Override
   public CompletableFuture<int[]> deliver(Delivery delivery) {
     return Recipients.deliver(delivery, this::replicaOf, host.timers());
+  }
+
+  @Override
+  public boolean areRead() {
+    return shards.keySet().stream()
+        .anyMatch(shard -> replicaOf(shard) != null && replicaOf(shard).isOftenRead());
   }
 
   @Override

@@ -12,9 +12,18 @@ import java.util.List;
  * the node only mirrors that.
  *
  * @param history the name of the one that they are of
- * @param journalled whether the node is sent their entries too, so that its shards need not sync
  */
-public record Delivery(long history, boolean journalled, List<Item> items) {
+public record Delivery(long history, Way way, List<Item> items) {
+  /** How commits reach the node. */
+  public enum Way {
+    /** Through a keeper. The node is not sent the log, so its shards must sync them. */
+    PASSED_ON,
+    /** From the leader, as soon as may be. */
+    DIRECT,
+    /** From the leader, which may hold the next ones back for a while. */
+    BATCHED
+  }
+
   /**
    * One commit of one shard.
    *
@@ -24,7 +33,7 @@ public record Delivery(long history, boolean journalled, List<Item> items) {
 
   /** The items of one write share their bytes. */
   public Encoder encode(Encoder out) {
-    out.number(history).bool(journalled).number(items.size());
+    out.number(history).number(way.ordinal()).number(items.size());
     long version = -1;
     for (Item item : items) {
       Codec.link(out.number(item.shard), item.link);
@@ -37,7 +46,7 @@ public record Delivery(long history, boolean journalled, List<Item> items) {
   }
 
   public static Delivery decode(Decoder in) {
-    Delivery delivery = new Delivery(in.number(), in.bool(), new ArrayList<>());
+    Delivery delivery = new Delivery(in.number(), in.oneOf(Way.values()), new ArrayList<>());
     Item last = null;
     for (int left = in.count(); left > 0; left--) {
       int shard = in.natural();

@@ -40,7 +40,8 @@ public record Fanout(Delivery commits, Map<Integer, Route> routes) {
     for (Delivery.Item item : commits.items()) {
       for (String node : requireNonNull(routes.get(item.shard())).nodes) {
         byNode
-            .computeIfAbsent(node, _ -> new Delivery(commits.history(), false, new ArrayList<>()))
+            .computeIfAbsent(
+                node, _ -> new Delivery(commits.history(), commits.way(), new ArrayList<>()))
             .items()
             .add(item);
       }

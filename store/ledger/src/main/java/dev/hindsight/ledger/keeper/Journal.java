@@ -7,7 +7,6 @@ import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.SealedFile;
 import dev.hindsight.ledger.log.Entry;
-import dev.hindsight.ledger.log.LogRecord;
 import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.protocol.LogPage;
@@ -92,7 +91,7 @@ final class Journal implements AutoCloseable {
 
   /** Being current does not outlast the process. */
   void note(Notes next) throws IOException {
-    if (!stored(next).equals(stored(notes))) {
+    if (next != notes && !stored(next).equals(stored(notes))) {
       NOTES.write(folder.resolve("notes"), stored(next)::encode);
     }
     notes = next;
@@ -111,8 +110,7 @@ final class Journal implements AutoCloseable {
   }
 
   void append(List<Entry> entries) throws IOException {
-    requireNonNull(log)
-        .append(entries.stream().map(entry -> new LogRecord.Logged(entry).toBytes()).toList());
+    requireNonNull(log).appendEntries(entries);
   }
 
   /**

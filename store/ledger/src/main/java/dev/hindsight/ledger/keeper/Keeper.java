@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -146,31 +145,30 @@ public final class Keeper implements Network.Handler {
     if (unmuted) {
       return CompletableFuture.completedFuture(true);
     }
-    CompletableFuture<Boolean> named = new CompletableFuture<>();
-    AtomicInteger missing = new AtomicInteger(members.size() / 2 + 1);
-    LogOwner.askAll(
+    return LogOwner.agree(
             network,
             members.stream().map(LogOwner::member),
             LedgerRequest.STATUS.begin(),
             NAMING_MILLIS,
-            status ->
-                MemberStatus.decode(status).era() == era
-                    && missing.decrementAndGet() == 0
-                    && named.complete(true))
-        .thenRun(
-            () ->
-                named.completeExceptionally(notReady("finds no majority of members in that era")));
-    return named.thenCompose(
-        _ ->
-            onDisk(
-                journal -> {
-                  journal.note(journal.notes().promising(era));
-                  unmuted = true;
-                  return true;
-                }));
+            members.size() / 2 + 1,
+            status -> MemberStatus.decode(status).era() == era)
+        .thenCompose(
+            named ->
+                named
+                    ? onDisk(
+                        journal -> {
+                          journal.note(journal.notes().promising(era));
+                          unmuted = true;
+                          return true;
+                        })
+                    : CompletableFuture.failedFuture(
+                        notReady("finds no majority of members in that era")));
   }
 
   private CompletableFuture<byte[]> keep(Keep keep) {
+    if (unmuted && keep.step() instanceof Keep.Append) {
+      return onDisk(journal -> answer(journal, keep));
+    }
     CompletableFuture<?> prepared = awaitNaming(keep.era());
     if (keep.step() instanceof Keep.Refill) {
       prepared =
@@ -184,16 +182,15 @@ public final class Keeper implements Network.Handler {
                                   : copying))
               .thenCompose(copied -> copied);
     }
-    return prepared.thenCompose(
-        _ ->
-            onDisk(
-                journal -> {
-                  if (obeys(journal, keep)) {
-                    obey(journal, keep);
-                  }
-                  return new Kept(life, journal.notes(), journal.last(), replicas.serving())
-                      .toBytes();
-                }));
+    return prepared.thenCompose(_ -> onDisk(journal -> answer(journal, keep)));
+  }
+
+  private byte[] answer(Journal journal, Keep keep) throws IOException {
+    if (obeys(journal, keep)) {
+      obey(journal, keep);
+    }
+    return new Kept(life, journal.notes(), journal.last(), replicas.serving(), replicas.areRead())
+        .toBytes();
   }
 
   private boolean obeys(Journal journal, Keep keep) {

@@ -9,14 +9,15 @@ import dev.hindsight.ledger.log.Position;
  *
  * @param life random, and new at each start
  * @param last all of its log is synced through here. None if it has no log
- * @param serving the shards that the node serves
+ * @param serving the shards that the node serves, in ascending order
+ * @param read see {@link Replicas#areRead}
  */
-public record Kept(long life, Notes notes, Position last, int[] serving) {
+public record Kept(long life, Notes notes, Position last, int[] serving, boolean read) {
   byte[] toBytes() {
-    return last.encode(notes.encode(new Encoder().fixed(life))).ints(serving).toBytes();
+    return last.encode(notes.encode(new Encoder().fixed(life))).ints(serving).bool(read).toBytes();
   }
 
   public static Kept decode(Decoder in) {
-    return new Kept(in.fixed(), Notes.decode(in), Position.decode(in), in.ints());
+    return new Kept(in.fixed(), Notes.decode(in), Position.decode(in), in.ints(), in.bool());
   }
 }

@@ -107,6 +107,26 @@ final class LogFolder implements AutoCloseable {
 
   /** Writes and syncs. After a failure it is as it was, and goes on in a new file. */
   void append(List<byte[]> records) throws IOException {
+    write(records);
+    records.forEach(this::note);
+  }
+
+  /** The same for entries that follow its last, which need not be read back. */
+  void appendEntries(List<Entry> entries) throws IOException {
+    List<byte[]> records = new ArrayList<>(entries.size());
+    Outline next = requireNonNull(outline);
+    long more = 0;
+    for (Entry entry : entries) {
+      next = next.then(entry);
+      records.add(new LogRecord.Logged(entry).toBytes());
+      more += records.getLast().length;
+    }
+    write(records);
+    outline = next;
+    bytes += more;
+  }
+
+  private void write(List<byte[]> records) throws IOException {
     RecordFile target = writing;
     writing = null;
     if (target == null) {
@@ -121,7 +141,6 @@ final class LogFolder implements AutoCloseable {
     }
     target.append(records);
     writing = target;
-    records.forEach(this::note);
   }
 
   /** A cursor is the number of a file, and then an offset in it. */

@@ -24,19 +24,32 @@ public record Notes(
   }
 
   public Notes promising(long era) {
-    return new Notes(Math.max(promise, era), standing, ancestry, keeps, fences);
+    return era <= promise ? this : new Notes(era, standing, ancestry, keeps, fences);
   }
 
   Notes with(Standing other) {
-    return new Notes(promise, other, ancestry, keeps, fences);
+    return other == standing ? this : new Notes(promise, other, ancestry, keeps, fences);
   }
 
   public Notes with(Ancestry other) {
     return new Notes(promise, standing, other, keeps, fences);
   }
 
+  /**
+   * Asked for every entry, where the generated comparison of records would be a dozen cold calls.
+   */
+  public boolean keepsJust(List<Store> stores) {
+    boolean same = keeps.size() == stores.size();
+    for (int i = 0; same && i < keeps.size(); i++) {
+      same =
+          keeps.get(i).id() == stores.get(i).id()
+              && keeps.get(i).name().equals(stores.get(i).name());
+    }
+    return same;
+  }
+
   Notes keeping(List<Store> stores) {
-    return new Notes(promise, standing, ancestry, stores, fences);
+    return keepsJust(stores) ? this : new Notes(promise, standing, ancestry, stores, fences);
   }
 
   /** With the stores that it keeps in another log too. It may have handed them over in its own. */

@@ -11,8 +11,11 @@ public interface Replicas {
    */
   CompletableFuture<int[]> deliver(Delivery delivery);
 
-  /** Those that have caught up. */
+  /** Those that have caught up, in ascending order. */
   int[] serving();
+
+  /** Whether queries read them so often that they should get each commit at once. */
+  boolean areRead();
 
   /** False while the disk is full, failing or frozen. */
   boolean diskTakesWrites();

@@ -7,7 +7,6 @@ import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Setup;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Tells the other members what has been executed, sooner than Raft does. Readers ask a majority.
@@ -28,19 +27,14 @@ public final class Announcer {
             .after(afterVersion)
             .encode(LedgerRequest.LEARN.begin().number(machine.view().outline().last().era()));
     machine.catalog().layout().stores().forEach(store -> request.number(machine.held(store.id())));
-    CompletableFuture<Boolean> known = new CompletableFuture<>();
-    AtomicInteger missing = new AtomicInteger(setup.majority() - 1);
-    if (missing.get() == 0) {
-      known.complete(true);
-    }
-    LogOwner.askAll(
+    return setup.atHome(
+        LogOwner.agree(
             setup.network(),
             setup.others().stream().map(LogOwner::member),
             request,
             ANSWER_MILLIS,
-            _ -> missing.decrementAndGet() == 0 && known.complete(true))
-        .thenRun(() -> known.complete(false));
-    return setup.atHome(known);
+            setup.majority() - 1,
+            _ -> true));
   }
 
   /** The other end. It reads what follows the era. */

@@ -11,16 +11,12 @@ import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.keeper.Delivery;
 import dev.hindsight.ledger.keeper.Fanout;
-import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.protocol.Setup;
-import dev.hindsight.wire.Service;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,24 +30,22 @@ final class Deliveries {
   /** For one store that does not hold them yet. */
   private static final int MOST_WAITING = 4_096;
 
-  private record Due(long index, Delivery.Item item) {}
+  private record Due(long index, Delivery.Item item, boolean staged) {}
 
-  /** The messages of one turn. */
+  /** What one turn has for nodes that do not keep the log. */
   private final class Mail {
-    final Map<String, Delivery> direct = new LinkedHashMap<>();
+
     final Map<Integer, Fanout> byStore = new TreeMap<>();
 
-    void add(Shard shard, Delivery.Item item, boolean toMirrors, long history) {
+    void add(Shard shard, Due due, boolean toMirrors, long history) {
+      Delivery.Item item = due.item;
       List<String> passedOn = new ArrayList<>(0);
       for (String node : shard.followers().isEmpty() ? shard.voters() : shard.nodes()) {
         if (shard.isMirror(node) != toMirrors || presence.isSilent(node)) {
           continue;
         }
         if (shipping.keeps(node)) {
-          direct
-              .computeIfAbsent(node, _ -> new Delivery(history, true, new ArrayList<>()))
-              .items()
-              .add(item);
+          mailboxes.add(node, history, item, due.staged);
         } else {
           passedOn.add(node);
         }
@@ -60,7 +54,10 @@ final class Deliveries {
         Fanout fanout =
             byStore.computeIfAbsent(
                 shard.store(),
-                _ -> new Fanout(new Delivery(history, false, new ArrayList<>()), new TreeMap<>()));
+                _ ->
+                    new Fanout(
+                        new Delivery(history, Delivery.Way.PASSED_ON, new ArrayList<>()),
+                        new TreeMap<>()));
         fanout.commits().items().add(item);
         fanout.routes().computeIfAbsent(shard.id(), _ -> route(shard, passedOn));
       }
@@ -68,6 +65,7 @@ final class Deliveries {
   }
 
   private final Map<Integer, Deque<Due>> unheld = new TreeMap<>();
+  private final Mailboxes mailboxes;
   private final Setup setup;
   private final Presence presence;
   private final Shipping shipping;
@@ -76,10 +74,12 @@ final class Deliveries {
 
   Deliveries(
       Setup setup,
+      Tick tick,
       Presence presence,
       Shipping shipping,
       Acknowledgements acknowledgements,
       Runnable onNews) {
+    mailboxes = new Mailboxes(setup, shipping, tick);
     this.setup = setup;
     this.presence = presence;
     this.shipping = shipping;
@@ -101,28 +101,39 @@ final class Deliveries {
                   shard.id(),
                   new ShardCommits.Link(version, previous.get(part), record.id()),
                   record.carried());
+          Due due = new Due(execution.entry().index(), item, !write.isUnstaged());
           Deque<Due> waiting = unheld.computeIfAbsent(shard.store(), _ -> new ArrayDeque<>());
           if (waiting.size() < MOST_WAITING) {
-            waiting.add(new Due(execution.entry().index(), item));
+            waiting.add(due);
           }
-          toMirrors.add(shard, item, true, view.catalog().history().name());
+          if (!shard.followers().isEmpty()) {
+            toMirrors.add(shard, due, true, view.catalog().history().name());
+          }
         }
       }
     }
     send(toMirrors, view.layout());
   }
 
-  void advance(View view) {
-    if (unheld.isEmpty()) {
-      return;
+  void advance(View view, long nowMicros) {
+    if (!unheld.isEmpty()) {
+      release(view);
     }
+    mailboxes.advance(nowMicros);
+  }
+
+  void close() {
+    mailboxes.close();
+  }
+
+  private void release(View view) {
     Mail mail = new Mail();
     unheld.forEach(
         (store, waiting) -> {
           while (!waiting.isEmpty() && waiting.element().index <= shipping.held(store)) {
-            Delivery.Item item = waiting.remove().item;
+            Due due = waiting.remove();
             mail.add(
-                view.layout().shard(item.shard()), item, false, view.catalog().history().name());
+                view.layout().shard(due.item.shard()), due, false, view.catalog().history().name());
           }
         });
     unheld.values().removeIf(Deque::isEmpty);
@@ -143,13 +154,7 @@ final class Deliveries {
   }
 
   private void send(Mail mail, Layout layout) {
-    mail.direct.forEach(
-        (node, delivery) -> {
-          delivery.items().sort(Comparator.comparingLong(item -> item.link().version()));
-          setup
-              .network()
-              .tell(node, Service.KEEPER, delivery.encode(LedgerRequest.DELIVER.begin()).toBytes());
-        });
+
     mail.byStore.forEach(
         (store, fanout) ->
             presence

@@ -11,9 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Holds each command back until the nodes that it needs are known to be up, or down. */
 final class Intake {
@@ -103,17 +103,21 @@ final class Intake {
   }
 
   private void weighSettling(Held one, View view, Finding finding) {
-    Map<Presence.Verdict, List<String>> stores = new TreeMap<>();
-    view.roster()
-        .keepers()
-        .forEach(
-            (store, keepers) ->
-                stores
-                    .computeIfAbsent(
-                        presence.ofMajority(keepers, -1, one.sinceMicros), _ -> new ArrayList<>())
-                    .add("store " + view.layout().store(store).name()));
-    List<String> down = stores.getOrDefault(Presence.Verdict.NO, List.of());
-    if (view.roster().isQuorum(down.size())) {
+    int missing = view.roster().sufficient();
+    List<Integer> down = new ArrayList<>();
+    for (Map.Entry<Integer, List<String>> store : view.roster().keepers().entrySet()) {
+      switch (presence.ofMajority(store.getValue(), -1, one.sinceMicros)) {
+        case YES -> missing--;
+        case NO -> down.add(store.getKey());
+        case UNKNOWN -> {}
+      }
+      if (missing == 0) {
+        break;
+      }
+    }
+    if (missing == 0) {
+      settlingMicros = one.sinceMicros;
+    } else if (view.roster().isQuorum(down.size())) {
       // A writer may have no right to know the other stores' names.
       finding.add(
           Presence.Verdict.NO,
@@ -121,14 +125,12 @@ final class Intake {
               "over half of the stores are unreachable%s, and nothing can be changed until they are back or waived"
                   .formatted(
                       one.command instanceof Command.Amend(_, LayoutChange _)
-                          ? " (" + String.join(", ", down) + ")"
+                          ? down.stream()
+                              .map(store -> "store " + view.layout().store(store).name())
+                              .collect(Collectors.joining(", ", " (", ")"))
                           : ""));
-    } else if (view.roster()
-        .isQuorum(
-            down.size() + (long) stores.getOrDefault(Presence.Verdict.UNKNOWN, List.of()).size())) {
-      finding.add(Presence.Verdict.UNKNOWN, () -> "");
     } else {
-      settlingMicros = one.sinceMicros;
+      finding.add(Presence.Verdict.UNKNOWN, () -> "");
     }
   }
 

@@ -74,12 +74,13 @@ public final class Leader {
     this.setup = setup;
     this.machine = machine;
     this.leads = leads;
-    Presence presence = new Presence(setup, this::wake);
+    Tick tick = new Tick();
+    Presence presence = new Presence(setup, tick, this::wake);
     intake = new Intake(presence);
-    proposer = new Proposer(setup, raft, this::wake, failure -> close(failure.toString()));
-    shipping = new Shipping(setup, machine, presence, proposer, this::wake, onOvertaken);
+    proposer = new Proposer(setup, tick, raft, this::wake, failure -> close(failure.toString()));
+    shipping = new Shipping(setup, machine, tick, presence, proposer, this::wake, onOvertaken);
     acknowledgements = new Acknowledgements(setup.home(), presence, shipping);
-    deliveries = new Deliveries(setup, presence, shipping, acknowledgements, this::wake);
+    deliveries = new Deliveries(setup, tick, presence, shipping, acknowledgements, this::wake);
     changes = new KeeperChanges(setup, machine, proposer, shipping);
     tickedMicros = setup.home().nowMicros();
     machine.onCommit((entry, executions) -> setup.post(() -> committed(entry, executions)));
@@ -193,10 +194,11 @@ public final class Leader {
       return;
     }
     View view = machine.view();
-    shipping.advance(view);
+    long nowMicros = setup.home().nowMicros();
+    shipping.advance(view, nowMicros);
     if (view.hasBegun()) {
       intake.advance(view);
-      deliveries.advance(view);
+      deliveries.advance(view, nowMicros);
       acknowledgements.advance(view.layout());
       changes.advance(view);
     }
@@ -234,6 +236,7 @@ public final class Leader {
       intake.close(cause);
       proposer.close(cause);
       acknowledgements.close();
+      deliveries.close();
     }
   }
 }

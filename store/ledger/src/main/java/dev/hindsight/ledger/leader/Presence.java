@@ -55,9 +55,11 @@ final class Presence {
 
   private final Map<String, Node> nodes = new HashMap<>();
   private final Setup setup;
+  private final Tick tick;
   private final Runnable onNews;
 
-  Presence(Setup setup, Runnable onNews) {
+  Presence(Setup setup, Tick tick, Runnable onNews) {
+    this.tick = tick;
     this.setup = setup;
     this.onNews = onNews;
   }
@@ -163,6 +165,7 @@ final class Presence {
   private boolean isFresh(Node node, long sinceMicros) {
     return sinceMicros - node.heardMicros
         <= Math.max(FRESH_MICROS, FRESH_MICROS_PER_NODE * nodes.size())
+            + (tick.isLoaded(sinceMicros) ? Tick.SLACK_MICROS : 0)
             + ROUND_TRIPS * node.roundTripMicros;
   }
 

@@ -8,6 +8,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.log.Entry;
+import dev.hindsight.ledger.log.Packing;
 import dev.hindsight.ledger.log.Proposal;
 import dev.hindsight.ledger.protocol.Limits;
 import dev.hindsight.ledger.protocol.Setup;
@@ -37,22 +38,25 @@ final class Proposer {
   private final Map<Long, List<Waiting>> unexecuted = new LinkedHashMap<>();
 
   private final Setup setup;
+  private final Tick tick;
   private final Function<Proposal, CompletableFuture<?>> raft;
   private final Runnable onDue;
   private final Consumer<Throwable> onFailure;
   private @Nullable CompletableFuture<Long> nextEntry;
   private CompletableFuture<Long> lastEntry = CompletableFuture.completedFuture(0L);
   private long lastId;
-  private long dueMicros = Long.MIN_VALUE;
+
   private boolean timing;
   private @Nullable HindsightException closed;
 
   Proposer(
       Setup setup,
+      Tick tick,
       Function<Proposal, CompletableFuture<?>> raft,
       Runnable onDue,
       Consumer<Throwable> onFailure) {
     this.setup = setup;
+    this.tick = tick;
     this.raft = raft;
     this.onDue = onDue;
     this.onFailure = onFailure;
@@ -88,9 +92,11 @@ final class Proposer {
       return;
     }
     long nowMicros = setup.home().nowMicros();
-    if (!queue.isEmpty() && nowMicros >= dueMicros) {
+    if (!queue.isEmpty() && nowMicros >= tick.dueMicros()) {
       List<Waiting> batch = nextBatch();
-      dueMicros = nowMicros + (queue.isEmpty() ? Tick.micros(batch.size(), keepers) : 0);
+      int writes =
+          (int) batch.stream().filter(one -> one.command instanceof Command.Commit).count();
+      tick.made(queue.isEmpty() ? batch.size() : 0, writes, keepers, nowMicros);
       commit(batch, view.layout(), settled);
     } else if (nextEntry != null || settled >= view.firstDue()) {
       commit(List.of(), view.layout(), settled);
@@ -99,7 +105,7 @@ final class Proposer {
       setup
           .home()
           .after(
-              dueMicros - nowMicros,
+              tick.dueMicros() - nowMicros,
               () -> {
                 timing = false;
                 onDue.run();
@@ -147,7 +153,7 @@ final class Proposer {
                     setup.timeOfDay().getAsLong(),
                     stores,
                     reconfigures,
-                    commands.toBytes())))
+                    Packing.pack(commands))))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {

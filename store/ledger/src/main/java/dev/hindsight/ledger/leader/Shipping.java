@@ -2,6 +2,7 @@ package dev.hindsight.ledger.leader;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.keeper.Fence;
@@ -14,6 +15,9 @@ import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.protocol.Setup;
 import dev.hindsight.ledger.state.Keeping;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,34 +38,14 @@ final class Shipping {
   private static final long HEARTBEAT_MICROS_PER_NODE = 5_000;
   private static final long RETRY_MICROS = 100_000;
   private static final long ANSWER_MILLIS = 10_000;
-
-  private static final class Cursor {
-    final String node;
-
-    /** The stores for which it keeps the log, or null if it should have none. */
-    @Nullable List<Store> duty;
-
-    /** Null until it has answered, and after a failure. */
-    @Nullable Kept kept;
-
-    /** How far its word counts. */
-    long reached;
-
-    long freshLife;
-    long freshIndex;
-    long restsUntilMicros = Long.MIN_VALUE;
-    long heartbeatMicros = Long.MIN_VALUE;
-    boolean busy;
-
-    Cursor(String node) {
-      this.node = node;
-    }
-  }
+  private static final int ANSWERS_AVERAGED = 8;
 
   private final Map<String, Cursor> cursors = new LinkedHashMap<>();
+  private final Demand demand = new Demand(cursors);
   private final long[] held = new long[Store.MAX_STORES];
   private final Setup setup;
   private final Machine machine;
+  private final Tick tick;
   private final Presence presence;
   private final Proposer proposer;
   private final Runnable onNews;
@@ -71,15 +55,22 @@ final class Shipping {
   private int keepers;
   private long settled;
 
+  /** Whether a node's word has changed since what stores hold was worked out, and for which log. */
+  private boolean recount;
+
+  private @Nullable View counted;
+
   Shipping(
       Setup setup,
       Machine machine,
+      Tick tick,
       Presence presence,
       Proposer proposer,
       Runnable onNews,
       Consumer<String> onOvertaken) {
     this.setup = setup;
     this.machine = machine;
+    this.tick = tick;
     this.presence = presence;
     this.proposer = proposer;
     this.onNews = onNews;
@@ -102,6 +93,10 @@ final class Shipping {
   long reached(String node) {
     Cursor cursor = cursors.get(node);
     return cursor == null ? 0 : cursor.reached;
+  }
+
+  @Nullable Cursor cursor(String node) {
+    return cursors.get(node);
   }
 
   boolean keeps(String node) {
@@ -135,8 +130,35 @@ final class Shipping {
         || (store != null && view.keeping().isSalvaged(store.id(), fence.lost()));
   }
 
-  void advance(View view) {
+  void advance(View view, long nowMicros) {
     assign(view);
+    if (recount || view != counted) {
+      recount = false;
+      counted = view;
+      tally(view);
+    }
+    boolean thrifty = tick.isLoaded(nowMicros) && view.keeping().handovers().isEmpty();
+    if (thrifty) {
+      demand.weigh(view, nowMicros);
+    }
+    for (Cursor cursor : cursors.values()) {
+      if (!cursor.busy
+          && nowMicros >= cursor.restsUntilMicros
+          && (nowMicros >= cursor.heartbeatMicros
+              || (!(thrifty && mayWait(cursor, nowMicros)) && hasNews(cursor, view)))) {
+        send(cursor, view, nowMicros);
+      }
+    }
+  }
+
+  /** Whether nobody waits for it, and it had everything a moment ago. */
+  private static boolean mayWait(Cursor cursor, long nowMicros) {
+    return cursor.duty != null
+        && cursor.reached >= Math.max(1, Math.max(cursor.wanted, cursor.sentDue))
+        && nowMicros - cursor.sentMicros < Tick.SLACK_MICROS;
+  }
+
+  private void tally(View view) {
     settled =
         Math.max(
             Math.max(settled, view.outline().settled()),
@@ -156,14 +178,6 @@ final class Shipping {
                         ? held[store]
                         : Math.max(held[store], index);
               });
-    }
-    long nowMicros = setup.home().nowMicros();
-    for (Cursor cursor : cursors.values()) {
-      if (!cursor.busy
-          && nowMicros >= cursor.restsUntilMicros
-          && (nowMicros >= cursor.heartbeatMicros || hasNews(cursor, view))) {
-        send(cursor, view);
-      }
     }
   }
 
@@ -191,11 +205,22 @@ final class Shipping {
     }
     nodes.addAll(audience.keySet());
     cursors.keySet().retainAll(nodes);
+    Map<String, List<Integer>> voted = new HashMap<>();
+    for (Shard shard : view.layout().shards()) {
+      if (!shard.retired()) {
+        shard
+            .voters()
+            .forEach(node -> voted.computeIfAbsent(node, _ -> new ArrayList<>()).add(shard.id()));
+      }
+    }
     for (String node : nodes) {
       Cursor cursor = cursors.computeIfAbsent(node, Cursor::new);
       cursor.duty = audience.get(node);
+      cursor.voted =
+          voted.getOrDefault(node, List.of()).stream().mapToInt(Integer::intValue).toArray();
       count(cursor);
     }
+    demand.forget();
     keepers = audience.size();
   }
 
@@ -210,9 +235,15 @@ final class Shipping {
                 && kept.last().era() == era
                 && kept.notes().promise() == era
                 && kept.notes().standing() == Standing.CURRENT
-                && kept.notes().keeps().equals(cursor.duty)
+                && cursor.duty != null
+                && kept.notes().keepsJust(cursor.duty)
             ? kept.last().index()
             : 0;
+    cursor.sound = cursor.reached > 0;
+    for (int shard : cursor.voted) {
+      cursor.sound &= kept != null && Arrays.binarySearch(kept.serving(), shard) >= 0;
+    }
+    recount = true;
   }
 
   private boolean hasNews(Cursor cursor, View view) {
@@ -245,10 +276,10 @@ final class Shipping {
         : new Keep.Append(last, entries);
   }
 
-  private void send(Cursor cursor, View view) {
+  private void send(Cursor cursor, View view, long sentMicros) {
     Kept before = cursor.kept;
     List<Fence> lifted =
-        before == null
+        before == null || before.notes().fences().isEmpty()
             ? List.of()
             : before.notes().fences().stream().filter(fence -> isLifted(fence, view)).toList();
     Keep keep =
@@ -263,6 +294,8 @@ final class Shipping {
             cursor.freshIndex,
             stepFor(cursor, view));
     cursor.busy = true;
+    cursor.sentMicros = sentMicros;
+    cursor.sentDue = view.lastDue();
     setup
         .atHome(
             LogOwner.keeper(cursor.node)
@@ -271,6 +304,8 @@ final class Shipping {
             (kept, failure) -> {
               long nowMicros = setup.home().nowMicros();
               cursor.busy = false;
+              cursor.usualMicros +=
+                  (nowMicros - sentMicros - cursor.usualMicros) / ANSWERS_AVERAGED;
               cursor.kept = kept;
               cursor.heartbeatMicros =
                   nowMicros

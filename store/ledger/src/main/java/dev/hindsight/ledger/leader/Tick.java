@@ -1,20 +1,43 @@
 package dev.hindsight.ledger.leader;
 
 /**
- * The time from one entry to the next. An entry costs every member and every keeper a sync, which
- * is hundreds of times what a command costs. So the more commands the last one held, the longer the
- * next one waits. A lone writer never waits, and no query ever does.
+ * The pace of entries. An entry costs each member and keeper that takes it a wake-up and a sync,
+ * which is hundreds of times what a command costs. So the more commands the last one held, the
+ * longer the next one waits. A lone writer never waits, and no query ever does.
  */
 final class Tick {
+  /** Under load, so long at most a node goes without what nobody waits for it to have. */
+  static final long SLACK_MICROS = 200_000;
+
   private static final long MICROS_PER_COMMAND = 3_000;
   private static final long NARROWEST_CAP_MICROS = 16_000;
   private static final long WIDEST_CAP_MICROS = 40_000;
-  private static final long CAP_MICROS_PER_KEEPER = 500;
+  private static final long CAP_MICROS_PER_KEEPER = 250;
+  private static final long LOADED_MICROS = 100_000;
 
-  private Tick() {}
+  private long dueMicros = Long.MIN_VALUE;
+  private long loadedUntilMicros = Long.MIN_VALUE;
 
-  static long micros(int commands, int keepers) {
+  /** When the next entry with commands may be made. */
+  long dueMicros() {
+    return dueMicros;
+  }
+
+  /** Whether writes have lately shared an entry. Otherwise every node gets everything at once. */
+  boolean isLoaded(long nowMicros) {
+    return nowMicros < loadedUntilMicros;
+  }
+
+  /**
+   * Hears of an entry.
+   *
+   * @param commands how many it holds, or 0 if it is full and more are waiting
+   */
+  void made(int commands, int writes, int keepers, long nowMicros) {
     long cap = Math.clamp(keepers * CAP_MICROS_PER_KEEPER, NARROWEST_CAP_MICROS, WIDEST_CAP_MICROS);
-    return Math.clamp((commands - 1) * MICROS_PER_COMMAND, 0, cap);
+    dueMicros = nowMicros + Math.clamp((commands - 1) * MICROS_PER_COMMAND, 0, cap);
+    if (writes > 1) {
+      loadedUntilMicros = nowMicros + LOADED_MICROS;
+    }
   }
 }

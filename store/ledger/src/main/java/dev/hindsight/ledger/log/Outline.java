@@ -28,7 +28,10 @@ public record Outline(Ancestry ancestry, Lineage lineage, long settled, List<Lon
       throw Decoder.malformed("entry " + entry.position() + " does not follow " + last());
     }
     List<Long> named = new ArrayList<>(namings);
-    Store.idsIn(entry.content().stores()).forEach(store -> named.set(store, entry.index()));
+    Long index = entry.index();
+    for (long rest = entry.content().stores(); rest != 0; rest &= rest - 1) {
+      named.set(Long.numberOfTrailingZeros(rest), index);
+    }
     return new Outline(
         ancestry,
         lineage.then(entry.position()),

@@ -2,6 +2,7 @@ package dev.hindsight.ledger.log;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names one entry. Two logs that have the same position agree up to it.
@@ -13,6 +14,20 @@ import dev.hindsight.core.Encoder;
  */
 public record Position(long era, long index, long term) {
   public static final Position NONE = new Position(0, 0, 0);
+
+  /** Written out, since keepers compare positions for every entry, mostly in cold code. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Position that
+        && index == that.index
+        && era == that.era
+        && term == that.term;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(31 * (31 * era + index) + term);
+  }
 
   public Encoder encode(Encoder out) {
     return out.number(era).number(index).number(term);

@@ -13,7 +13,7 @@ import dev.hindsight.core.Encoder;
  * @param stores the mask of those that its commands name
  * @param reconfigures whether it may change which keepers count. If so, later entries settle only
  *     once it has been executed
- * @param commands encoded, end to end
+ * @param commands encoded, end to end, and then {@linkplain Packing packed}
  */
 public record Proposal(
     long id, long settled, long millis, long stores, boolean reconfigures, byte[] commands) {

@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A member or a keeper. One node may be both, with a log for each. */
@@ -45,5 +47,30 @@ public record LogOwner(String node, Service service) {
                             .thenAccept(answer -> answers.put(owner.node, answer)))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((_, _) -> new TreeMap<>(answers));
+  }
+
+  /**
+   * Asks all at once. Gives true as soon as enough answers pass a test, or false after the last.
+   */
+  public static CompletableFuture<Boolean> agree(
+      Network network,
+      Stream<LogOwner> owners,
+      Encoder request,
+      long millis,
+      int enough,
+      Predicate<Decoder> test) {
+    CompletableFuture<Boolean> agreed = new CompletableFuture<>();
+    AtomicInteger missing = new AtomicInteger(enough);
+    if (enough == 0) {
+      agreed.complete(true);
+    }
+    askAll(
+            network,
+            owners,
+            request,
+            millis,
+            answer -> test.test(answer) && missing.decrementAndGet() == 0 && agreed.complete(true))
+        .thenRun(() -> agreed.complete(false));
+    return agreed;
   }
 }

@@ -8,6 +8,7 @@ import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.log.Entry;
 import dev.hindsight.ledger.log.LogRecord;
 import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.log.Packing;
 import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.log.Proposal;
 import java.util.ArrayDeque;
@@ -152,7 +153,7 @@ public final class KeptLog {
   }
 
   public static List<Command> commandsOf(Entry entry) {
-    return Codec.commands(new Decoder(entry.content().commands()));
+    return Codec.commands(Packing.unpack(entry.content().commands()));
   }
 
   /** All of it as {@linkplain LogRecord records}. It takes a while. */

@@ -92,6 +92,11 @@ class ImageRenewalTest {
     }
 
     @Override
+    public boolean areRead() {
+      return false;
+    }
+
+    @Override
     public int[] serving() {
       return new int[0];
     }
