@@ -26,6 +26,7 @@ public final class LoopWatch {
   private static final long LIMIT_NANOS = 1_000_000_000;
 
   private static final long PERIOD_MILLIS = 250;
+  private static final long IDLE_NANOS = 20_000_000;
   private static final int FRAMES = 24;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final Logger LOG = LoggerFactory.getLogger(LoopWatch.class);
@@ -68,12 +69,15 @@ public final class LoopWatch {
     long coreNanos = THREADS.getThreadCpuTime(thread.threadId());
     long before = heldNanos;
     if (turned) {
-      turned = false;
       heldNanos = 0;
-      try {
-        loop.execute(() -> turned = true);
-      } catch (RejectedExecutionException _) {
-        return false;
+      // One that mostly waits for input is not held, and is not worth waking.
+      if (thread.getState() != Thread.State.RUNNABLE || coreNanos - lastCoreNanos > IDLE_NANOS) {
+        turned = false;
+        try {
+          loop.execute(() -> turned = true);
+        } catch (RejectedExecutionException _) {
+          return false;
+        }
       }
     } else {
       heldNanos +=

@@ -5,6 +5,7 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -36,6 +37,35 @@ public record ReadSet(long version, List<Entry> entries, long stores) {
   private static final long HOME = 2;
 
   private static final long NAMES = 3;
+
+  /** Nor has one this. It marks the entries that bound a graph's growth. */
+  private static final long GROWTH = 4;
+
+  /** A read of all quads that holds until so many have been inserted. It needs {@link Entry#in}. */
+  public static Entry ofGrowthUnder(long quads) {
+    return new Entry(GROWTH, quads, ANY, ANY);
+  }
+
+  /** The least of its {@linkplain #ofGrowthUnder bounds on growth}, if it has any. */
+  public OptionalLong leastGrowth() {
+    return entries.stream().filter(Entry::isGrowth).mapToLong(Entry::subject).min();
+  }
+
+  /** The same with only its marks and its other reads. */
+  public ReadSet withoutGrowth() {
+    return new ReadSet(
+        version, entries.stream().filter(entry -> !entry.isGrowth()).toList(), stores);
+  }
+
+  /** The same as if no graph might grow. */
+  public ReadSet strict() {
+    return new ReadSet(
+        version,
+        entries.stream()
+            .map(entry -> entry.isGrowth() ? new Entry(ANY, ANY, ANY, entry.graph) : entry)
+            .toList(),
+        stores);
+  }
 
   /** Goes with every read of one graph: the store that it lived in, or {@link GraphHomes#NONE}. */
   public static Entry ofGraphIn(int home) {
@@ -92,6 +122,10 @@ public record ReadSet(long version, List<Entry> entries, long stores) {
       return predicate == HOME || predicate == NAMES;
     }
 
+    private boolean isGrowth() {
+      return predicate == GROWTH;
+    }
+
     /** The same in one graph, or in any for null. */
     public Entry in(@Nullable Term name) {
       return new Entry(predicate, subject, object, hash(name));
@@ -109,8 +143,8 @@ public record ReadSet(long version, List<Entry> entries, long stores) {
 
   /** A test of whether a write may have changed what was read. Making it costs; keep it. */
   public Predicate<CommitRecord> overlap() {
-    Set<Entry> exact = new HashSet<>(entries);
-    Set<Entry> wide = entries.stream().map(Entry::widened).collect(Collectors.toSet());
+    Set<Entry> exact = new HashSet<>(strict().entries);
+    Set<Entry> wide = exact.stream().map(Entry::widened).collect(Collectors.toSet());
     Set<Long> graphs =
         entries.stream()
             .filter(entry -> !entry.isMark())

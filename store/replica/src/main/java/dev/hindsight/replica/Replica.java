@@ -80,6 +80,7 @@ final class Replica {
   private boolean reporting;
   private boolean syncing;
   private boolean getsBatches;
+  private boolean skippedReport;
 
   /** Counted only up to many, so that readers do not contend for it. */
   private final AtomicInteger reads = new AtomicInteger();
@@ -425,8 +426,13 @@ final class Replica {
             publish();
             evictions.sweep();
             boolean stalled = appliedAtTick == backlog.applied() && backlog.holdsBatches();
+            boolean streaming = getsBatches && appliedAtTick != backlog.applied() && reported >= 0;
             appliedAtTick = backlog.applied();
-            report();
+            // A report costs a sync and a command. A busy shard also reports by its bytes.
+            skippedReport = streaming && !skippedReport;
+            if (!skippedReport) {
+              report();
+            }
             if (stalled || ticks++ % TICKS_PER_POLL == 0) {
               catchUp.poll();
             }

@@ -2,6 +2,7 @@ package dev.hindsight.gateway.audit;
 
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.writer.protocol.Timers;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,13 +11,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,9 +42,11 @@ public final class AuditLog implements AutoCloseable {
   }
 
   private final AuditFile file;
-  private final BlockingQueue<Event> waiting = new ArrayBlockingQueue<>(MAX_WAITING);
+  private final Queue<Event> waiting = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger waitingCount = new AtomicInteger();
   private final AtomicInteger refusals = new AtomicInteger();
   private final AtomicLong lost = new AtomicLong();
+  private final AtomicBoolean waking = new AtomicBoolean();
   private volatile boolean closed;
   private final Thread thread = Thread.ofPlatform().name("audit").daemon().unstarted(this::run);
   private long reportedLost;
@@ -66,23 +70,47 @@ public final class AuditLog implements AutoCloseable {
   public void addDurably(Map<String, ?> fields) {
     CompletableFuture<Void> done = enqueue(fields);
     if (!stuck) {
-      Fiber.await(
-          done.orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-              .exceptionally(
-                  _ -> {
-                    stuck = true;
-                    return null;
-                  }));
+      Runnable cancel =
+          Timers.SYSTEM.after(
+              PATIENCE.toMillis(),
+              () -> {
+                if (!done.isDone()) {
+                  stuck = true;
+                  done.complete(null);
+                }
+              });
+      try {
+        Fiber.await(done);
+      } finally {
+        cancel.run();
+      }
     }
   }
 
   private CompletableFuture<Void> enqueue(Map<String, ?> fields) {
     Event event = new Event(System.currentTimeMillis(), fields);
-    if (!waiting.offer(event)) {
+    if (waitingCount.incrementAndGet() > MAX_WAITING) {
+      waitingCount.decrementAndGet();
       lost.incrementAndGet();
       event.done().complete(null);
+      return event.done();
+    }
+    waiting.add(event);
+    if (!waking.getAndSet(true)) {
+      // The writes of one commit end together, and should share one sync.
+      var loop = Fiber.currentLoop();
+      if (loop == null || loop.isShuttingDown()) {
+        wake();
+      } else {
+        loop.execute(this::wake);
+      }
     }
     return event.done();
+  }
+
+  private void wake() {
+    waking.set(false);
+    LockSupport.unpark(thread);
   }
 
   /** Past a rate, refusals are only counted. */
@@ -98,20 +126,17 @@ public final class AuditLog implements AutoCloseable {
   }
 
   private void run() {
-    try {
-      long minuteStart = System.nanoTime();
-      do {
-        if (System.nanoTime() - minuteStart > TimeUnit.MINUTES.toNanos(1)) {
-          minuteStart = System.nanoTime();
-          countRefusals();
-        }
-        write(waiting.poll(PAUSE.toMillis(), TimeUnit.MILLISECONDS));
-      } while (!closed);
-      countRefusals();
-      write(waiting.poll());
-    } catch (InterruptedException interrupted) {
-      Thread.currentThread().interrupt();
+    long minuteStart = System.nanoTime();
+    while (!closed) {
+      LockSupport.parkNanos(PAUSE.toNanos());
+      if (System.nanoTime() - minuteStart > TimeUnit.MINUTES.toNanos(1)) {
+        minuteStart = System.nanoTime();
+        countRefusals();
+      }
+      write();
     }
+    countRefusals();
+    write();
   }
 
   private void countRefusals() {
@@ -121,13 +146,17 @@ public final class AuditLog implements AutoCloseable {
     }
   }
 
-  private void write(@Nullable Event first) {
+  private void write() {
     stuck = false;
-    if (first == null) {
+    List<Event> events = new ArrayList<>();
+    for (Event next; events.size() < MAX_WAITING && (next = waiting.poll()) != null; ) {
+      events.add(next);
+    }
+    int count = events.size();
+    waitingCount.addAndGet(-count);
+    if (count == 0) {
       return;
     }
-    List<Event> events = new ArrayList<>(List.of(first));
-    int count = 1 + waiting.drainTo(events);
     long lostNow = lost.get();
     if (lostNow > reportedLost) {
       events.addFirst(
@@ -162,6 +191,7 @@ public final class AuditLog implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    wake();
     try {
       thread.join(LAST_WORDS);
     } catch (InterruptedException interrupted) {

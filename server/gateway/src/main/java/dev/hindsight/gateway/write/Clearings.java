@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Counts what a write clears, as far as that decides whether it is a bulk write. The replicas are
  * asked, since the catalog's counts are estimates. A count that is too low for that is a read like
- * any other: the write commits only if nothing has been added since.
+ * any other: the write commits only if too little has been added since to make up for that.
  *
  * <p>A store of one shard is left out. Its replicas count as they apply the write, so no other
  * write can be in its way.
@@ -36,8 +36,9 @@ final class Clearings {
 
   /**
    * @param large the mask of the stores in which it is a bulk write whatever it clears
+   * @param loaded no fewer than the quads of its load in any other store
    */
-  Write counted(Write write, Pending pending, long large, long patienceMillis) {
+  Write counted(Write write, Pending pending, long large, long loaded, long patienceMillis) {
     List<Term> graphs = write.clearedGraphs();
     if (write.stores().bulk() != 0 || (graphs.isEmpty() && write.emptiedStores() == 0)) {
       return write;
@@ -59,7 +60,8 @@ final class Clearings {
                 (large >>> store & 1) != 0
                     ? Write.LEAST_BULK_QUADS
                     : count(store, dataset, patienceMillis)));
-    emptied.stream().forEach(store -> watch(pending, null, store, quads));
+    long own = loaded + write.inserts().size() + write.deletes().size();
+    emptied.stream().forEach(store -> watch(pending, null, store, quads, own));
     for (Term graph : graphs) {
       int home = call.catalog().home(graph);
       String given = home == GraphHomes.NONE ? write.homes().get(graph) : null;
@@ -67,7 +69,7 @@ final class Clearings {
       if (newHome != null && !countsForItself(newHome.id())) {
         quads.putIfAbsent(newHome.id(), 0L);
       }
-      watch(pending, graph, home, quads);
+      watch(pending, graph, home, quads, own);
       Fiber.breathe();
     }
     return write.clearing(quads);
@@ -78,9 +80,15 @@ final class Clearings {
   }
 
   /** Notes a read of a graph, or of all for null, unless the count is high enough already. */
-  private void watch(Pending pending, @Nullable Term graph, int store, Map<Integer, Long> quads) {
-    if (!countsForItself(store) && quads.getOrDefault(store, 0L) < Write.LEAST_BULK_QUADS) {
-      pending.read(ReadSet.Entry.of(null, null, null), graph, call.catalog(), NO_DELETIONS);
+  private void watch(
+      Pending pending, @Nullable Term graph, int store, Map<Integer, Long> quads, long own) {
+    long missing = Write.LEAST_BULK_QUADS - quads.getOrDefault(store, 0L);
+    if (!countsForItself(store) && missing > 0) {
+      pending.read(
+          ReadSet.ofGrowthUnder(store == GraphHomes.NONE ? 1 : Math.max(1, missing - own)),
+          graph,
+          call.catalog(),
+          NO_DELETIONS);
     }
   }
 

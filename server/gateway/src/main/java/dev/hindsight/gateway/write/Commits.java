@@ -319,6 +319,7 @@ public final class Commits {
                 allowed,
                 pending,
                 0,
+                0,
                 StorePatience.isLoad(call)
                     ? BulkLoad.PATIENCE_MILLIS
                     : Writer.patienceMillis(write)),
@@ -376,7 +377,12 @@ public final class Commits {
     requireWritable(load.stores());
     Write whole =
         conclude(
-            clearings.counted(allowed, pending, load.largeStores(), BulkLoad.PATIENCE_MILLIS),
+            clearings.counted(
+                allowed,
+                pending,
+                load.largeStores(),
+                Write.LEAST_BULK_QUADS,
+                BulkLoad.PATIENCE_MILLIS),
             () -> load.filledGraphs().stream(),
             pending);
     rightOfWay.give(load.stores(), whole);

@@ -72,7 +72,7 @@ final class MemberFolder implements AutoCloseable {
   private Optional<List<byte[]>> legacyImage = Optional.empty();
   private volatile boolean writable = true;
   private List<Path> logFolders = List.of();
-  private List<Path> syncedNames = List.of();
+  private String[] syncedNames = {};
 
   MemberFolder(Path folder, Room room) throws IOException {
     this.room = room;
@@ -191,7 +191,7 @@ final class MemberFolder implements AutoCloseable {
    */
   synchronized Path prepare(long era) throws IOException {
     logFolders = List.of();
-    syncedNames = List.of();
+    syncedNames = new String[0];
     for (Path group : groupsIn(raft)) {
       if (!group.equals(folderOf(era))) {
         discard(group);
@@ -283,8 +283,12 @@ final class MemberFolder implements AutoCloseable {
       Folders.sync(requireNonNull(raft.getParent()));
     }
     for (Path folder : logFolders) {
-      List<Path> names = Folders.list(folder);
-      if (!names.equals(syncedNames)) {
+      // It is done for every entry, and this listing is one native call.
+      String[] names = folder.toFile().list();
+      if (names == null) {
+        throw new IOException("cannot list " + folder);
+      }
+      if (!Arrays.equals(names, syncedNames)) {
         Folders.sync(folder);
         syncedNames = names;
       }

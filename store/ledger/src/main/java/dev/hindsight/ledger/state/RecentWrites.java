@@ -9,7 +9,9 @@ import dev.hindsight.core.Term;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +91,39 @@ final class RecentWrites {
   }
 
   boolean changed(ReadSet reads) {
+    OptionalLong growth = reads.leastGrowth();
+    if (growth.isEmpty()) {
+      return changedAtAll(reads);
+    }
+    return changedAtAll(reads.strict())
+        && (changedAtAll(reads.withoutGrowth())
+            || mayHaveGrown(reads, Math.max(1, growth.getAsLong())));
+  }
+
+  /** It counts all that a write inserts, if that touches anything that was read. */
+  private boolean mayHaveGrown(ReadSet reads, long quads) {
+    return reads.version() < forgottenThrough
+        || since(reads.version())
+                .filter(reads.overlap())
+                .mapToLong(record -> inserted(record, quads))
+                .sum()
+            >= quads;
+  }
+
+  private static long inserted(CommitRecord record, long ifUnknown) {
+    long quads = record.isVague() ? ifUnknown : 0;
+    for (CommitRecord.Effect effect : record.effects()) {
+      List<CommitRecord.Key> keys = effect.keys();
+      if (keys != null) {
+        quads += keys.stream().filter(CommitRecord.Key::insert).count();
+      } else if (effect.inserts()) {
+        quads += ifUnknown;
+      }
+    }
+    return quads;
+  }
+
+  private boolean changedAtAll(ReadSet reads) {
     if (reads.entries().stream().noneMatch(ReadSet.Entry::isMark)) {
       return anyChanged(reads);
     }
@@ -118,10 +153,13 @@ final class RecentWrites {
     if (reads.version() < forgottenThrough) {
       return true;
     }
+    return since(reads.version()).anyMatch(reads.overlap());
+  }
+
+  private Stream<CommitRecord> since(long version) {
     return window.reversed().stream()
-        .takeWhile(written -> written.version > reads.version())
-        .map(written -> CommitRecord.decode(new Decoder(written.record)))
-        .anyMatch(reads.overlap());
+        .takeWhile(written -> written.version > version)
+        .map(written -> CommitRecord.decode(new Decoder(written.record)));
   }
 
   private void remember(long version, CommitRecord record) {

@@ -8,10 +8,14 @@ import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.GraphPrefix;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,6 +25,9 @@ import org.junit.jupiter.api.Test;
 class RecentWritesTest {
   private static final Term VALUE = Term.iri("urn:value");
   private static final Term MINE = Term.iri("urn:mine");
+
+  private static final Shard SHARD =
+      Layout.EMPTY.with(new LayoutChange.AddStore("a", List.of(List.of("n")))).shard(0);
 
   private RecentWrites recent = new RecentWrites();
   private long version;
@@ -100,5 +107,39 @@ class RecentWritesTest {
   void nothingIsProvenAcrossADropOrARebuild() {
     recent.changeEverything(++version);
     assertTrue(changed(MINE, 0));
+  }
+
+  @Test
+  void aCountHoldsUntilTheGraphHasGrownByItsBound() {
+    ReadSet.Entry[] count = {ReadSet.ofGrowthUnder(3).in(MINE), ReadSet.ofGraphIn(0)};
+    insert(MINE);
+    insert(MINE);
+    insert(Term.iri("urn:other"));
+    add(write(MINE, 0));
+    assertFalse(changed(count));
+    assertTrue(changed(count[0], count[1], ReadSet.Entry.of(null, VALUE, null).in(MINE)));
+    insert(MINE);
+    assertTrue(changed(count));
+  }
+
+  @Test
+  void aCountDoesNotOutliveInsertsThatAreNotListedOrAreForgotten() {
+    ReadSet.Entry[] count = {ReadSet.ofGrowthUnder(1_000_000).in(MINE), ReadSet.ofGraphIn(0)};
+    CommitRecordBuilder many = write(MINE, 0);
+    for (int i = 0; i <= CommitRecordBuilder.MAX_KEYS; i++) {
+      many.insert(SHARD, new Quad(Term.iri("urn:s" + i), VALUE, VALUE, MINE));
+    }
+    add(many);
+    assertTrue(changed(count));
+    for (int i = 0; i < RecentWrites.WINDOW_WEIGHT / 2; i++) {
+      add(write(Term.iri("urn:other"), 0));
+    }
+    assertTrue(changed(count));
+  }
+
+  private void insert(Term graph) {
+    CommitRecordBuilder record = CommitRecord.builder().relyOnHomes(0);
+    record.insert(SHARD, new Quad(VALUE, VALUE, VALUE, graph));
+    add(record);
   }
 }

@@ -1,0 +1,99 @@
+package dev.hindsight.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A busy ledger calls first only the nodes that a write waits for. */
+class LoadScenesTest extends Scene {
+  private static final String NODES = "abcdefghijkl";
+
+  LoadScenesTest() {
+    begin("abc def ghi jkl");
+  }
+
+  /** Gives the writes, of which the last are still under way. */
+  private List<Request> load(String stores, int millis) {
+    List<Request> sent = new ArrayList<>();
+    for (int passed = 0; passed < millis; passed += 2) {
+      sent.add(send(GATEWAY, stores));
+      simulator.run(2);
+    }
+    return sent;
+  }
+
+  private Map<String, Integer> count(LedgerRequest kind) {
+    Map<String, Integer> calls = new TreeMap<>();
+    simulator.lose =
+        message -> {
+          if (message.body() == kind && !message.isReply() && isTo(NODES, message)) {
+            calls.merge(message.to(), 1, Integer::sum);
+          }
+          return false;
+        };
+    return calls;
+  }
+
+  private static void assertAcknowledgedButFor(int last, List<Request> writes) {
+    assertTrue(writes.subList(0, writes.size() - last).stream().allMatch(Request::isAcknowledged));
+  }
+
+  @Test
+  void onlyAMajorityOfHalfOfTheStoresIsSentEachEntryByItself() {
+    load("D", 1_500);
+    Map<String, Integer> calls = count(LedgerRequest.KEEP);
+    assertAcknowledgedButFor(25, load("D", 1_000));
+
+    assertEquals(4, calls.values().stream().filter(count -> count > 8).count(), calls::toString);
+    assertTrue(Plan.letters(NODES).stream().allMatch(node -> calls.getOrDefault(node, 0) >= 4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"j", "k", "l", "abc", "abcdef"})
+  void othersStandInForKeepersThatFallSilent(String nodes) {
+    load("D", 500);
+    cutOff(nodes);
+    for (int round = 0; round < 15; round++) {
+      assertAcknowledgedButFor(40, load("D", 100));
+    }
+  }
+
+  @Test
+  void whatWasAcknowledgedUnderLoadOutlivesTheLedgerAndAPowerCut() {
+    List<Request> acknowledged = load("D", 700).stream().filter(Request::isAcknowledged).toList();
+    cutPower();
+    loseLedger();
+    assertServes();
+
+    assertTrue(acknowledged.size() > 300);
+    assertTrue(acknowledged.stream().allMatch(this::isExecuted));
+  }
+
+  @Test
+  void aReplicaGetsBatchesUntilItIsOftenReadAndAnswersMeanwhile() {
+    load("D", 500);
+    Map<String, Integer> deliveries = count(LedgerRequest.DELIVER);
+    load("D", 1_000);
+    assertTrue(deliveries.getOrDefault("l", 0) <= 8, deliveries::toString);
+
+    for (int query = 0; query < 20; query++) {
+      load("D", 30);
+      long began = simulator.nowMillis();
+      assertTrue(answers(GATEWAY, 3, "l"));
+      assertTrue(simulator.nowMillis() - began < 20);
+    }
+    load("D", 300);
+    deliveries.clear();
+    load("D", 1_000);
+    assertTrue(deliveries.getOrDefault("l", 0) > 40, deliveries::toString);
+    assertTrue(deliveries.getOrDefault("k", 0) <= 8, deliveries::toString);
+  }
+}
