@@ -137,6 +137,17 @@ public final class Chunk {
     }
   }
 
+  /** The same for any fields, whose numbers are where their values go. */
+  void gatherFields(int[] into, int @Nullable [] memberCodes, int from, int to) {
+    for (int at = from; memberCodes != null && at < to; at++) {
+      memberCodes[at] = (int) field(into[at]) & ((1 << memberWidth) - 1);
+    }
+    for (int at = from; at < to; at++) {
+      into[at] = (int) (field(into[at]) >>> memberWidth) - bias;
+    }
+    values.decode(into, from, to);
+  }
+
   /** The member's code of the row with a value in a list, or {@link #NO_MEMBER}. */
   int find(long list, int value) {
     int code = list == 0 ? -1 : values.code(value);

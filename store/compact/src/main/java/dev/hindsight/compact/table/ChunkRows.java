@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 final class ChunkRows {
   private static final int KEYS_AT_A_TIME = 256;
   private static final int MOST_WALKED = 256;
+  private static final int AT_ONCE = 4;
 
   private Chunk chunk;
   private int slot;
@@ -62,44 +63,48 @@ final class ChunkRows {
   }
 
   /**
-   * Reads lists whose fields adjoin, in one go. The first that does not fit becomes the one at
+   * Reads short lists in one go. The first list that is long or may not fit becomes the one at
    * hand.
    */
   private int readShortLists(
       int @Nullable [] keysInto, int[] values, int @Nullable [] memberCodes, int from, int to) {
+    keyOf(slot);
     int at = from;
-    int firstField = -1;
-    int end = endSlot;
-    if (keysInto != null) {
-      keyOf(slot);
-      end = keysEnd;
-    }
     if (chunk.hasEveryField()) {
-      int taken = Math.min(to - from, end - slot);
+      at += Math.min(to - from, keysEnd - slot);
       if (keysInto != null) {
-        System.arraycopy(keys, slot - keysFrom, keysInto, from, taken);
+        System.arraycopy(keys, slot - keysFrom, keysInto, from, at - from);
       }
-      firstField = slot;
-      slot += taken;
-      at += taken;
+      chunk.readFields(slot, values, memberCodes, from, at);
+      slot += at - from;
+      return at;
     }
-    while (slot < end && at < to) {
+    // Values hold their fields' numbers meanwhile, and stand in for keys that are not wanted.
+    int[] keyColumn = keysInto == null ? values : keysInto;
+    while (slot < keysEnd) {
+      int key = keys[slot - keysFrom];
       long next = chunk.list(slot++);
       int length = (int) (next >>> Integer.SIZE);
-      firstField = firstField < 0 && length > 0 ? (int) next : firstField;
-      if (length > 0
-          && (Chunk.isLong(next) || length > to - at || (int) next != firstField + at - from)) {
+      if (length >= LongLists.LEAST_ROWS || length + AT_ONCE > to - at) {
         list = next;
         index = 0;
         count = chunk.count(next);
         break;
       }
-      for (int i = 0; keysInto != null && i < length; i++) {
-        keysInto[at + i] = keys[slot - 1 - keysFrom];
-      }
+      // Writing a few too many is quicker than a mispredicted branch for each list.
+      int i = 0;
+      do {
+        keyColumn[at + i] =
+            keyColumn[at + i + 1] = keyColumn[at + i + 2] = keyColumn[at + i + 3] = key;
+        values[at + i] = (int) next + i;
+        values[at + i + 1] = (int) next + i + 1;
+        values[at + i + 2] = (int) next + i + 2;
+        values[at + i + 3] = (int) next + i + 3;
+        i += AT_ONCE;
+      } while (i < length);
       at += length;
     }
-    chunk.readFields(firstField, values, memberCodes, from, at);
+    chunk.gatherFields(values, memberCodes, from, at);
     return at;
   }
 

@@ -2,6 +2,7 @@ package dev.hindsight.compact.table;
 
 import dev.hindsight.compact.memory.Allocator;
 import dev.hindsight.compact.memory.BitBuffer;
+import dev.hindsight.compact.memory.Blob;
 import dev.hindsight.compact.memory.Memory;
 import dev.hindsight.core.Encoder;
 import java.util.ArrayList;
@@ -25,6 +26,12 @@ public final class ChunkWriter {
   private final List<Chunk> chunks = new ArrayList<>();
   private final List<Long> fences = new ArrayList<>();
   private long lastPair;
+
+  // The chunk that is being packed: by key, and by row.
+  private int[] keys = {};
+  private int[] firstRows = {};
+  private int[] codes = {};
+  private int[] members = {};
 
   /**
    * @param fence the least pair that the first chunk is for
@@ -74,10 +81,12 @@ public final class ChunkWriter {
 
   private Chunk pack() {
     Members.Writer sets = new Members.Writer(sources);
-    int[] keys = new int[rows.size];
-    int[] firstRows = new int[rows.size + 1];
-    int[] codes = new int[rows.size];
-    int[] members = new int[rows.size];
+    if (keys.length <= rows.size) {
+      keys = new int[rows.pairs.length + 1];
+      firstRows = new int[keys.length];
+      codes = new int[keys.length];
+      members = new int[keys.length];
+    }
     int keyCount = 0;
     int count = 0;
     for (int from = 0, to; from < rows.size; from = to) {
@@ -100,6 +109,10 @@ public final class ChunkWriter {
             .number(count)
             .number(Math.ceilDiv(rows.size, Math.max(1, count)));
     rows.clear();
+    return new Chunk(write(sets, keyCount, count, header));
+  }
+
+  private Blob write(Members.Writer sets, int keyCount, int count, Encoder header) {
     int memberWidth = sets.write(members, count, scratch, out, header);
     boolean oneEach = keyCount == count;
     boolean direct =
@@ -135,7 +148,7 @@ public final class ChunkWriter {
     if (!oneEach) {
       ListStarts.write(starts, slots, out, header);
     }
-    return new Chunk(out.finish(header, allocator));
+    return out.finish(header, allocator);
   }
 
   /** About the width of some values' codes, by how often a few of them repeat. */
