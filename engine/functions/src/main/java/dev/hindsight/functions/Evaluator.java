@@ -45,7 +45,7 @@ public interface Evaluator {
 
       @Override
       public int effort() {
-        return formula instanceof WordSearch ? 1 : 5;
+        return formula instanceof WordSearch || formula instanceof Comparison ? 1 : 5;
       }
 
       @Override

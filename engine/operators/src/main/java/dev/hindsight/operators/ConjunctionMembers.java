@@ -1,6 +1,7 @@
 package dev.hindsight.operators;
 
 import dev.hindsight.core.Decoder;
+import dev.hindsight.functions.Evaluator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -130,7 +131,34 @@ final class ConjunctionMembers {
 
   private boolean extendsRows(int member, long placed) {
     return operators[member] instanceof MatchOperator pattern
-        && (mask(new int[] {pattern.slot(0), pattern.slot(2)}) & bound(placed)) != 0;
+        && (ends(pattern) & bound(placed)) != 0;
+  }
+
+  /** The variables that are a pattern's subject or object. */
+  private long ends(MatchOperator pattern) {
+    return mask(new int[] {pattern.slot(0), pattern.slot(2)});
+  }
+
+  /**
+   * Whether it can follow members with these variables, with no others bound and for all rows at
+   * once.
+   */
+  boolean extendsSide(int member, long side) {
+    return operators[member] instanceof MatchOperator pattern
+        ? (ends(pattern) & side) != 0
+        : (mentions[member] & ~side) == 0
+            && get(member).plan() instanceof Plan.Filter(var condition)
+            && Evaluator.isDeterministic(condition);
+  }
+
+  /** The columns of all but some variables. */
+  @SuppressWarnings("NullAway") // Columns may be missing.
+  int[][] without(int[][] columns, long variables) {
+    int[][] rest = columns.clone();
+    for (long left = variables; left != 0; left &= left - 1) {
+      rest[slots[Long.numberOfTrailingZeros(left)]] = null;
+    }
+    return rest;
   }
 
   /** The variables of a member that are not yet certain. */

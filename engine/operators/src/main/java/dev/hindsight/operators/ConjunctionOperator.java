@@ -44,6 +44,11 @@ final class ConjunctionOperator implements Operator {
     private int restartsLeft = MAX_RESTARTS;
     private int firstMember;
 
+    /** The members at which a {@link SideJoin} has had its chance, and failed. */
+    private long dearSides;
+
+    private @Nullable SideJoin latestSide;
+
     Journey(ShardRun run, Batch input, Sink sink) {
       this.run = run;
       this.input = input;
@@ -58,7 +63,15 @@ final class ConjunctionOperator implements Operator {
         firstMember = first.member();
         wanted = follow(first, input);
       }
+      keep(null);
       return wanted;
+    }
+
+    private void keep(@Nullable SideJoin side) {
+      if (latestSide != null) {
+        latestSide.release();
+      }
+      latestSide = side;
     }
 
     /** Returns false if the sink wants no more, or the join is to start again. */
@@ -99,6 +112,10 @@ final class ConjunctionOperator implements Operator {
       }
 
       private boolean complete() {
+        SideJoin side = builtSide();
+        if (side != null) {
+          return side.join(rows, joined -> restart == null && follow(side.last().next(), joined));
+        }
         run.count(leg.counter(), rows.size(), 0);
         Operator operator = members.operators[leg.member()];
         if (!(operator instanceof MatchOperator pattern)) {
@@ -127,6 +144,34 @@ final class ConjunctionOperator implements Operator {
         Batch rest = rows.range(done, rows.size());
         // The allowance grows with each detour, so two orders cannot hand rows back for ever.
         return new Visit(detour, rest, 2 * allowance + 1, false).timed();
+      }
+
+      private @Nullable SideJoin sideAt(Leg first) {
+        return diverted || (dearSides >>> first.member() & 1) != 0
+            ? null
+            : SideJoin.of(run, members, first, rows);
+      }
+
+      private @Nullable SideJoin builtSide() {
+        if (latestSide != null && latestSide.fits(leg, rows)) {
+          return latestSide;
+        }
+        SideJoin side = sideAt(leg);
+        if (side == null) {
+          return null;
+        }
+        long worthwhile = side.worthwhileReads(rows);
+        if (side.build(rows.columns().length, Math.min(worthwhile, allowance))) {
+          keep(side);
+          return side;
+        }
+        side.release();
+        if (worthwhile <= allowance || leg.fanOut() > 0) {
+          dearSides |= 1L << leg.member();
+          // The order may have been chosen for the side's sake.
+          allowance = Math.min(allowance, patience.rows(leg.member()));
+        }
+        return null;
       }
 
       @Override
@@ -158,7 +203,8 @@ final class ConjunctionOperator implements Operator {
         }
         Lookahead.Advice advice =
             lookahead.advise(
-                new Lookahead.Halt(leg, rows, row, ofRow, inAll, firstMember, mayRestart));
+                new Lookahead.Halt(
+                    leg, rows, row, ofRow, inAll, firstMember, mayRestart, ~dearSides));
         patience.looked(leg.member(), inAll, advice.saving());
         Leg best = advice.leg();
         if (best.placed() != leg.placed()) {
@@ -166,7 +212,7 @@ final class ConjunctionOperator implements Operator {
           restartsLeft--;
           return -1;
         }
-        if (best.member() != leg.member()) {
+        if (best.member() != leg.member() || sideAt(best) != null) {
           detour = best;
           return -1;
         }

@@ -34,9 +34,17 @@ final class Lookahead {
    * @param ofRow about how many those are
    * @param inAll the same with those of the batch's earlier rows
    * @param firstMember where the order that led here began
+   * @param sides the members at which a {@link SideJoin} may begin
    */
   record Halt(
-      Leg leg, Batch rows, int row, long ofRow, long inAll, int firstMember, boolean mayRestart) {}
+      Leg leg,
+      Batch rows,
+      int row,
+      long ofRow,
+      long inAll,
+      int firstMember,
+      boolean mayRestart,
+      long sides) {}
 
   /** An order, and about how many look-ups it saves. */
   record Advice(Leg leg, double saving) {}
@@ -188,7 +196,7 @@ final class Lookahead {
   /** Offers the first step of every way, and returns the rows in hand. */
   private Prospect begin(Halt halt, int count) {
     open.clear();
-    Scouts scouts = new Scouts(run, count, null);
+    Scouts scouts = new Scouts(run, count, null, halt.sides);
     Leg leg = halt.leg;
     // A row that brings most of the matches must not be missed, nor be taken for the usual one.
     int onHub = 2 * halt.ofRow > halt.inAll ? count / 2 : 0;

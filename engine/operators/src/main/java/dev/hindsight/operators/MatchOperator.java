@@ -230,6 +230,24 @@ final class MatchOperator implements Operator {
     return slots[0] == NO_SLOT || slots[2] == NO_SLOT;
   }
 
+  /** Whether it has variables, and the rows bind none of them. */
+  boolean isApartFrom(Batch rows) {
+    for (int place = 0; place < PLACES; place++) {
+      if (column(rows, place) != null) {
+        return false;
+      }
+    }
+    return slots[0] != NO_SLOT || slots[2] != NO_SLOT;
+  }
+
+  /** About how many matches it has by itself. */
+  long estimate(ShardRun run) {
+    ShardView.Cursor cursor = run.borrowCursor();
+    long matches = run.peek(cursor, constants(run), named) ? cursor.estimate() : 0;
+    run.giveBack(cursor);
+    return matches;
+  }
+
   /** The operator of a {@link Plan.Count}, which runs on the unit batch. */
   Operator counting(int slot) {
     return (anyRun, unit, sink) -> {

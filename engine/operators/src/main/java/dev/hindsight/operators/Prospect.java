@@ -10,13 +10,19 @@ final class Prospect {
   // In index look-ups.
   private static final double MATCH_COST = 0.5;
   private static final double NESTED_COST = 3;
+  private static final double HASH_COST = 0.25;
+
+  /** A side that begins with fewer only looks cheap, as long as scouts miss the hub behind it. */
+  private static final int LEAST_SIDE_MATCHES = 16;
 
   final @Nullable Prospect previous;
   final int member;
   final long placed;
   final double rows;
   final double fanOut;
-  final double cost;
+
+  /** With a side that is under way, as if a {@link SideJoin} will end it. */
+  double cost;
 
   private final ConjunctionMembers members;
   private final Scouts scouts;
@@ -31,6 +37,20 @@ final class Prospect {
 
   /** Variables whose values the scouts do not know. */
   private long unknown;
+
+  private @Nullable Side side;
+
+  /**
+   * Members that share no variable with the rows before them.
+   *
+   * @param start the order before them
+   * @param variables their own
+   * @param outer those of the rows before them
+   * @param mostCost past which the cross product is taken after all
+   * @param crossCost the order's cost in that case
+   */
+  private record Side(
+      Prospect start, long variables, long outer, double mostCost, double crossCost) {}
 
   /** Starts at some rows of a batch, each of which stands for its weight in rows. */
   Prospect(ConjunctionMembers members, Scouts scouts, long placed, Batch sample, double[] weights) {
@@ -61,12 +81,15 @@ final class Prospect {
     unknown = previous.unknown;
     placed = previous.placed | 1L << member;
     rows = previous.rows * fanOut;
-    cost = previous.cost + previous.rows * costPerRow + rows * MATCH_COST;
+    cost =
+        (previous.side == null ? previous.cost : previous.side.crossCost)
+            + previous.rows * costPerRow
+            + rows * MATCH_COST;
   }
 
   /** What any order that begins so will cost: each row will be looked up at least once more. */
   double least() {
-    return placed == members.all ? cost : cost + rows;
+    return placed == members.all ? cost : cost + (side == null ? rows : rows / side.start.rows);
   }
 
   /** The same, where its last member is known to give so many rows. */
@@ -83,6 +106,61 @@ final class Prospect {
 
   /** This order with one more member. What scouts cannot try is as the planner expected. */
   Prospect then(int next) {
+    Prospect longer = plainlyThen(next);
+    if (side != null) {
+      longer.followSide(side, this);
+    } else if (rows >= SideJoin.LEAST_ROWS
+        && longer.fanOut >= LEAST_SIDE_MATCHES
+        && scouts.maySideJoin(next)
+        && members.operators[next] instanceof MatchOperator) {
+      long outer = members.bound(placed) | members.present(new Batch(columns, 0));
+      if ((members.mentions(next) & outer) == 0 && members.mentions(next) != 0) {
+        longer.extendSide(new Side(this, 0, outer, longer.rows / 4, cost), this);
+      }
+    }
+    return longer;
+  }
+
+  private void followSide(Side open, Prospect before) {
+    if (!members.extendsSide(member, open.variables)) {
+      return;
+    }
+    if ((members.mentions(member) & open.outer) == 0) {
+      extendSide(open, before);
+      return;
+    }
+    if (members.operators[member] instanceof MatchOperator pattern
+        && (members.mentions(member) & before.unknown) == 0) {
+      double keys = before.rows / open.start.rows;
+      double hashed =
+          keys
+              * before.fanOut(
+                  scouts.at(member, pattern, members.without(before.columns, open.outer), false)
+                      .degrees,
+                  Long.MAX_VALUE);
+      double own = before.cost - open.start.cost + keys + hashed * (MATCH_COST + HASH_COST);
+      if (own <= open.mostCost && hashed <= SideJoin.mostRows(scouts.batchRows()) / 2.0) {
+        cost = open.start.cost + own + open.start.rows * HASH_COST + rows * MATCH_COST;
+      }
+    }
+  }
+
+  /** Its member runs once, and not for each row before the side. */
+  private void extendSide(Side open, Prospect before) {
+    double once = before.cost + (cost - open.crossCost) / open.start.rows;
+    if (once - open.start.cost <= open.mostCost && placed != members.all) {
+      side =
+          new Side(
+              open.start,
+              open.variables | members.mentions(member),
+              open.outer,
+              open.mostCost,
+              cost);
+      cost = once;
+    }
+  }
+
+  private Prospect plainlyThen(int next) {
     takeMatches();
     Operator operator = members.operators[next];
     boolean isKnown = (members.mentions(next) & unknown) == 0;
@@ -156,8 +234,28 @@ final class Prospect {
 
   private void takeMatches() {
     if (untaken != null) {
-      goOn(untaken.extend(columns), untaken.degrees);
+      int[][] longer = untaken.extend(columns);
+      if (side != null && side.start.placed == requireNonNull(previous).placed) {
+        scatter(longer);
+      }
+      goOn(longer, untaken.degrees);
       untaken = null;
+    }
+  }
+
+  /** Both lists of a cross product are drawn in order, so only its diagonal would be seen. */
+  private void scatter(int[][] longer) {
+    int[] order = new int[weights.length];
+    int stride = RowIndex.goldenStride(order.length);
+    for (int scout = 0, at = member % order.length;
+        scout < order.length;
+        scout++, at = (at + stride) % order.length) {
+      order[scout] = at;
+    }
+    for (int slot = 0; slot < longer.length; slot++) {
+      if (longer[slot] != null && columns[slot] == null) {
+        longer[slot] = Batch.gather(longer[slot], order, order.length);
+      }
     }
   }
 

@@ -33,7 +33,7 @@ public final class Reconnaissance {
     this.run = run;
     this.terrain = terrain;
     scouts = scoutsFor((double) entries);
-    start = lookahead.start(new Scouts(run, scouts, terrain), scouts);
+    start = lookahead.start(new Scouts(run, scouts, terrain, 0), scouts);
   }
 
   private static int scoutsFor(double cost) {
@@ -66,7 +66,7 @@ public final class Reconnaissance {
     // A short list may lead to much more, which deserves a closer look.
     if (end != null && scoutsFor(end.cost) >= 2 * scouts) {
       scouts = scoutsFor(end.cost);
-      start = lookahead.start(new Scouts(run, scouts, terrain), scouts);
+      start = lookahead.start(new Scouts(run, scouts, terrain, 0), scouts);
       end = lookahead.cheapestStart(start, first);
     }
     if (end == null) {

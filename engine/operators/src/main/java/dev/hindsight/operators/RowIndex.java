@@ -1,6 +1,5 @@
 package dev.hindsight.operators;
 
-import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -51,12 +50,16 @@ final class RowIndex {
   }
 
   /** A step that visits every row once, and leaves the smallest gaps on its way. */
-  private static int goldenStride(int rows) {
+  static int goldenStride(int rows) {
     int stride = Math.max(1, (int) (0.618_034 * rows));
-    while (!BigInteger.valueOf(stride).gcd(BigInteger.valueOf(rows)).equals(BigInteger.ONE)) {
+    while (greatestCommonDivisor(rows, stride) != 1) {
       stride--;
     }
     return stride;
+  }
+
+  private static int greatestCommonDivisor(int first, int second) {
+    return second == 0 ? first : greatestCommonDivisor(second, first % second);
   }
 
   /** One more than the highest value, or 0 if the values are negative or far apart. */

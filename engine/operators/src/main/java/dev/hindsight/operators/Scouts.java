@@ -21,11 +21,23 @@ final class Scouts {
   /** Null if all patterns are at hand. */
   private final @Nullable Terrain terrain;
 
-  Scouts(ShardRun run, int count, @Nullable Terrain terrain) {
+  /** The members at which a {@link SideJoin} may begin. */
+  private final long sides;
+
+  Scouts(ShardRun run, int count, @Nullable Terrain terrain, long sides) {
+    this.sides = sides;
     this.run = run;
     this.count = count;
     this.terrain = terrain;
     cursor = run.cursor();
+  }
+
+  boolean maySideJoin(int member) {
+    return (sides >>> member & 1) != 0;
+  }
+
+  int batchRows() {
+    return run.batchRows();
   }
 
   /**

@@ -1,0 +1,173 @@
+package dev.hindsight.operators;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the place of a cross product. Where an order goes on with a pattern that shares no variable
+ * with the rows, the members from there to the first pattern that does are run once, on their own,
+ * and hashed. So it costs the sum of the two sides, and not their product.
+ */
+final class SideJoin implements MatchOperator.Watch {
+  static final int LEAST_ROWS = 4;
+  private static final int MOST_BATCHES = 8;
+  private static final int[] NONE_DEAD = {};
+
+  private final ShardRun run;
+  private final ConjunctionMembers members;
+  private final List<Leg> legs;
+  private final long present;
+
+  /** What each leg has given, after the one row that the first is given. */
+  private final long[] given;
+
+  private long mostReads;
+  private @Nullable JoinTable table;
+  private int[] slots = {};
+
+  private SideJoin(ShardRun run, ConjunctionMembers members, List<Leg> legs, long present) {
+    this.run = run;
+    this.members = members;
+    this.legs = legs;
+    this.present = present;
+    given = new long[legs.size() + 1];
+    given[0] = 1;
+  }
+
+  /** Null unless the order begins with such a side. */
+  static @Nullable SideJoin of(ShardRun run, ConjunctionMembers members, Leg first, Batch rows) {
+    if (rows.size() < LEAST_ROWS
+        || !(members.operators[first.member()] instanceof MatchOperator start
+            && start.isApartFrom(rows))) {
+      return null;
+    }
+    long present = members.present(rows);
+    long side = members.mentions(first.member());
+    List<Leg> legs = new ArrayList<>(List.of(first));
+    for (Leg leg = first.next(); leg != null; leg = leg.next()) {
+      long mentions = members.mentions(leg.member());
+      if (!members.extendsSide(leg.member(), side)) {
+        return null;
+      }
+      legs.add(leg);
+      if ((mentions & present) != 0) {
+        return new SideJoin(run, members, legs, present);
+      }
+      side |= mentions;
+    }
+    return null;
+  }
+
+  /** The reads past which the side is no bargain: half of the cross product's rows. */
+  long worthwhileReads(Batch rows) {
+    MatchOperator start = (MatchOperator) members.operators[legs.getFirst().member()];
+    return start.estimate(run) * rows.size() / 2;
+  }
+
+  /** Runs the side, and says whether that took no more than so many look-ups and entries. */
+  boolean build(int width, long reads) {
+    mostReads = run.probes() + run.entries() + reads;
+    return follow(0, Batch.unit(width));
+  }
+
+  private boolean follow(int at, Batch batch) {
+    given[at] += at == 0 ? 0 : batch.size();
+    run.passed(batch.size());
+    if (at == legs.size()) {
+      return hold(batch);
+    }
+    Leg leg = legs.get(at);
+    Operator operator = members.operators[leg.member()];
+    if (!(operator instanceof MatchOperator pattern)) {
+      return operator.run(run, batch, kept -> follow(at + 1, kept.without(leg.dead())));
+    }
+    // The last binds what the rows would have given it, and the join needs all of that.
+    boolean isLast = at == legs.size() - 1;
+    long left = mostReads - run.probes() - run.entries() - batch.size();
+    return left >= 0
+        && batch.size()
+            == pattern.join(
+                run,
+                batch,
+                !isLast && leg.needsOneMatch(),
+                isLast ? NONE_DEAD : leg.dead(),
+                left,
+                this,
+                found -> follow(at + 1, found));
+  }
+
+  private boolean hold(Batch batch) {
+    if (table == null) {
+      slots =
+          IntStream.range(0, batch.columns().length)
+              .filter(slot -> batch.column(slot) != null)
+              .toArray();
+      table = new JoinTable(slots);
+    }
+    table.addAll(batch.columns(slots), batch.size());
+    run.reserve(JoinTable.bytes(slots.length, batch.size()));
+    return table.size() <= mostRows(run.batchRows());
+  }
+
+  static int mostRows(int batchRows) {
+    return MOST_BATCHES * batchRows;
+  }
+
+  /** The leg that ends the side. */
+  Leg last() {
+    return legs.getLast();
+  }
+
+  /**
+   * Joins the rows to a side that was built. History hears of the rows that each leg would have
+   * had.
+   */
+  boolean join(Batch rows, Sink sink) {
+    for (int at = 0; at < legs.size(); at++) {
+      run.count(
+          legs.get(at).counter(),
+          given[at] * rows.size(),
+          at + 1 < legs.size() ? given[at + 1] * rows.size() : 0);
+    }
+    JoinTable side = table;
+    if (side == null) {
+      return true;
+    }
+    return side.join(
+        run,
+        rows,
+        joined -> {
+          run.count(last().counter(), 0, joined.size());
+          run.passed(joined.size());
+          return sink.accept(joined.without(last().dead()));
+        });
+  }
+
+  /** Whether it can be joined again, to other rows on the same way. */
+  @SuppressWarnings("ReferenceEquality") // Another leg may have another order behind it.
+  boolean fits(Leg first, Batch rows) {
+    return first == legs.getFirst() && members.present(rows) == present;
+  }
+
+  /** Gives its memory back. A join that is under way may still end. */
+  void release() {
+    run.release(table == null ? 0 : JoinTable.bytes(slots.length, table.size()));
+  }
+
+  @Override
+  public long exceeded(int row, long ofRow, long inAll) {
+    return -1;
+  }
+
+  @Override
+  public boolean mayTake() {
+    return false;
+  }
+
+  @Override
+  public boolean takes(int row, long ofRow) {
+    return false;
+  }
+}
