@@ -117,6 +117,17 @@ final class Row {
     return known != TermValues.UNREAD ? known : values.learn(id, read(id));
   }
 
+  /** See {@link TermValues#signature}. */
+  long signature(int id) {
+    return values == null ? 0 : values.signature(id);
+  }
+
+  void learnSignature(int id, Slice term) {
+    if (values != null) {
+      values.learnSignature(id, term);
+    }
+  }
+
   /** It is worked out once in a run. */
   @SuppressWarnings("ReferenceEquality") // Each occurrence has its own.
   long scalar(Formula.Fixed operand) {

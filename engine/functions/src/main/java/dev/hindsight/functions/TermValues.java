@@ -1,5 +1,7 @@
 package dev.hindsight.functions;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.core.Terms;
@@ -10,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Scalar}s of one dictionary's sorted ids, for all runs that read it. A text's follows
- * from the range that its id lies in. Any other is kept once some run has parsed it. Threads share
- * it with no lock, since they would all write the same, and what is lost is parsed again.
+ * from the range that its id lies in. Any other is kept once some run has parsed it, and so is the
+ * {@linkplain Word#signature signature} of a string that was searched. Threads share it with no
+ * lock, since they would all write the same, and what is lost is parsed again.
  */
 public final class TermValues {
   /** Terms whose values are kept. Expressions on any others use the general functions alone. */
@@ -34,7 +37,9 @@ public final class TermValues {
   private final int firstValue;
   private final LongPredicate mayGrow;
 
-  /** Each scalar is kept inverted, so that an empty place reads as {@link #UNREAD}. */
+  /**
+   * From the first string on: the signature of a text, or a scalar inverted. 0 is an empty place.
+   */
   private final long[] @Nullable [] pages;
 
   /** The test is asked for each further piece of memory, in bytes. */
@@ -45,7 +50,7 @@ public final class TermValues {
     firstTagged = firstOf(terms, TermKind.LANGUAGE, firstValue);
     firstString = firstOf(terms, TermKind.STRING, firstTagged);
     firstIri = firstOf(terms, TermKind.IRI, firstString);
-    int wanted = Math.ceilDiv(count + 1 - firstValue, PAGE_IDS);
+    int wanted = Math.ceilDiv(count + 1 - firstString, PAGE_IDS);
     pages = new long[mayGrow.test((long) Integer.BYTES * wanted) ? wanted : 0][];
   }
 
@@ -67,11 +72,7 @@ public final class TermValues {
   /** The scalar of any id, or {@link #UNREAD}. */
   long known(int id) {
     if (id >= firstValue && id <= count) {
-      int page = (id - firstValue) >>> PAGE_BITS;
-      long[] scalars = page < pages.length ? pages[page] : null;
-      return scalars == null
-          ? UNREAD
-          : ~(long) LONGS.getOpaque(scalars, (id - firstValue) & PAGE_IDS - 1);
+      return ~get(id);
     }
     if (id < 0 || id > count) {
       return UNREAD;
@@ -87,17 +88,44 @@ public final class TermValues {
   /** The scalar of a term that had to be read. */
   long learn(int id, Slice term) {
     long scalar = Scalar.of(term);
-    int page = (id - firstValue) >>> PAGE_BITS;
-    if (id >= firstValue && id <= count && page < pages.length) {
-      long[] scalars = pages[page];
-      if (scalars == null && mayGrow.test(PAGE_BYTES)) {
-        scalars = new long[PAGE_IDS];
-        pages[page] = scalars;
-      }
-      if (scalars != null) {
-        LONGS.setOpaque(scalars, (id - firstValue) & PAGE_IDS - 1, ~scalar);
-      }
+    if (id >= firstValue && id <= count) {
+      put(id, ~scalar);
     }
     return scalar;
+  }
+
+  /** That of a string, or 0 if it is not known. */
+  long signature(int id) {
+    return id >= firstString && id < firstValue ? get(id) : 0;
+  }
+
+  void learnSignature(int id, Slice text) {
+    if (id >= firstString && id < firstValue && get(id) == 0 && hasPage(id)) {
+      put(id, Word.signature(text.array(), text.textOffset(), text.end()));
+    }
+  }
+
+  private long get(int id) {
+    int page = (id - firstString) >>> PAGE_BITS;
+    long[] words = page < pages.length ? pages[page] : null;
+    return words == null ? 0 : (long) LONGS.getOpaque(words, (id - firstString) & (PAGE_IDS - 1));
+  }
+
+  private void put(int id, long word) {
+    if (hasPage(id)) {
+      LONGS.setOpaque(
+          requireNonNull(pages[(id - firstString) >>> PAGE_BITS]),
+          (id - firstString) & (PAGE_IDS - 1),
+          word);
+    }
+  }
+
+  /** It makes the page if it may. */
+  private boolean hasPage(int id) {
+    int page = (id - firstString) >>> PAGE_BITS;
+    if (page < pages.length && pages[page] == null && mayGrow.test(PAGE_BYTES)) {
+      pages[page] = new long[PAGE_IDS];
+    }
+    return page < pages.length && pages[page] != null;
   }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param lowered whether the searched text's letters are read in lower case
  */
 @SuppressWarnings("ArrayRecordComponent") // Words are never compared.
-record Word(byte[] bytes, boolean lowered) {
+record Word(byte[] bytes, boolean lowered, long signature) {
   static final int MAX_BYTES = 64;
 
   private static final VarHandle LONGS =
@@ -21,6 +21,37 @@ record Word(byte[] bytes, boolean lowered) {
   private static final long ONES = 0x0101010101010101L;
   private static final long HIGH_BITS = ONES << 7;
   private static final long CASE_BITS = 0x20 * ONES;
+
+  /** A longer text would have nearly every bit. */
+  private static final int MAX_SIGNED_BYTES = 160;
+
+  Word(byte[] bytes, boolean lowered) {
+    this(bytes, lowered, signature(bytes, 0, bytes.length));
+  }
+
+  /**
+   * A bit for each pair of neighbouring bytes, in either case. A text has all the bits of any word
+   * in it. Outside ASCII it has every bit, and it is never 0.
+   */
+  static long signature(byte[] text, int start, int end) {
+    if (end - start > MAX_SIGNED_BYTES) {
+      return -1;
+    }
+    long bits = 1;
+    for (int at = start; at < end; at++) {
+      bits |= text[at] >> (Byte.SIZE - 1);
+      if (at > start) {
+        bits |=
+            1L << ((((text[at - 1] | 0x20) << Byte.SIZE | text[at] | 0x20) * 0x9E3779B1) >>> 26);
+      }
+    }
+    return bits;
+  }
+
+  /** Whether a text's signature, which may be 0 for none, rules it out. */
+  boolean isMissingFrom(long ofText) {
+    return ofText != 0 && (signature & ~ofText) != 0;
+  }
 
   /** Whether it occurs in a term's text; null where the bytes alone do not tell. */
   @Nullable Boolean occursIn(Slice term) {

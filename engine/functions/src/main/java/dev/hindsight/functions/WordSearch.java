@@ -63,13 +63,35 @@ final class WordSearch implements Formula.Condition {
     int id = row.id(slot);
     Boolean found = null;
     if (word != null && id != Terms.UNBOUND) {
+      if (word.isMissingFrom(row.signature(id))) {
+        return false;
+      }
       Slice term = row.read(id);
+      row.learnSignature(id, term);
       found =
           (term.kind() == TermKind.STRING || term.kind() == TermKind.LANGUAGE)
               ? word.occursIn(term)
               : null;
     }
     return found != null ? found : general.truth(row);
+  }
+
+  /** Rows that a signature rules out go first, so that their terms are not even announced. */
+  @Override
+  public int keep(Row row, int[] rows, int count) {
+    Word word = row.word(this);
+    int[] ids = row.column(slot);
+    int left = count;
+    if (word != null && ids != null) {
+      left = 0;
+      for (int at = 0; at < count; at++) {
+        int index = rows[at];
+        rows[left] = index;
+        left += word.isMissingFrom(row.signature(ids[index])) ? 0 : 1;
+      }
+      row.rewind(left);
+    }
+    return Formula.Condition.super.keep(row, rows, left);
   }
 
   /** What to look for in one run; empty if its constants need the general formula. */

@@ -49,7 +49,7 @@ class ScalarTest {
       this.sorted = sorted;
       int[] asked = {0};
       // Some pages are refused.
-      values = new TermValues(this, _ -> asked[0]++ < 3);
+      values = new TermValues(this, _ -> asked[0]++ < 4);
     }
 
     @Override
@@ -100,7 +100,7 @@ class ScalarTest {
               day
                   + any("T00:00:00", "T01:00:00.5", "T24:00:00", "T01:00:00.123456789")
                   + any("", "Z", "+01:00"));
-      case 5 -> Term.string(any("", "a", "urn:") + digits());
+      case 5 -> Term.string(any("", "a", "A", "urn:", "\u212A", "\u00E9") + digits());
       case 6 -> Term.iri("urn:" + digits());
       case 7 -> Term.language(digits(), any("en", "en-GB", "de"));
       default ->
@@ -152,8 +152,18 @@ class ScalarTest {
               any("=", "!="),
               call("lang", value(family)),
               new Operand.Constant(Term.string(any("", "EN", "en-gb", "e", "\u00E9n"))));
+      case 4 ->
+          random.nextBoolean()
+              ? call("contains", call(any("str", "lcase"), value(family)), word())
+              : call(
+                  "regex", value(family), word(), new Operand.Constant(Term.string(any("", "i"))));
       default -> call(any("=", "!=", "<", "<=", ">", ">="), value(family), value(family));
     };
+  }
+
+  private Expression word() {
+    return new Operand.Constant(
+        Term.string(any("0", "a1", "A1", "k5", "00", "n:1", "\u00E9", "\u00E90")));
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Terms;
 import dev.hindsight.functions.TermValues;
 import dev.hindsight.storage.ShardView.SortedTerms;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ final class KeptValues implements MemoryAccount.Cache {
   /** They take at most one part in so many of the account. */
   private static final int PARTS = 8;
 
+  /** Once full, they start afresh this often, or one old scan could keep its room for ever. */
+  private static final long LEAST_LIFE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private final MemoryAccount account;
   private final AtomicLong bytes = new AtomicLong();
   private final Cache<SortedTerms, Kept> byDictionary =
@@ -29,6 +33,9 @@ final class KeptValues implements MemoryAccount.Cache {
           .removalListener(KeptValues::drop)
           .build();
 
+  private volatile boolean full;
+  private volatile long shedNanos = System.nanoTime();
+
   KeptValues(MemoryAccount account) {
     this.account = account;
     account.include(this);
@@ -36,6 +43,9 @@ final class KeptValues implements MemoryAccount.Cache {
 
   /** The terms are those of any view with this dictionary. */
   Kept of(SortedTerms dictionary, Terms terms) {
+    if (full && System.nanoTime() - shedNanos > LEAST_LIFE_NANOS) {
+      shed(bytes());
+    }
     Kept kept = byDictionary.getIfPresent(dictionary);
     return kept != null ? kept : byDictionary.get(dictionary, _ -> new Kept(terms));
   }
@@ -47,6 +57,8 @@ final class KeptValues implements MemoryAccount.Cache {
 
   @Override
   public void shed(long wanted) {
+    full = false;
+    shedNanos = System.nanoTime();
     byDictionary.invalidateAll();
   }
 
@@ -70,9 +82,14 @@ final class KeptValues implements MemoryAccount.Cache {
     }
 
     private boolean mayGrow(long more) {
-      return !dropped
-          && bytes.get() + more <= Math.min(account.limitBytes() / PARTS, account.roomBytes())
-          && book(more);
+      if (dropped || full) {
+        return false;
+      }
+      if (bytes.get() + more > Math.min(account.limitBytes() / PARTS, account.roomBytes())) {
+        full = true;
+        return false;
+      }
+      return book(more);
     }
 
     private synchronized boolean book(long more) {
