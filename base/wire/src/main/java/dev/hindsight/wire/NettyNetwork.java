@@ -94,9 +94,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   public void locate(String node, Address address) {
     Address former = addresses.put(node, address);
     if (former != null && !former.equals(address)) {
-      boardsByLoop
-          .values()
-          .forEach(board -> board.loop().execute(() -> board.peer(node).checkAddress()));
+      boardsByLoop.values().forEach(board -> board.loop().execute(() -> board.checkAddress(node)));
     }
   }
 
@@ -147,13 +145,24 @@ public final class NettyNetwork implements Network, AutoCloseable {
   @Override
   public CompletableFuture<byte[]> call(
       String node, Service service, byte[] request, long timeoutMillis) {
+    return call(node, false, service, request, timeoutMillis);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> callApart(
+      String node, Service service, byte[] request, long timeoutMillis) {
+    return call(node, true, service, request, timeoutMillis);
+  }
+
+  private CompletableFuture<byte[]> call(
+      String node, boolean apart, Service service, byte[] request, long timeoutMillis) {
     if (request.length > MAX_MESSAGE_BYTES) {
       return CompletableFuture.failedFuture(Services.tooLarge(request));
     }
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
     long deadlineNanos =
         System.nanoTime() + Math.clamp(timeoutMillis, 0, MAX_TIMEOUT_MILLIS) * 1_000_000;
-    if (!withPeer(node, peer -> peer.call(service, request, deadlineNanos, reply))) {
+    if (!withPeer(node, apart, peer -> peer.call(service, request, deadlineNanos, reply))) {
       reply.completeExceptionally(
           new HindsightException(ErrorCode.NODE_UNREACHABLE, self + " is stopping"));
     }
@@ -166,22 +175,22 @@ public final class NettyNetwork implements Network, AutoCloseable {
       throw Services.tooLarge(request);
     }
     Frame frame = new Frame(Frame.Kind.TELL, service.ordinal(), 0, request);
-    withPeer(node, peer -> peer.send(frame));
+    withPeer(node, false, peer -> peer.send(frame));
   }
 
   /** Other threads reach a given node through one loop, which keeps their messages in order. */
-  private boolean withPeer(String node, Consumer<Peer> action) {
+  private boolean withPeer(String node, boolean apart, Consumer<Peer> action) {
     if (closed) {
       return false;
     }
     Switchboard own = boardsByLoop.get(Fiber.currentLoop());
     if (own != null) {
-      action.accept(own.peer(node));
+      action.accept(own.peer(node, apart));
       return true;
     }
     Switchboard board = boards.get(Math.floorMod(node.hashCode(), boards.size()));
     try {
-      board.loop().execute(() -> action.accept(board.peer(node)));
+      board.loop().execute(() -> action.accept(board.peer(node, apart)));
       return true;
     } catch (RejectedExecutionException stopped) {
       return false;

@@ -26,6 +26,12 @@ public interface Network {
 
   CompletableFuture<byte[]> call(String node, Service service, byte[] request, long timeoutMillis);
 
+  /** The same on a second connection, for bulk that other calls must not queue behind. */
+  default CompletableFuture<byte[]> callApart(
+      String node, Service service, byte[] request, long timeoutMillis) {
+    return call(node, service, request, timeoutMillis);
+  }
+
   /**
    * The cluster's level as far as this node knows, or 0. It may send the messages and write the
    * files of that level. See {@link KnownLevel}.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One loop's peers, and the two timers that all their calls share. Idle, it sets neither. */
@@ -18,6 +19,10 @@ final class Switchboard {
   private final NettyNetwork network;
   private final EventLoop loop;
   private final Map<String, Peer> peers = new HashMap<>();
+
+  /** The same nodes over second connections. */
+  private final Map<String, Peer> apartPeers = new HashMap<>();
+
   private @Nullable Future<?> sweep;
   private long sweepAtNanos;
   private boolean ticking;
@@ -35,14 +40,22 @@ final class Switchboard {
     return loop;
   }
 
-  Peer peer(String name) {
-    Peer known = peers.get(name);
-    return known != null ? known : peers.computeIfAbsent(name, _ -> new Peer(this, name));
+  Peer peer(String name, boolean apart) {
+    Map<String, Peer> table = apart ? apartPeers : peers;
+    Peer known = table.get(name);
+    return known != null ? known : table.computeIfAbsent(name, _ -> new Peer(this, name));
+  }
+
+  void checkAddress(String name) {
+    peer(name, false).checkAddress();
+    if (apartPeers.containsKey(name)) {
+      peer(name, true).checkAddress();
+    }
   }
 
   /** A copy, since completing a call runs code that may call a new peer. */
   List<Peer> peers() {
-    return List.copyOf(peers.values());
+    return Stream.concat(peers.values().stream(), apartPeers.values().stream()).toList();
   }
 
   void sweepBy(long deadlineNanos) {

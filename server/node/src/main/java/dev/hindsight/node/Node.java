@@ -157,7 +157,7 @@ public final class Node {
       startLedger(folder.of(Role.LEDGER), network);
     }
     if (self.has(Role.RELAY)) {
-      Relay.start(network, config.namesWith(Role.LEDGER), config.relayTree());
+      Relay.start(network, config.namesWith(Role.LEDGER), config.namesWith(Role.RELAY).size());
     }
     if (self.has(Role.PLANNER)) {
       startPlanner(folder.of(Role.PLANNER), network, ledger);

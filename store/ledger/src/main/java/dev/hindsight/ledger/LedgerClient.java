@@ -17,12 +17,22 @@ public interface LedgerClient extends AutoCloseable {
    */
   CompletableFuture<Catalog> snapshot();
 
+  /** The same, but it fails at once as {@code OVERLOADED} whenever this node {@link #isBehind}. */
+  default CompletableFuture<Catalog> snapshotUnlessBehind() {
+    return snapshot();
+  }
+
+  /** Whether snapshots have been waiting for this node to get and apply the commits before them. */
+  default boolean isBehind() {
+    return false;
+  }
+
   /** Whether this node goes through relays, as in a cluster of many gateways. */
   default boolean isRelayed() {
     return false;
   }
 
-  /** The newest catalog that a snapshot has brought, however old, or null before the first. */
+  /** The newest catalog that this node has heard of, however old. Null until the first snapshot. */
   @Nullable Catalog latest();
 
   /**
@@ -56,7 +66,7 @@ public interface LedgerClient extends AutoCloseable {
   /** The idempotency keys of the writes up to a version, as a {@link KeyTable} has them. */
   CompletableFuture<byte[]> keys(long version);
 
-  /** Changes are heard as snapshots bring them, so an idle process hears nothing. */
+  /** From the next snapshot on, changes are heard within a moment, even if no other is taken. */
   void listen(CommitListener listener);
 
   /**

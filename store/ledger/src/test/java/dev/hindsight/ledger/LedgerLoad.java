@@ -6,7 +6,6 @@ import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.ledger.raft.LedgerServer;
 import dev.hindsight.ledger.relay.Relay;
-import dev.hindsight.ledger.relay.RelayTree;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.Credentials;
 import dev.hindsight.wire.NettyNetwork;
@@ -84,7 +83,7 @@ final class LedgerLoad {
         NettyNetwork network = load.network(name, credentials(name));
         network.listen(load.address(name));
         if (RELAYS.contains(name)) {
-          Relay.start(network, NAMES, new RelayTree(RELAYS));
+          Relay.start(network, NAMES, RELAYS.size());
         } else if (Writes.REPLICAS.contains(name)) {
           BareKeeper _ = new BareKeeper(Path.of(arguments[0], name), network, NAMES);
         } else {
@@ -119,7 +118,7 @@ final class LedgerLoad {
   }
 
   private static List<String> relaysOf(int client) {
-    List<String> relays = new ArrayList<>(new RelayTree(RELAYS).lower());
+    List<String> relays = new ArrayList<>(RELAYS);
     Collections.rotate(relays, client);
     return relays;
   }

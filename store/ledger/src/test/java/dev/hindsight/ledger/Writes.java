@@ -1,15 +1,19 @@
 package dev.hindsight.ledger;
 
+import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.protocol.Block;
+import dev.hindsight.ledger.protocol.News;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** A small layout, and writes to it. */
 public final class Writes {
@@ -39,6 +43,15 @@ public final class Writes {
             LAYOUT.shard(0),
             new Quad(iri(subject), iri(predicate), iri(object), LAYOUT.store(0).graph()))
         .build(id(begin));
+  }
+
+  /** A history of so many changes, each in a block of its own. */
+  public static News settings(int version) {
+    return new News(
+        version,
+        IntStream.range(0, version)
+            .mapToObj(base -> Block.of(base, List.of(new Change.Setting("k", "v"))))
+            .toList());
   }
 
   public static Command.Commit commit(CommitRecord record, List<Command.Holder> holders) {

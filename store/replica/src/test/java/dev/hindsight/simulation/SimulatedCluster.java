@@ -135,7 +135,7 @@ final class SimulatedCluster {
     } else {
       Simulator.Host host = simulator.boot(name);
       locateMembers(host);
-      LedgerClient ledger = new SimulatedClient(host, members, simulator.random);
+      LedgerClient ledger = new SimulatedClient(host, members, simulator.random).following();
       gateways.put(
           name,
           new Gateway(

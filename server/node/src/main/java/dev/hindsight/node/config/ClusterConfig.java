@@ -9,7 +9,6 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Mirror;
 import dev.hindsight.core.Release;
-import dev.hindsight.ledger.relay.RelayTree;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -123,7 +122,7 @@ public record ClusterConfig(
    * only its first three, so the third is in another zone.
    */
   public List<String> relaysOf(NodeConfig client) {
-    List<String> all = relayTree().lower();
+    List<String> all = relays();
     if (all.isEmpty()) {
       return List.of();
     }
@@ -141,7 +140,7 @@ public record ClusterConfig(
   }
 
   /** Each zone's first relay, then each zone's second, and so on. */
-  public RelayTree relayTree() {
+  private List<String> relays() {
     List<NodeConfig> relays = nodesWith(Role.RELAY);
     ToLongFunction<NodeConfig> rank =
         relay ->
@@ -149,8 +148,7 @@ public record ClusterConfig(
                 .takeWhile(other -> !other.equals(relay))
                 .filter(other -> Objects.equals(other.zone(), relay.zone()))
                 .count();
-    return new RelayTree(
-        relays.stream().sorted(Comparator.comparingLong(rank)).map(NodeConfig::name).toList());
+    return relays.stream().sorted(Comparator.comparingLong(rank)).map(NodeConfig::name).toList();
   }
 
   public List<URI> gateways() {

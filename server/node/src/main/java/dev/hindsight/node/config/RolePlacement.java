@@ -1,6 +1,6 @@
 package dev.hindsight.node.config;
 
-import dev.hindsight.ledger.relay.RelayTree;
+import dev.hindsight.ledger.relay.RelayTier;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -106,7 +106,7 @@ public final class RolePlacement {
         or(
             topology.gateways(),
             !tls ? Math.min(2, room) : apart ? room - ledgers - storeMachines : room);
-    int relays = or(topology.relays(), RelayTree.sizeFor(gateways));
+    int relays = or(topology.relays(), RelayTier.sizeFor(gateways));
     placement.spread(Role.GATEWAY, apart ? gateways - relays : gateways);
     placement.spread(Role.LEDGER, ledgers);
     placement.spread(Role.RELAY, relays);

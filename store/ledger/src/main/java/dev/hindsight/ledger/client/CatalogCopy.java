@@ -4,59 +4,63 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.core.Decoder;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.protocol.Feed;
 import dev.hindsight.ledger.protocol.Introduction;
 import dev.hindsight.ledger.protocol.News;
+import dev.hindsight.ledger.protocol.Offset;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * A client's catalog, which follows the news that members send and tells listeners. Thread-safe.
- */
+/** A client's catalog, which follows the feed and tells listeners. Thread-safe. */
 public final class CatalogCopy {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogCopy.class);
 
   private final List<CommitListener> listeners = new ArrayList<>();
-  private final Feed feed = new Feed();
+  private final Feed feed;
+  private volatile boolean replays;
   private volatile @Nullable Catalog catalog;
 
-  @Nullable Catalog catalog() {
+  public CatalogCopy() {
+    feed = Feed.forWriteBack();
+  }
+
+  /** A relay's, which passes every block on. */
+  public CatalogCopy(Feed feed) {
+    this.feed = feed;
+    replays = true;
+  }
+
+  public @Nullable Catalog catalog() {
     return catalog;
   }
 
   /** -1 before the first catalog. */
-  long version() {
+  public long version() {
     Catalog current = catalog;
     return current == null ? -1 : current.version();
   }
 
-  /** 0 before the first catalog. */
-  long era() {
-    Catalog current = catalog;
-    return current == null ? 0 : current.history().era();
+  /** Whether anyone has a use for the changes themselves. */
+  boolean replays() {
+    return replays;
   }
 
-  /** Reads the start of a reply, and says whether the rest may be followed. */
-  boolean accepts(Decoder reply) {
-    Introduction sender = Introduction.read(reply);
+  /** Whether the sender's versions may be followed. */
+  boolean accepts(Introduction sender) {
     Catalog current = catalog;
     return current == null || sender.agreesWith(current);
   }
 
-  boolean wants(long version) {
-    return version > version();
-  }
-
-  public News after(long version) {
+  News after(long version) {
     return feed.after(version);
   }
 
   public synchronized void listen(CommitListener listener) {
+    replays = true;
     listeners.add(listener);
     if (catalog != null) {
       listener.jumped(catalog);
@@ -64,20 +68,27 @@ public final class CatalogCopy {
   }
 
   synchronized void jumpTo(Catalog whole) {
-    if (wants(whole.version())) {
+    if (whole.version() > version()) {
       feed.skipTo(whole.version());
       listeners.forEach(listener -> tell(listener, null, whole));
       catalog = whole;
     }
   }
 
-  synchronized void follow(News news) {
-    Catalog current = catalog;
-    if (current == null) {
+  /** Applies the blocks that were sent for an offset, as far as they go on from the catalog. */
+  void follow(Offset asked, News news) {
+    if (!news.blocks().isEmpty()) {
+      apply(asked, news);
+    }
+  }
+
+  private synchronized void apply(Offset asked, News news) {
+    Catalog before = catalog;
+    if (before == null || !asked.sharesEra(before)) {
       return;
     }
-    for (byte[] bytes : news.after(current.version())) {
-      Change change = Change.decode(new Decoder(bytes));
+    Catalog current = before;
+    for (Change change : news.after(before.version())) {
       current = current.apply(change);
       // Listeners follow what a record lists, so any other change to the data is a gap.
       boolean vague =
@@ -87,13 +98,13 @@ public final class CatalogCopy {
         tell(listener, vague ? null : change, current);
       }
     }
-    if (current != catalog) {
+    if (current != before) {
       for (CommitListener listener : listeners) {
         endBlock(listener, current);
       }
+      feed.learn(new News(current.version(), news.blocks()));
+      catalog = current;
     }
-    feed.learn(new News(current.version(), news.base(), news.changes()));
-    catalog = current;
   }
 
   private static void endBlock(CommitListener listener, Catalog after) {

@@ -61,7 +61,7 @@ public sealed interface LookUp {
   /** For how long silence is expected. */
   long slackMillis();
 
-  private <T> CompletableFuture<T> askMembers(MemberCalls members, Function<Decoder, T> reader) {
+  default <T> CompletableFuture<T> askMembers(MemberCalls members, Function<Decoder, T> reader) {
     return new AnyMemberRequest<>(
             members, toBytes(), slackMillis() + MEMBER_PATIENCE_MILLIS, limitMillis(), reader)
         .run();

@@ -3,23 +3,22 @@ package dev.hindsight.ledger.client;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.client.FeedFollower.Answer;
+import dev.hindsight.ledger.client.FeedFollower.Parent;
+import dev.hindsight.ledger.protocol.Introduction;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.News;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
+import dev.hindsight.ledger.protocol.Offset;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>Ask a majority which version they know. One of them knows every version that was
  *       acknowledged or returned before the round began.
- *   <li>Bring the catalog to at least the highest answer.
+ *   <li>Bring the catalog to at least the highest answer of some majority. The feed has usually
+ *       done that, or does with the tail that the parent adds to its answer.
  *   <li>Return it once a majority knows its version, telling those that do not, so that no later
  *       round can return less.
  * </ol>
@@ -47,105 +47,154 @@ final class ReadRound {
   private static final int RETRIES = 100;
 
   private static final int FIRST_CATALOG_RETRIES = 400;
-
   private static final long CALL_TIMEOUT_MILLIS = 10_000;
 
+  /** What the round knows of one member. */
+  private static final class Witness {
+    final Parent parent;
+    @Nullable Introduction sender;
+    long known = -1;
+    int questions;
+    boolean awaited;
+    boolean gaveTail;
+
+    /** It has failed to bring the changes that it knows of. */
+    boolean barren;
+
+    /** It waits to hear a store. */
+    boolean unconfirmed;
+
+    Witness(String name) {
+      parent = new Parent(name, false);
+    }
+  }
+
   private final MemberCalls members;
+  private final FeedFollower follower;
   private final CatalogCopy copy;
-  private final long readerId;
   private final long returnedBefore;
   private final ScheduledExecutorService home;
   private final CompletableFuture<Result> result = new CompletableFuture<>();
-  private final Map<String, Long> known = new HashMap<>();
-  private final Set<String> awaited = new HashSet<>();
-
-  /** The members that wait to hear a store. */
-  private final Set<String> unconfirmed = new HashSet<>();
+  private final List<Witness> witnesses = new ArrayList<>();
 
   private long target = Long.MAX_VALUE;
   private long paceNanos;
+  private long versionAtRetry;
   private @Nullable Catalog chosen;
   private @Nullable Future<?> timer;
   private boolean askedAll;
-
+  private boolean fetching;
   private String lastFailure = "no reply in time";
 
   ReadRound(
       MemberCalls members,
-      CatalogCopy copy,
-      long readerId,
+      FeedFollower follower,
       long returnedBefore,
       ScheduledExecutorService home) {
     this.members = members;
-    this.copy = copy;
-    this.readerId = readerId;
+    this.follower = follower;
     this.returnedBefore = returnedBefore;
     this.home = home;
+    copy = follower.copy;
+    members.preferred().forEach(name -> witnesses.add(new Witness(name)));
   }
 
   /** A ledger that is known to be busy is given that much longer before more members are asked. */
   CompletableFuture<Result> run(long slackNanos) {
     timer = home.schedule(() -> retry(RETRIES), HEDGE_NANOS + slackNanos, TimeUnit.NANOSECONDS);
-    members.preferred().subList(0, members.majority()).forEach(this::ask);
+    List<Witness> first = witnesses.subList(0, members.majority());
+    Witness parent = parentAmong(first);
+    first.forEach(witness -> ask(witness, witness == parent));
     return result;
   }
 
+  private Witness parentAmong(List<Witness> some) {
+    Parent current = follower.parent();
+    for (Witness witness : some) {
+      if (witness.parent.equals(current)) {
+        return witness;
+      }
+    }
+    return some.getFirst();
+  }
+
   private void retry(int left) {
-    // A first catalog of very many names takes seconds to send. The calls have a limit of their
-    // own.
-    boolean fetching = returnedBefore < 0 && awaited.size() + known.size() >= members.majority();
-    if (left <= (fetching ? -FIRST_CATALOG_RETRIES : 0)) {
+    // A first catalog of very many names takes seconds to send. The calls have their own limit.
+    boolean mayBeSending =
+        returnedBefore < 0 && count(each -> each.awaited || each.known >= 0) >= members.majority();
+    if (left <= (mayBeSending ? -FIRST_CATALOG_RETRIES : 0)) {
       result.completeExceptionally(
           new HindsightException(
               ErrorCode.LEDGER_UNREACHABLE,
               "no majority of the ledger " + members.names() + " answers: " + lastFailure));
       return;
     }
-    timer = home.schedule(() -> retry(left - 1), RETRY_MILLIS, TimeUnit.MILLISECONDS);
+    int next = fetching && copy.version() > versionAtRetry ? RETRIES : left - 1;
+    versionAtRetry = copy.version();
+    timer = home.schedule(() -> retry(next), RETRY_MILLIS, TimeUnit.MILLISECONDS);
+    if (!fetching) {
+      witnesses.forEach(witness -> witness.barren = false);
+    }
     askAll();
+  }
+
+  private int count(Predicate<Witness> wanted) {
+    int count = 0;
+    for (Witness witness : witnesses) {
+      count += wanted.test(witness) ? 1 : 0;
+    }
+    return count;
   }
 
   private void askAll() {
     askedAll = true;
-    members.names().stream().filter(member -> !confirms(member)).forEach(this::ask);
+    for (Witness witness : witnesses) {
+      if (!confirms(witness)) {
+        ask(witness, chosen == null && !fetching);
+      }
+    }
   }
 
-  private boolean confirms(String member) {
-    return chosen != null && known.getOrDefault(member, -1L) >= chosen.version();
+  /** The catalog may have jumped to another era since the member answered. */
+  private boolean confirms(Witness witness) {
+    return chosen != null
+        && witness.known >= chosen.version()
+        && requireNonNull(witness.sender).agreesWith(chosen);
   }
 
-  private void ask(String member) {
-    if (result.isDone() || !awaited.add(member)) {
+  private void ask(Witness witness, boolean wantsTail) {
+    if (result.isDone() || witness.awaited) {
       return;
     }
-    Long itsVersion = known.get(member);
-    News writeBack = itsVersion == null || chosen == null ? News.NONE : copy.after(itsVersion);
-    byte[] request =
-        writeBack
-            .encode(
-                LedgerRequest.READ.begin().fixed(readerId).signed(copy.version()).fixed(copy.era()))
-            .toBytes();
+    witness.awaited = true;
+    witness.questions++;
+    Offset offset = follower.offset();
+    News writeBack = witness.known < 0 || chosen == null ? News.NONE : copy.after(witness.known);
     members
-        .call(member, request, CALL_TIMEOUT_MILLIS)
+        .call(
+            witness.parent.node(),
+            FeedFollower.question(offset, wantsTail, writeBack),
+            CALL_TIMEOUT_MILLIS)
+        .thenApply(reply -> follower.answer(witness.parent, offset, reply))
         .whenComplete(
-            (reply, failure) ->
+            (answer, failure) ->
                 LoopTimers.run(
                     home,
                     () -> {
-                      awaited.remove(member);
+                      witness.awaited = false;
                       if (failure == null) {
-                        answered(member, new Decoder(reply));
+                        witness.gaveTail |= wantsTail;
+                        answered(witness, answer);
                       } else {
-                        failed(member, HindsightException.of(failure));
+                        failed(witness, HindsightException.of(failure));
                       }
                     }));
   }
 
-  private void failed(String member, HindsightException cause) {
+  private void failed(Witness witness, HindsightException cause) {
     lastFailure = cause.getMessage();
-    if (cause.code() == ErrorCode.STORE_UNREACHABLE
-        && unconfirmed.add(member)
-        && members.names().size() - unconfirmed.size() < members.majority()) {
+    witness.unconfirmed |= cause.code() == ErrorCode.STORE_UNREACHABLE;
+    if (count(each -> !each.unconfirmed) < members.majority()) {
       requireNonNull(timer).cancel(false);
       result.completeExceptionally(cause);
     } else if (!askedAll) {
@@ -153,41 +202,97 @@ final class ReadRound {
     }
   }
 
-  private void answered(String member, Decoder reply) {
-    paceNanos = Math.max(paceNanos, reply.number());
-    if (!copy.accepts(reply)) {
-      failed(
-          member,
-          new HindsightException(ErrorCode.NOT_READY, "it lacks commits that this node has seen"));
-      return;
+  private void answered(Witness witness, Answer answer) {
+    paceNanos = Math.max(paceNanos, answer.paceNanos());
+    witness.sender = answer.sender();
+    witness.known = Math.max(witness.known, answer.known());
+    if (chosen == null) {
+      aim();
     }
-    News news = News.decode(reply);
-    if (reply.hasMore() && copy.wants(reply.number())) {
-      copy.jumpTo(Catalog.decode(reply));
-    }
-    copy.follow(news);
-    known.merge(member, news.known(), Math::max);
-    if (target == Long.MAX_VALUE && known.size() >= members.majority()) {
-      long highest = Collections.max(known.values());
-      if (highest >= returnedBefore) {
-        target = highest;
-      } else {
-        lastFailure = "it has gone back to version " + highest;
+    advance();
+  }
+
+  /**
+   * Any majority's highest answer will do. The lowest such does not depend on a member that alone
+   * has the newest changes, and has paused since it answered.
+   */
+  private void aim() {
+    for (Witness witness : witnesses) {
+      long version = witness.known;
+      if (count(each -> each.known >= 0 && each.known <= version) >= members.majority()) {
+        if (version >= returnedBefore) {
+          target = Math.min(target, version);
+        } else {
+          lastFailure = "it has gone back to version " + version;
+        }
       }
+    }
+  }
+
+  private void advance() {
+    if (result.isDone() || target == Long.MAX_VALUE) {
+      return;
     }
     if (chosen == null && copy.version() >= target) {
       chosen = copy.catalog();
     }
-    if (chosen == null || result.isDone()) {
+    if (chosen == null) {
+      catchUp();
+    } else if (count(this::confirms) >= members.majority()) {
+      finish(chosen);
+    } else {
+      for (Witness witness : witnesses) {
+        if (witness.known >= 0 && witness.known < chosen.version()) {
+          ask(witness, false);
+        }
+      }
+    }
+  }
+
+  private void catchUp() {
+    if (fetching) {
       return;
     }
-    List<String> confirming = known.keySet().stream().filter(this::confirms).toList();
-    if (confirming.size() >= members.majority()) {
-      requireNonNull(timer).cancel(false);
-      members.prefer(confirming);
-      result.complete(new Result(chosen, paceNanos));
-    } else {
-      List.copyOf(known.keySet()).stream().filter(behind -> !confirms(behind)).forEach(this::ask);
+    List<Witness> sources =
+        witnesses.stream()
+            .filter(each -> each.gaveTail && !each.barren && each.known > copy.version())
+            .toList();
+    if (sources.isEmpty()) {
+      // The parent was a moment behind. By now it has most likely heard, and needs no telling.
+      for (Witness witness : witnesses) {
+        if (witness.known >= 0 && witness.questions == 1) {
+          ask(witness, true);
+        }
+      }
+      return;
     }
+    Witness source = parentAmong(sources);
+    fetching = true;
+    follower
+        .reach(source.parent, Math.min(target, source.known))
+        .thenAccept(
+            reached ->
+                LoopTimers.run(
+                    home,
+                    () -> {
+                      fetching = false;
+                      if (!reached) {
+                        source.barren = true;
+                        lastFailure = source.parent.node() + " does not send its commits";
+                      }
+                      advance();
+                    }));
+  }
+
+  private void finish(Catalog catalog) {
+    requireNonNull(timer).cancel(false);
+    List<Witness> confirming = new ArrayList<>(witnesses);
+    confirming.removeIf(witness -> !confirms(witness));
+    if (askedAll) {
+      members.prefer(confirming.stream().map(witness -> witness.parent.node()).toList());
+    }
+    follower.confirm(catalog.version());
+    follower.adopt(parentAmong(confirming).parent);
+    result.complete(new Result(catalog, paceNanos));
   }
 }

@@ -1,96 +1,133 @@
 package dev.hindsight.ledger.client;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.protocol.LedgerRequest;
-import dev.hindsight.ledger.protocol.LoopTimers;
+import dev.hindsight.ledger.client.FeedFollower.Answer;
+import dev.hindsight.ledger.client.FeedFollower.Parent;
 import dev.hindsight.ledger.protocol.News;
-import java.util.Map;
+import dev.hindsight.ledger.protocol.Offset;
+import dev.hindsight.ledger.protocol.Scheduler;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** Brings one node's catalog up to its relays' snapshots. Thread-safe. */
+/**
+ * Brings one node's catalog up to its relays' snapshots. Only the question for the version goes to
+ * a second relay when the first is slow. Thread-safe.
+ */
 final class RelayedRounds {
   /** Beyond twice a round's usual time, which includes the wait for the relay's own round. */
   private static final long FIRST_HEDGE_NANOS = 4_000_000;
 
   private static final long CALL_TIMEOUT_MILLIS = 4_000;
 
-  /** A connection, on which replies come in the order that they were sent. */
-  private record Line(String relay, ScheduledExecutorService loop) {}
+  /** How often a round begins again because the feed has stopped. */
+  private static final int ATTEMPTS = 8;
 
-  private final Map<Line, Integer> requestsOut = new ConcurrentHashMap<>();
+  /** A first catalog of very many names takes seconds to send. */
+  private static final int FIRST_CATALOG_ATTEMPTS = 32;
+
+  private static final long REST_MILLIS = 20;
+
+  /** What remains to be done once a relay has named a version, or the members have served. */
+  private interface Rest extends Supplier<CompletableFuture<Optional<ReadRound.Result>>> {}
+
   private final Relays relays;
+  private final FeedFollower follower;
   private final CatalogCopy copy;
-  private final long readerId;
 
-  /** The highest version that a relay has given, and so that a majority of members knows. */
-  private final AtomicLong confirmed = new AtomicLong(-1);
-
-  RelayedRounds(Relays relays, CatalogCopy copy, long readerId) {
+  RelayedRounds(Relays relays, FeedFollower follower) {
     this.relays = relays;
-    this.copy = copy;
-    this.readerId = readerId;
+    this.follower = follower;
+    copy = follower.copy;
   }
 
+  /** The result completes at home. */
   CompletableFuture<ReadRound.Result> run(
       ScheduledExecutorService home,
       long slackNanos,
       Supplier<CompletableFuture<ReadRound.Result>> direct) {
-    // A whole catalog is too large to ask for twice without need.
+    return relays.used().isEmpty()
+        ? direct.get()
+        : run(home, slackNanos, direct, copy.version() < 0 ? FIRST_CATALOG_ATTEMPTS : ATTEMPTS);
+  }
+
+  private CompletableFuture<ReadRound.Result> run(
+      ScheduledExecutorService home,
+      long slackNanos,
+      Supplier<CompletableFuture<ReadRound.Result>> direct,
+      int attempts) {
+    // Connections are new at first, and so are the relays' catalogs.
     long firstNanos = copy.version() < 0 ? RelayedRequest.HEDGE_NANOS : FIRST_HEDGE_NANOS;
-    return new RelayedRequest<>(
+    return new RelayedRequest<Rest>(
             relays,
             home,
             new RelayedRequest.Patience(firstNanos + slackNanos, slackNanos, false),
-            this::ask,
-            direct)
-        .run();
+            relay -> ask(new Parent(relay, true), home),
+            () ->
+                direct
+                    .get()
+                    .thenApply(
+                        result -> () -> CompletableFuture.completedFuture(Optional.of(result))))
+        .run()
+        .thenCompose(Rest::get)
+        .thenCompose(
+            result -> {
+              if (result.isPresent()) {
+                return CompletableFuture.completedFuture(result.get());
+              }
+              if (attempts == 1) {
+                throw new HindsightException(
+                    ErrorCode.LEDGER_UNREACHABLE,
+                    "the relays " + relays.used() + " do not send the ledger's commits");
+              }
+              CompletableFuture<Boolean> rested = new CompletableFuture<>();
+              home.schedule(() -> rested.complete(true), REST_MILLIS, TimeUnit.MILLISECONDS);
+              return rested.thenCompose(_ -> run(home, slackNanos, direct, attempts - 1));
+            });
   }
 
-  private CompletableFuture<ReadRound.Result> ask(String relay) {
-    Line line = new Line(relay, LoopTimers.current());
-    boolean overlaps = requestsOut.merge(line, 1, Integer::sum) > 1;
-    byte[] request =
-        LedgerRequest.READ
-            .begin()
-            .fixed(readerId)
-            .signed(copy.version())
-            .bool(overlaps)
-            .fixed(copy.era())
-            .toBytes();
-    long confirmedBefore = confirmed.get();
+  private CompletableFuture<Rest> ask(Parent relay, ScheduledExecutorService home) {
+    Offset offset = follower.offset();
+    long confirmedBefore = follower.confirmed();
     return relays
-        .call(relay, request, CALL_TIMEOUT_MILLIS)
-        .whenComplete((_, _) -> requestsOut.merge(line, -1, Integer::sum))
-        .thenApply(reply -> answered(relay, confirmedBefore, new Decoder(reply)));
+        .call(relay.node(), FeedFollower.question(offset, true, News.NONE), CALL_TIMEOUT_MILLIS)
+        .thenApply(
+            reply -> {
+              Answer answer = follower.answer(relay, offset, reply);
+              if (answer.known() < confirmedBefore || copy.version() > follower.confirmed()) {
+                // The ledger has lost commits, or a member told of a version that a later round
+                // might miss.
+                throw new HindsightException(
+                    ErrorCode.NOT_READY,
+                    relay.node() + " is at version " + answer.known() + ", behind this node");
+              }
+              return () -> catchUp(relay, answer, home);
+            });
   }
 
-  private ReadRound.Result answered(String relay, long confirmedBefore, Decoder reply) {
-    long paceNanos = reply.number();
-    if (!copy.accepts(reply)) {
-      throw new HindsightException(ErrorCode.NOT_READY, relay + " follows another history");
-    }
-    News news = News.decode(reply);
-    confirmed.accumulateAndGet(news.known(), Math::max);
-    if (reply.hasMore() && copy.wants(news.known())) {
-      copy.jumpTo(Catalog.decode(reply));
-    }
-    copy.follow(news);
+  private CompletableFuture<Optional<ReadRound.Result>> catchUp(
+      Parent relay, Answer answer, ScheduledExecutorService home) {
+    return copy.version() >= answer.known()
+        ? CompletableFuture.completedFuture(result(relay, answer))
+        : follower
+            .reach(relay, answer.known())
+            .thenApplyAsync(_ -> result(relay, answer), new Scheduler.Loop(home));
+  }
+
+  private Optional<ReadRound.Result> result(Parent relay, Answer answer) {
     Catalog catalog = copy.catalog();
     if (catalog == null
-        || news.known() < confirmedBefore
-        || catalog.version() < news.known()
-        || catalog.version() > confirmed.get()) {
-      // The ledger has lost commits, or a member told of a version that a later round might miss.
-      throw new HindsightException(
-          ErrorCode.NOT_READY, relay + " is at version " + news.known() + ", behind this node");
+        || catalog.version() < answer.known()
+        || catalog.version() > follower.confirmed()
+        || !answer.sender().agreesWith(catalog)) {
+      relays.suspect(relay.node());
+      return Optional.empty();
     }
-    return new ReadRound.Result(catalog, paceNanos);
+    follower.adopt(relay);
+    return Optional.of(new ReadRound.Result(catalog, answer.paceNanos()));
   }
 }

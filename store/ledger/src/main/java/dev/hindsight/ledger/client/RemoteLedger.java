@@ -73,13 +73,23 @@ public final class RemoteLedger implements LedgerClient {
   }
 
   @Override
+  public CompletableFuture<Catalog> snapshotUnlessBehind() {
+    return closed ? stopping() : snapshots.takeUnlessBehind();
+  }
+
+  @Override
+  public boolean isBehind() {
+    return snapshots.isBehind();
+  }
+
+  @Override
   public boolean isRelayed() {
     return !relays.used().isEmpty();
   }
 
   @Override
   public @Nullable Catalog latest() {
-    return snapshots.latest();
+    return snapshots.returned() == null ? null : copy.catalog();
   }
 
   /** A node that has taken no snapshot has no use for the catalog that one brings. */
@@ -189,6 +199,7 @@ public final class RemoteLedger implements LedgerClient {
   @Override
   public void close() {
     closed = true;
+    snapshots.close();
     relays.close();
   }
 

@@ -3,87 +3,173 @@ package dev.hindsight.ledger.client;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.UsualTime;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
+import dev.hindsight.ledger.protocol.Scheduler;
+import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Serves any number of waiting callers with paced rounds. A round begins when it is due, even if
  * earlier ones are still out, and its result serves their waiters too. It runs on the side loop, or
- * else on the loop of one of its waiters, and none runs while nobody waits. Thread-safe.
+ * else on the loop of one of its waiters, and none runs while nobody waits. Only a loop's first
+ * caller in each round takes a lock, and the round wakes each loop once. Thread-safe.
  */
 public final class Snapshots {
   /** More would only add to the queue of a ledger that is slow. */
   private static final int MOST_ROUNDS_OUT = 3;
 
-  /** The callers that one round was begun for, by their loop. */
-  private static final class Waiters {
-    final Map<ScheduledExecutorService, List<CompletableFuture<Catalog>>> byLoop = new HashMap<>();
+  /**
+   * A round costs some 150 µs here and at the members, whatever it serves. So the pace is 1 ms for
+   * each 30,000 callers a second, which bounds that cost at a tenth of what their queries take.
+   */
+  private static final double PACE_NANOS_PER_CALLER_A_SECOND = 33;
+
+  private static final long MOST_OWN_PACE_NANOS = 2_000_000;
+  private static final long RATE_NANOS = 100_000_000;
+
+  /** A node is behind while a round has waited so long for the feed. */
+  private static final long BEHIND_NANOS = 400_000_000;
+
+  /** A caller that would rather be refused than wait for a node that is behind. */
+  private static final class Impatient extends CompletableFuture<Catalog> {}
+
+  /** One loop's callers in one round. Once it is listed there, only that loop touches them. */
+  private record Batch(
+      Round round, ScheduledExecutorService loop, List<CompletableFuture<Catalog>> callers) {}
+
+  private static final class Round {
+    final List<Batch> batches = new ArrayList<>();
+    boolean awaitsFeed;
+    long awaitsFeedSinceNanos;
   }
 
   private final MemberCalls members;
-  private final CatalogCopy copy;
+  private final FeedFollower follower;
   private final RelayedRounds rounds;
-  private final long readerId;
   private final UsualTime roundTime = new UsualTime(0);
+  private final Map<ScheduledExecutorService, Batch> newestBatches = new ConcurrentHashMap<>();
+  private final LongAdder served = new LongAdder();
 
-  /** Callers that no round has been begun for yet. */
-  private Waiters waiting = new Waiters();
+  /** The round that has yet to begin. */
+  private volatile Round next = new Round();
 
-  /** Those of the rounds that are out, the oldest first. */
-  private final List<Waiters> unserved = new ArrayList<>();
+  /** The rounds that are out and have waiters left, the oldest first. */
+  private final List<Round> unserved = new ArrayList<>();
 
   private int roundsOut;
   private boolean due;
-  private volatile long beganNanos = System.nanoTime();
+  private long beganNanos = System.nanoTime();
+  private long rateBeganNanos = beganNanos;
+  private long ownPaceNanos;
   private volatile long paceNanos;
-  private volatile @Nullable Catalog latest;
+  private volatile boolean behind;
+  private volatile @Nullable Catalog returned;
+  private volatile Runnable onFed = () -> {};
 
   public Snapshots(MemberCalls members, CatalogCopy copy, Relays relays, long readerId) {
-    this.readerId = readerId;
     this.members = members;
-    this.copy = copy;
-    rounds = new RelayedRounds(relays, copy, readerId);
+    follower =
+        new FeedFollower(
+            members.network(),
+            new Scheduler.Loop(requireNonNullElse(members.sideLoop(), LoopTimers.current())),
+            copy,
+            readerId,
+            new FeedFollower.Observer() {
+              @Override
+              public void awaited() {
+                refuseIfBehind();
+              }
+
+              @Override
+              public void fed() {
+                onFed.run();
+              }
+
+              @Override
+              public void orphaned() {
+                take();
+              }
+            });
+    rounds = new RelayedRounds(relays, follower);
   }
 
-  @Nullable Catalog latest() {
-    return latest;
+  /** The newest catalog that a round has returned, so that a majority knows its version. */
+  public @Nullable Catalog returned() {
+    return returned;
+  }
+
+  /** The task runs whenever blocks have come apart from a round. */
+  public void onFed(Runnable task) {
+    onFed = task;
+  }
+
+  boolean isBehind() {
+    return behind;
+  }
+
+  void close() {
+    follower.close();
   }
 
   public CompletableFuture<Catalog> take() {
-    CompletableFuture<Catalog> snapshot = new CompletableFuture<>();
+    return enlist(new CompletableFuture<>());
+  }
+
+  /** The same, but it fails as {@code OVERLOADED} if this node is behind, or turns out to be. */
+  public CompletableFuture<Catalog> takeUnlessBehind() {
+    return behind ? CompletableFuture.failedFuture(refusal()) : enlist(new Impatient());
+  }
+
+  private CompletableFuture<Catalog> enlist(CompletableFuture<Catalog> caller) {
     ScheduledExecutorService home = LoopTimers.current();
+    // A thread that is no loop's would race with the one that serves its batch.
+    boolean onLoop = home == Fiber.currentLoop();
+    Batch batch = onLoop ? newestBatches.get(home) : null;
+    if (batch != null && batch.round == next) {
+      batch.callers.add(caller);
+      return caller;
+    }
+    List<CompletableFuture<Catalog>> callers = new ArrayList<>();
+    callers.add(caller);
     synchronized (this) {
-      waiting.byLoop.computeIfAbsent(home, _ -> new ArrayList<>()).add(snapshot);
+      batch = new Batch(next, home, callers);
+      next.batches.add(batch);
+    }
+    if (onLoop) {
+      newestBatches.put(home, batch);
     }
     beginSoon(home);
-    return snapshot;
+    return caller;
   }
 
   private void beginSoon(ScheduledExecutorService callerLoop) {
     ScheduledExecutorService waiterLoop;
+    long delayNanos;
     synchronized (this) {
-      // A first catalog is too large to ask for twice.
-      if (due || waiting.byLoop.isEmpty() || roundsOut >= (latest == null ? 1 : MOST_ROUNDS_OUT)) {
+      if (due || !mayBegin()) {
         return;
       }
       due = true;
       waiterLoop =
-          waiting.byLoop.containsKey(callerLoop)
+          next.batches.stream().anyMatch(batch -> batch.loop == callerLoop)
               ? callerLoop
-              : waiting.byLoop.keySet().iterator().next();
+              : next.batches.getFirst().loop;
+      delayNanos = beganNanos + pace() - System.nanoTime();
     }
     ScheduledExecutorService home = requireNonNullElse(members.sideLoop(), waiterLoop);
-    long delayNanos = beganNanos + paceNanos - System.nanoTime();
     if (delayNanos > 0) {
       home.schedule(() -> begin(home), delayNanos, TimeUnit.NANOSECONDS);
     } else {
@@ -91,26 +177,45 @@ public final class Snapshots {
     }
   }
 
+  private boolean mayBegin() {
+    return !next.batches.isEmpty() && roundsOut < (returned == null ? 1 : MOST_ROUNDS_OUT);
+  }
+
+  private long pace() {
+    return Math.max(paceNanos, ownPaceNanos);
+  }
+
   private void begin(ScheduledExecutorService home) {
     long began = System.nanoTime();
-    Waiters own;
+    Round own;
+    long againNanos;
     synchronized (this) {
-      own = waiting;
-      waiting = new Waiters();
+      due = false;
+      if (!mayBegin()) {
+        return;
+      }
+      own = next;
+      next = new Round();
       unserved.add(own);
       roundsOut++;
       beganNanos = began;
-      due = false;
+      measureRate(began);
+      // With several loops waiting more will come, and then none has to wake the side loop.
+      due = own.batches.size() > 1 && home == members.sideLoop();
+      againNanos = due ? pace() : -1;
+    }
+    if (againNanos >= 0) {
+      home.schedule(() -> begin(home), againNanos, TimeUnit.NANOSECONDS);
     }
     // Asking more nodes helps when one is slow. When all are, it only slows them further.
     long slackNanos = 2 * roundTime.nanos();
-    Catalog last = latest;
+    Catalog last = returned;
     long returnedBefore = last == null ? -1 : last.version();
     rounds
         .run(
             home,
             slackNanos,
-            () -> new ReadRound(members, copy, readerId, returnedBefore, home).run(slackNanos))
+            () -> new ReadRound(members, follower, returnedBefore, home).run(slackNanos))
         .whenComplete(
             (result, failure) -> {
               if (failure == null) {
@@ -118,47 +223,99 @@ public final class Snapshots {
                 paceNanos = result.paceNanos();
                 succeed(home, own, result.catalog());
               } else {
-                finish(home, ended(own, false), waiter -> waiter.completeExceptionally(failure));
+                finish(home, ended(own, false), caller -> caller.completeExceptionally(failure));
               }
             });
   }
 
-  private void succeed(ScheduledExecutorService home, Waiters own, Catalog catalog) {
+  private void measureRate(long nowNanos) {
+    long elapsedNanos = nowNanos - rateBeganNanos;
+    if (elapsedNanos > RATE_NANOS) {
+      double perSecond = 1e9 * served.sumThenReset() / elapsedNanos;
+      ownPaceNanos =
+          Math.min(MOST_OWN_PACE_NANOS, (long) (perSecond * PACE_NANOS_PER_CALLER_A_SECOND));
+      rateBeganNanos = nowNanos;
+    }
+  }
+
+  private void succeed(ScheduledExecutorService home, Round own, Catalog catalog) {
     synchronized (this) {
-      if (latest == null || catalog.version() > latest.version()) {
-        latest = catalog;
+      if (returned == null || catalog.version() > returned.version()) {
+        returned = catalog;
       }
     }
-    finish(home, ended(own, true), waiter -> waiter.complete(catalog));
+    finish(home, ended(own, true), caller -> caller.complete(catalog));
   }
 
   /** Takes out a round's waiters, unless a later round has served them, and maybe earlier ones. */
-  private synchronized List<Waiters> ended(Waiters own, boolean earlierToo) {
+  private synchronized List<Batch> ended(Round own, boolean earlierToo) {
     roundsOut--;
+    behind = false;
     int end = unserved.indexOf(own) + 1;
-    List<Waiters> part = unserved.subList(earlierToo || end == 0 ? 0 : end - 1, end);
-    List<Waiters> ended = List.copyOf(part);
+    List<Round> part = unserved.subList(earlierToo || end == 0 ? 0 : end - 1, end);
+    List<Batch> ended = new ArrayList<>();
+    part.forEach(round -> ended.addAll(round.batches));
     part.clear();
     return ended;
   }
 
   private void finish(
       ScheduledExecutorService home,
-      List<Waiters> ended,
+      List<Batch> ended,
       Consumer<CompletableFuture<Catalog>> finish) {
+    Consumer<Batch> serve =
+        batch -> {
+          served.add(batch.callers.size());
+          batch.callers.forEach(finish);
+          batch.callers.clear();
+        };
     // Other loops first: this loop's waiters run their queries before the call returns.
-    List<CompletableFuture<Catalog>> here = new ArrayList<>();
-    for (Waiters waiters : ended) {
-      waiters.byLoop.forEach(
-          (loop, some) -> {
-            if (loop == home) {
-              here.addAll(some);
-            } else {
-              LoopTimers.run(loop, () -> some.forEach(finish));
-            }
-          });
+    for (Batch batch : ended) {
+      if (batch.loop != home) {
+        LoopTimers.run(batch.loop, () -> serve.accept(batch));
+      }
     }
     beginSoon(home);
-    here.forEach(finish);
+    for (Batch batch : ended) {
+      if (batch.loop == home) {
+        LoopTimers.run(home, () -> serve.accept(batch));
+      }
+    }
+  }
+
+  private void refuseIfBehind() {
+    long nowNanos = System.nanoTime();
+    List<Batch> waiting = new ArrayList<>();
+    synchronized (this) {
+      for (Round round : unserved) {
+        if (!round.awaitsFeed) {
+          round.awaitsFeed = true;
+          round.awaitsFeedSinceNanos = nowNanos;
+        }
+      }
+      behind =
+          returned != null
+              && !unserved.isEmpty()
+              && nowNanos - unserved.getFirst().awaitsFeedSinceNanos > BEHIND_NANOS;
+      if (behind) {
+        unserved.forEach(round -> waiting.addAll(round.batches));
+        waiting.addAll(next.batches);
+      }
+    }
+    waiting.forEach(batch -> LoopTimers.run(batch.loop, () -> refuse(batch)));
+  }
+
+  private void refuse(Batch batch) {
+    // A copy, since one that is refused may at once ask again.
+    for (CompletableFuture<Catalog> caller : List.copyOf(batch.callers)) {
+      if (caller instanceof Impatient && !caller.isDone()) {
+        caller.completeExceptionally(refusal());
+      }
+    }
+  }
+
+  private HindsightException refusal() {
+    return new HindsightException(
+        ErrorCode.OVERLOADED, members.self() + " is catching up with the latest writes");
   }
 }

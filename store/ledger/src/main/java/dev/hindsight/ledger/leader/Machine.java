@@ -14,8 +14,6 @@ import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.log.Proposal;
 import dev.hindsight.ledger.protocol.Feed;
 import dev.hindsight.ledger.protocol.LogPage;
-import dev.hindsight.ledger.protocol.News;
-import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.ledger.state.KeptLog;
 import dev.hindsight.ledger.state.LedgerState;
 import java.util.ArrayList;
@@ -39,7 +37,7 @@ public final class Machine {
   record Execution(
       Entry entry, long versionBefore, List<Command> commands, List<Outcome> outcomes) {}
 
-  private final Feed feed = new Feed();
+  private final Feed feed = Feed.forReplay();
   private final AtomicLongArray held = new AtomicLongArray(Store.MAX_STORES);
   private final ConcurrentSkipListMap<Long, Entry> recent = new ConcurrentSkipListMap<>();
 
@@ -153,7 +151,7 @@ public final class Machine {
         // Readers cannot work out the rest, so they fetch the whole catalog.
         feed.skipTo(after.version());
       } else if (after.version() > before.version()) {
-        feed.learn(new News(after.version(), before.version(), List.of(Codec.change(change))));
+        feed.executed(after.version(), change);
       }
     }
 
@@ -175,6 +173,7 @@ public final class Machine {
   }
 
   private void publish() {
+    feed.seal();
     view = look();
     feed.skipTo(catalog().version());
     onAdvance.run();

@@ -12,9 +12,10 @@ import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.leader.Announcer;
 import dev.hindsight.ledger.leader.Machine;
 import dev.hindsight.ledger.protocol.Feed;
-import dev.hindsight.ledger.protocol.Introduction;
+import dev.hindsight.ledger.protocol.FeedService;
 import dev.hindsight.ledger.protocol.Limits;
 import dev.hindsight.ledger.protocol.News;
+import dev.hindsight.ledger.protocol.Offset;
 import dev.hindsight.ledger.protocol.Pacer;
 import dev.hindsight.ledger.protocol.Setup;
 import dev.hindsight.ledger.state.Codec;
@@ -48,11 +49,12 @@ final class ReadService {
   private final Setup setup;
   private final Machine machine;
   private final Feed feed;
+  private final FeedService parent;
   private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
-  private final Pacer directPacer = Pacer.ofMember();
+  private final Pacer directPacer = new Pacer();
 
   /** Counted apart, or gateways that had given up on relays would keep those slow. */
-  private final Pacer relayPacer = Pacer.ofMember();
+  private final Pacer relayPacer = new Pacer();
 
   private volatile boolean closed;
 
@@ -60,45 +62,50 @@ final class ReadService {
     this.setup = setup;
     this.machine = machine;
     feed = machine.feed();
+    parent =
+        new FeedService(
+            feed,
+            new FeedService.Source() {
+              @Override
+              public Catalog catalog() {
+                return machine.catalog();
+              }
+
+              @Override
+              public long through(Catalog catalog) {
+                return Long.MAX_VALUE;
+              }
+            },
+            setup.home(),
+            setup.aside());
     machine.onAdvance(
         () -> {
           if (machine.view().hasBegun()) {
             setup.network().learnLevel(machine.catalog().level());
           }
+          parent.advance();
           watches.forEach(this::check);
         });
   }
 
-  /**
-   * The reply is a pace, news, and for a reader that is too far behind, a version and its catalog.
-   */
   CompletableFuture<byte[]> read(Decoder in) {
-    long reader = in.fixed();
-    Pacer pacer = Pacer.isRelay(reader) ? relayPacer : directPacer;
-    Encoder reply = new Encoder().number(pacer.paceNanos(reader));
-    long readerVersion = in.signed();
-    long readerEra = in.fixed();
-    News writeBack = News.decode(in);
-    Catalog applied = machine.catalog();
-    boolean kin = Introduction.write(applied, readerEra, reply);
-    if (kin) {
-      feed.learn(writeBack);
+    Offset offset = Offset.decode(in);
+    boolean wantsTail = in.bool();
+    if (offset.sharesEra(machine.catalog())) {
+      feed.learn(News.decode(in));
     }
-    News news = feed.after(readerVersion);
-    if (kin && news.base() <= readerVersion) {
-      return CompletableFuture.completedFuture(news.encode(reply).toBytes());
-    }
-    return CompletableFuture.supplyAsync(
-        () -> {
-          Catalog whole = machine.catalog();
-          whole.encode(feed.after(whole.version()).encode(reply).number(whole.version()));
-          return reply.toBytes();
-        },
-        setup.aside());
+    Pacer pacer = Pacer.isRelay(offset.reader()) ? relayPacer : directPacer;
+    return CompletableFuture.completedFuture(
+        parent.version(offset, wantsTail, new Encoder().number(pacer.paceNanos(offset.reader()))));
+  }
+
+  CompletableFuture<byte[]> blocks(Decoder in) {
+    return parent.blocks(in);
   }
 
   void learn(Decoder in) {
     Announcer.hear(machine, in);
+    parent.advance();
     watches.forEach(this::check);
   }
 
@@ -133,9 +140,9 @@ final class ReadService {
           int carriedBytes = 0;
           long last = applied.lastCommit();
           long version = state.catalog().version();
-          for (byte[] bytes : feed.after(version).changes()) {
+          for (Change change : feed.after(version).after(version)) {
             version++;
-            if (Change.decode(new Decoder(bytes)) instanceof CommitRecord record
+            if (change instanceof CommitRecord record
                 && Arrays.binarySearch(record.shards(), shard) >= 0) {
               if (whole && version > after) {
                 links.add(new ShardCommits.Link(version, last, record.id()));
@@ -204,6 +211,7 @@ final class ReadService {
   /** Sends those who wait elsewhere: this era's state will never change again. */
   void close() {
     closed = true;
+    parent.close(setup.notReady("has left that era"));
     watches.forEach(this::check);
   }
 

@@ -69,6 +69,7 @@ final class Tenure {
   CompletableFuture<byte[]> handle(LedgerRequest kind, Decoder in, byte[] request) {
     return switch (kind) {
       case READ -> answering(true).read(in);
+      case FEED -> answering(true).blocks(in);
       case KEYS -> answering(true).keys(in.number());
       case COMMITS -> answering(!cutOff).commits(in);
       case LAYOUT -> answering(!cutOff).layout(in);

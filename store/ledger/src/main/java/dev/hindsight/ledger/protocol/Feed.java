@@ -1,68 +1,160 @@
 package dev.hindsight.ledger.protocol;
 
+import dev.hindsight.catalog.Change;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The last few thousand committed changes, from whoever told of them first: the Raft log, the
- * leader or a reader. Thread-safe.
+ * The latest committed changes, from whoever told of them first: the Raft log, the leader, a parent
+ * or a reader. A block goes once it is past both a count and an age, or to make room. Thread-safe.
  */
 public final class Feed {
-  static final int MAX_CHANGES = 16_384;
-  private static final long MAX_BYTES = 24 << 20;
+  /** So many are kept whatever their age. */
+  static final int LEAST_CHANGES = 16_384;
 
-  private final byte[][] ring = new byte[MAX_CHANGES][];
-  private long start;
-  private long end;
-  private long known;
-  private long bytes;
+  private static final long REPLAY_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final long MESSAGE_BYTES = 24 << 20;
 
-  public synchronized void learn(News news) {
-    for (byte[] change : news.after(end)) {
-      while (end - start == MAX_CHANGES || (bytes + change.length > MAX_BYTES && start < end)) {
-        dropOldest();
-      }
-      ring[slot(++end)] = change;
-      bytes += change.length;
-    }
-    known = Math.max(known, Math.max(news.known(), end));
+  /** A minute of 25,000 small writes a second, if the heap can spare that. */
+  private static final long REPLAY_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 8, MESSAGE_BYTES, 256 << 20);
+
+  private static final int BLOCK_OVERHEAD_BYTES = 160;
+
+  /** {@code bytesBefore} counts all the blocks that were ever added before it. */
+  private record Kept(Block block, long bytesBefore, long addedNanos) {}
+
+  private final NavigableMap<Long, Kept> byEnd = new TreeMap<>();
+  private final long keptNanos;
+  private final long mostBytes;
+  private final LongSupplier clock;
+
+  /** For the one thread that executes. */
+  private final List<Change> unsealed = new ArrayList<>();
+
+  private long unsealedEnd;
+  private long addedBytes;
+  private volatile long end;
+  private volatile long known;
+
+  Feed(long keptNanos, long mostBytes, LongSupplier clock) {
+    this.keptNanos = keptNanos;
+    this.mostBytes = mostBytes;
+    this.clock = clock;
   }
 
-  public synchronized long known() {
+  /** A member's or a relay's, from which a gateway that was paused replays what it missed. */
+  public static Feed forReplay() {
+    return new Feed(REPLAY_NANOS, REPLAY_BYTES, System::nanoTime);
+  }
+
+  /** Any other reader's, from which it tells a member that is a little behind. */
+  public static Feed forWriteBack() {
+    return new Feed(0, MESSAGE_BYTES, System::nanoTime);
+  }
+
+  /** Takes the change that led to a version. Nobody sees it until {@link #seal}. */
+  public void executed(long version, Change change) {
+    if (version != unsealedEnd + 1) {
+      seal();
+    }
+    unsealed.add(change);
+    unsealedEnd = version;
+  }
+
+  /** Makes a block of what has been executed, unless another member's has come first. */
+  public void seal() {
+    if (!unsealed.isEmpty() && unsealedEnd > end) {
+      learn(new News(unsealedEnd, List.of(Block.of(unsealedEnd - unsealed.size(), unsealed))));
+    }
+    unsealed.clear();
+  }
+
+  public void learn(News news) {
+    if (news.known() > known || !news.blocks().isEmpty()) {
+      add(news);
+    }
+  }
+
+  private synchronized void add(News news) {
+    long nowNanos = clock.getAsLong();
+    for (Block block : news.blocks()) {
+      if (block.continues(end)) {
+        byEnd.put(block.end(), new Kept(block, addedBytes, nowNanos));
+        addedBytes += block.bytes().length;
+        end = block.end();
+      }
+    }
+    known = Math.max(known, Math.max(news.known(), end));
+    while (byEnd.size() > 1 && isSpare(byEnd.firstEntry().getValue(), nowNanos)) {
+      byEnd.pollFirstEntry();
+    }
+  }
+
+  private boolean isSpare(Kept oldest, long nowNanos) {
+    return addedBytes - oldest.bytesBefore + (long) BLOCK_OVERHEAD_BYTES * byEnd.size() > mostBytes
+        || (end - oldest.block.end() >= LEAST_CHANGES && nowNanos - oldest.addedNanos >= keptNanos);
+  }
+
+  public long known() {
     return known;
   }
 
-  /** Goes on from a version that was reached without its changes. */
-  public synchronized void skipTo(long version) {
+  /** Goes on from a version that was reached without its changes. For the thread that executes. */
+  public void skipTo(long version) {
+    if (version > end && (unsealed.isEmpty() || version > unsealedEnd)) {
+      restartAt(version);
+    }
+  }
+
+  private synchronized void restartAt(long version) {
     if (version > end) {
-      while (start < end) {
-        dropOldest();
-      }
-      start = version;
+      byEnd.clear();
       end = version;
       known = Math.max(known, version);
     }
   }
 
-  /** The changes after a version. If they are gone, there are none and the base is above it. */
-  public synchronized News after(long version) {
-    if (version < start || version >= end) {
-      return new News(known, end, List.of());
-    }
-    List<byte[]> changes = new ArrayList<>((int) (end - version));
-    for (long next = version + 1; next <= end; next++) {
-      changes.add(ring[slot(next)]);
-    }
-    return new News(known, version, changes);
+  /** Whether the change after a version has come and gone, or was skipped. */
+  synchronized boolean hasLost(long version) {
+    return version < end && next(version) == null;
   }
 
-  private void dropOldest() {
-    int slot = slot(++start);
-    bytes -= ring[slot].length;
-    ring[slot] = new byte[0];
+  private @Nullable Kept next(long version) {
+    Map.Entry<Long, Kept> next = byEnd.higherEntry(version);
+    return next != null && next.getValue().block.continues(version) ? next.getValue() : null;
   }
 
-  private static int slot(long version) {
-    return (int) (version % MAX_CHANGES);
+  /** The size of the blocks that lead from one version towards another, or 0 if there are none. */
+  synchronized long bytesBetween(long version, long through) {
+    Kept first = next(version);
+    Map.Entry<Long, Kept> last = byEnd.floorEntry(through);
+    return first == null || last == null || last.getKey() <= version
+        ? 0
+        : last.getValue().bytesBefore + last.getValue().block.bytes().length - first.bytesBefore;
+  }
+
+  /** As much of what follows a version as one message takes. Nothing, if the first is gone. */
+  public News after(long version) {
+    return between(version, Long.MAX_VALUE, MESSAGE_BYTES);
+  }
+
+  /** The same up to a version, which is then the highest known. It stops once it has enough. */
+  synchronized News between(long version, long through, long enoughBytes) {
+    List<Block> blocks = new ArrayList<>();
+    long bytes = 0;
+    for (Kept kept = next(version);
+        kept != null && kept.block.end() <= through && bytes < enoughBytes;
+        kept = next(kept.block.end())) {
+      blocks.add(kept.block);
+      bytes += kept.block.bytes().length;
+    }
+    return new News(Math.min(known, through), blocks);
   }
 }

@@ -6,7 +6,8 @@ import dev.hindsight.core.Encoder;
 /** The first byte of a message to a member, a relay or a keeper. Ordinals are sent: only append. */
 public enum LedgerRequest {
   /**
-   * A reader's id, version and era, and {@link News} to write back. Gives a pace, eras and news.
+   * An {@link Offset}, whether the feed's tail is wanted, and {@link News} to write back. Gives a
+   * pace, an {@link Introduction} and news.
    */
   READ,
   /** The leader's era, its {@link News}, and the version that each store holds. */
@@ -50,7 +51,13 @@ public enum LedgerRequest {
   /** To a keeper: commits for the node's own shards. */
   DELIVER,
   /** To a keeper. Gives the shards that the node serves, without waiting for its disk. */
-  PING;
+  PING,
+
+  /**
+   * An {@link Offset}, whether the reader replays changes, and whether it must be answered at once.
+   * Gives an {@link Introduction}, news, and a whole catalog if blocks will not do.
+   */
+  FEED;
 
   private static final LedgerRequest[] ALL = values();
 

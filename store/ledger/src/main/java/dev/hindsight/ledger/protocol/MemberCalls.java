@@ -36,6 +36,10 @@ public final class MemberCalls {
     preferred = List.copyOf(shuffled);
   }
 
+  public Network network() {
+    return network;
+  }
+
   public String self() {
     return network.self();
   }

@@ -1,42 +1,38 @@
 package dev.hindsight.ledger.protocol;
 
+import dev.hindsight.catalog.Change;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Committed changes on their way between members and readers.
+ * Committed changes on their way between members, relays and readers.
  *
  * @param known the highest version that the sender knows to be committed, with or without its
  *     change
- * @param base the version just before the first change
- * @param changes each encoded by itself
+ * @param blocks in order, with no gap between them
  */
-public record News(long known, long base, List<byte[]> changes) {
-  public static final News NONE = new News(0, 0, List.of());
-
-  public long end() {
-    return base + changes.size();
-  }
+public record News(long known, List<Block> blocks) {
+  public static final News NONE = new News(0, List.of());
 
   /** The changes that follow a version, or none if there is a gap before them. */
-  public List<byte[]> after(long version) {
-    return version < base || version >= end()
-        ? List.of()
-        : changes.subList((int) (version - base), changes.size());
-  }
-
-  /** Only the changes up to a version, which is then the one that is known. */
-  public News through(long version) {
-    return new News(
-        version, base, changes.subList(0, Math.clamp(version - base, 0, changes.size())));
+  public List<Change> after(long version) {
+    List<Change> changes = new ArrayList<>();
+    for (Block block : blocks) {
+      long reached = version + changes.size();
+      if (block.continues(reached)) {
+        changes.addAll(block.after(reached));
+      }
+    }
+    return changes;
   }
 
   public Encoder encode(Encoder out) {
-    return out.number(known).number(base).list(changes, Encoder::bytes);
+    return out.number(known).list(blocks, (_, block) -> block.encode(out));
   }
 
   public static News decode(Decoder in) {
-    return new News(in.number(), in.number(), in.list(Decoder::bytes));
+    return new News(in.number(), in.list(Block::decode));
   }
 }

@@ -3,8 +3,12 @@ package dev.hindsight.ledger.protocol;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 
-/** Tells each reader how long to leave between its rounds, so that all together are bearable. */
+/**
+ * Tells each reader how long to leave between its rounds, so that all together are bearable.
+ * Readers that seldom ask leave their share to the others.
+ */
 public final class Pacer {
   private static final long LEAST_PACE_NANOS = 500_000;
 
@@ -16,34 +20,36 @@ public final class Pacer {
   /** The pace rises to that with the first so many readers. */
   private static final long MANY_READERS = 12;
 
-  /**
-   * All readers of one member or relay then make 2,500 rounds a second at most for each of its
-   * cores, up to four. That keeps a core about half busy.
-   */
-  private static final long PACE_NANOS_PER_READER =
-      400_000 / Math.min(4, Runtime.getRuntime().availableProcessors());
-
   /** Relays are never idle, and every query waits for their pace as well as its gateway's. */
   private static final long RELAY_PACE_NANOS = 3_000_000;
 
-  private static final long CENSUS_NANOS = 1_000_000_000;
+  /**
+   * A member or a relay answers 2,500 rounds a second for each of its cores, up to four. That keeps
+   * a small machine about half busy.
+   */
+  private static final long NANOS_PER_ROUND =
+      400_000 / Math.min(4, Runtime.getRuntime().availableProcessors());
 
-  private final long nanosPerRelay;
+  private static final long PERIOD_NANOS = 100_000_000;
+  private static final int PERIODS_PER_CENSUS = 10;
+
+  private final LongSupplier clock;
+  private final long nanosPerRound;
   private final Set<Long> readers = new HashSet<>();
-  private long censusBeganNanos = System.nanoTime();
   private int readersAtCensus;
+  private long periodBeganNanos;
+  private long periods;
+  private long rounds;
+  private long neededNanos;
 
-  private Pacer(long nanosPerRelay) {
-    this.nanosPerRelay = nanosPerRelay;
+  public Pacer() {
+    this(System::nanoTime, NANOS_PER_ROUND);
   }
 
-  /** All relays together make 2,000 rounds a second at most. */
-  public static Pacer ofMember() {
-    return new Pacer(500_000);
-  }
-
-  public static Pacer ofRelay() {
-    return new Pacer(PACE_NANOS_PER_READER);
+  Pacer(LongSupplier clock, long nanosPerRound) {
+    this.clock = clock;
+    this.nanosPerRound = nanosPerRound;
+    periodBeganNanos = clock.getAsLong();
   }
 
   public static long newReaderId(boolean relay) {
@@ -55,21 +61,35 @@ public final class Pacer {
     return reader < 0;
   }
 
+  /** Counts a round. Relays and other readers need a pacer each. */
   public synchronized long paceNanos(long reader) {
-    long nowNanos = System.nanoTime();
-    if (nowNanos - censusBeganNanos > CENSUS_NANOS) {
-      readersAtCensus = readers.size();
-      readers.clear();
-      censusBeganNanos = nowNanos;
+    long elapsedNanos = clock.getAsLong() - periodBeganNanos;
+    if (elapsedNanos > PERIOD_NANOS) {
+      double load = (double) (rounds * nanosPerRound) / elapsedNanos;
+      // If every reader kept to the upper bound, all could be busy.
+      neededNanos = Math.min((long) (load * pace(reader)), nanosPerRound * count());
+      periodBeganNanos += elapsedNanos;
+      rounds = 0;
+      periods += elapsedNanos / PERIOD_NANOS;
+      if (periods >= PERIODS_PER_CENSUS) {
+        periods = 0;
+        readersAtCensus = readers.size();
+        readers.clear();
+      }
     }
+    rounds++;
     readers.add(reader);
-    long count = Math.max(readersAtCensus, readers.size());
-    if (isRelay(reader)) {
-      return Math.max(RELAY_PACE_NANOS, nanosPerRelay * count);
-    }
-    long rising =
-        Math.clamp(
-            BUSY_PACE_NANOS * (count - 1) / (MANY_READERS - 1), LEAST_PACE_NANOS, BUSY_PACE_NANOS);
-    return Math.max(rising, PACE_NANOS_PER_READER * count);
+    return pace(reader);
+  }
+
+  private long pace(long reader) {
+    long rising = BUSY_PACE_NANOS * (count() - 1) / (MANY_READERS - 1);
+    return Math.max(
+        neededNanos,
+        isRelay(reader) ? RELAY_PACE_NANOS : Math.clamp(rising, LEAST_PACE_NANOS, BUSY_PACE_NANOS));
+  }
+
+  private long count() {
+    return Math.max(readersAtCensus, readers.size());
   }
 }

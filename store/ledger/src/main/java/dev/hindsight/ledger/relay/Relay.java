@@ -1,17 +1,21 @@
 package dev.hindsight.ledger.relay;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.client.CatalogCopy;
 import dev.hindsight.ledger.client.LookUp;
 import dev.hindsight.ledger.client.Relays;
 import dev.hindsight.ledger.client.Snapshots;
-import dev.hindsight.ledger.protocol.Introduction;
+import dev.hindsight.ledger.protocol.Feed;
+import dev.hindsight.ledger.protocol.FeedService;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
-import dev.hindsight.ledger.protocol.News;
+import dev.hindsight.ledger.protocol.Offset;
 import dev.hindsight.ledger.protocol.Pacer;
 import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.ledger.state.Codec;
@@ -21,6 +25,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /**
@@ -29,40 +36,81 @@ import java.util.function.Function;
  * after it arrived. It also answers look-ups, and passes commands on.
  */
 public final class Relay {
-  private static final int MOST_READERS_KNOWN = 10_000;
-
-  /** The version up to which each reader was last sent the news. */
-  private final Map<Long, Long> sentThrough = new ConcurrentHashMap<>();
-
-  private final CatalogCopy copy = new CatalogCopy();
-
-  private final Pacer pacer = Pacer.ofRelay();
+  private final Feed feed = Feed.forReplay();
+  private final CatalogCopy copy = new CatalogCopy(feed);
+  private final Pacer pacer = new Pacer();
   private final Map<LookUp, CompletableFuture<byte[]>> passedOn = new ConcurrentHashMap<>();
+  private final AtomicBoolean confirming = new AtomicBoolean();
+  private final AtomicLong pushedFor = new AtomicLong();
   private final MemberCalls quickestFirst;
-  private final Relays above;
   private final Snapshots snapshots;
+  private final FeedService parent;
 
-  private Relay(Network network, MemberCalls readers, Relays above) {
-    this.above = above;
+  private Relay(Network network, MemberCalls readers) {
+    Scheduler home = new Scheduler.Loop(LoopTimers.current());
     quickestFirst = new MemberCalls(network, readers.names());
-    snapshots = new Snapshots(readers, copy, above, Pacer.newReaderId(true));
+    snapshots =
+        new Snapshots(readers, copy, new Relays(network, home, List.of()), Pacer.newReaderId(true));
+    parent = new FeedService(feed, new Confirmed(), home, ForkJoinPool.commonPool());
+    snapshots.onFed(this::confirm);
   }
 
-  /** Serves until the network is closed. It sends nothing until it is asked. */
-  public static void start(Network network, List<String> members, RelayTree tree) {
+  /**
+   * Serves until the network is closed. It sends nothing until it is asked.
+   *
+   * @param count how many relays the cluster has
+   */
+  public static void start(Network network, List<String> members, int count) {
     MemberCalls readers = new MemberCalls(network, members);
-    Relays above =
-        new Relays(network, new Scheduler.Loop(LoopTimers.current()), tree.above(network.self()));
-    network.serve(Service.RELAY, new Relay(network, readers, above)::handle);
-    network.serve(
-        Service.RELAYED_COMMAND, new RelayedCommands(network, readers, above, tree.upper().size()));
+    network.serve(Service.RELAY, new Relay(network, readers)::handle);
+    network.serve(Service.RELAYED_COMMAND, new RelayedCommands(network, readers, count));
+  }
+
+  /** Readers hear only what a majority knows, so they can use any of it without telling members. */
+  private final class Confirmed implements FeedService.Source {
+    @Override
+    public Catalog catalog() {
+      Catalog catalog = snapshots.returned();
+      if (catalog == null) {
+        throw new HindsightException(
+            ErrorCode.NOT_READY, quickestFirst.self() + " has yet to hear the ledger");
+      }
+      return catalog;
+    }
+
+    @Override
+    public long through(Catalog catalog) {
+      return catalog.version();
+    }
+
+    @Override
+    public void refresh() {
+      confirm();
+    }
+  }
+
+  /** Takes a round for what the feed has brought, in case no reader asks for one. */
+  private void confirm() {
+    Catalog confirmed = snapshots.returned();
+    if (confirmed != null
+        && copy.version() > confirmed.version()
+        && confirming.compareAndSet(false, true)) {
+      snapshots
+          .take()
+          .whenComplete(
+              (_, _) -> {
+                confirming.set(false);
+                parent.advance();
+              });
+    }
   }
 
   private CompletableFuture<byte[]> handle(byte[] request) {
     Decoder in = new Decoder(request);
     LedgerRequest kind = LedgerRequest.of(in);
     return switch (kind) {
-      case READ -> read(in.fixed(), in.signed(), in.bool(), in.fixed());
+      case READ -> read(Offset.decode(in), in.bool());
+      case FEED -> parent.blocks(in);
       case COMMITS ->
           passOn(
               new LookUp.OfCommits(in.natural(), in.signed(), in.signed(), in.number()),
@@ -73,37 +121,18 @@ public final class Relay {
     };
   }
 
-  /**
-   * Gives a pace, the news up to a snapshot, and its whole catalog if the news has a gap.
-   *
-   * @param overlaps whether the reader awaits an earlier reply, whose news is then not sent twice.
-   *     If that reply is lost, the reader sees the gap and asks again.
-   */
-  private CompletableFuture<byte[]> read(
-      long reader, long itsVersion, boolean overlaps, long itsEra) {
-    if (sentThrough.size() > MOST_READERS_KNOWN) {
-      sentThrough.clear();
-    }
-    long paceNanos = pacer.paceNanos(reader);
+  /** A relay that is itself behind says so at once, and its readers turn to another. */
+  private CompletableFuture<byte[]> read(Offset offset, boolean wantsTail) {
+    long paceNanos = pacer.paceNanos(offset.reader());
     return snapshots
-        .take()
-        .thenCompose(
+        .takeUnlessBehind()
+        .thenApply(
             catalog -> {
-              Long sent = sentThrough.put(reader, catalog.version());
-              long readerVersion =
-                  overlaps && sent != null ? Math.max(itsVersion, sent) : itsVersion;
-              News news = copy.after(readerVersion).through(catalog.version());
-              Encoder reply = new Encoder().number(paceNanos);
-              boolean kin = Introduction.write(catalog, itsEra, reply);
-              news.encode(reply);
-              if (kin && news.base() <= readerVersion) {
-                return CompletableFuture.completedFuture(reply.toBytes());
+              byte[] reply = parent.version(offset, wantsTail, new Encoder().number(paceNanos));
+              if (pushedFor.getAndSet(catalog.version()) != catalog.version()) {
+                parent.advance();
               }
-              return CompletableFuture.supplyAsync(
-                  () -> {
-                    catalog.encode(reply);
-                    return reply.toBytes();
-                  });
+              return reply;
             });
   }
 
@@ -117,7 +146,7 @@ public final class Relay {
       return open;
     }
     lookUp
-        .ask(above, quickestFirst, reader)
+        .askMembers(quickestFirst, reader)
         .whenComplete(
             (reply, failure) -> {
               passedOn.remove(lookUp);

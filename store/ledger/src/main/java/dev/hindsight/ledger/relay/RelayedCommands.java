@@ -10,7 +10,9 @@ import dev.hindsight.ledger.client.CommandSender;
 import dev.hindsight.ledger.client.CommandSenders;
 import dev.hindsight.ledger.client.Relays;
 import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
+import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Network;
 import java.util.List;
@@ -21,30 +23,29 @@ import java.util.concurrent.CompletableFuture;
  * many writes and gateways there are. During an election the commands wait here. Thread-safe.
  */
 public final class RelayedCommands implements Network.Handler {
-  /** All relays together then send the leader at most 500 bunches a second. */
-  public static final long GAP_MICROS_PER_RELAY = 2_000;
+  private static final long USUAL_GAP_MICROS = 32_000;
 
   /** Shorter than its clients' limit, so that they hear whether a command may have been taken. */
   public static final long LIMIT_MILLIS = 3_000;
-
-  /** The same for a relay that goes through others, so it lies between the two. */
-  private static final long LOWER_LIMIT_MILLIS = 4_500;
 
   private final String self;
   private final CommandSenders senders;
 
   /**
-   * @param upperCount how many relays share the leader's time
+   * @param count how many relays share the leader's time
    */
-  public RelayedCommands(Network network, MemberCalls readers, Relays above, int upperCount) {
+  public RelayedCommands(Network network, MemberCalls readers, int count) {
     self = network.self();
-    senders =
-        new CommandSenders(
-            network,
-            readers,
-            above,
-            GAP_MICROS_PER_RELAY * upperCount,
-            above.used().isEmpty() ? LIMIT_MILLIS : LOWER_LIMIT_MILLIS);
+    Relays none = new Relays(network, new Scheduler.Loop(LoopTimers.current()), List.of());
+    senders = new CommandSenders(network, readers, none, gapMicros(count), LIMIT_MILLIS);
+  }
+
+  /**
+   * Up to sixteen relays together send the leader at most 500 bunches a second. More send up to
+   * twice that, or writes would wait too long for the next.
+   */
+  public static long gapMicros(int count) {
+    return Math.clamp(USUAL_GAP_MICROS, 1_000L * count, 2_000L * count);
   }
 
   /** Takes and answers a {@link LedgerRequest#SUBMIT} as the leader does. */

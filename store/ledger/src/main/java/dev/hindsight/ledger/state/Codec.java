@@ -244,12 +244,6 @@ public final class Codec {
     return new ShardCommits.Link(version, version - in.number(), WriteId.decode(in));
   }
 
-  public static byte[] change(Change change) {
-    Encoder out = new Encoder(256);
-    Change.encode(out, change);
-    return out.toBytes();
-  }
-
   private static Encoder holder(Encoder out, Command.Holder holder) {
     return out.number(holder.shard()).string(holder.node()).number(holder.incarnation());
   }

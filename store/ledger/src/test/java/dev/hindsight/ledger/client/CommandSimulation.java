@@ -65,7 +65,7 @@ final class CommandSimulation {
           sender(
               "r" + i,
               List.of(),
-              RelayedCommands.GAP_MICROS_PER_RELAY * relayCount,
+              RelayedCommands.gapMicros(relayCount),
               RelayedCommands.LIMIT_MILLIS));
     }
   }

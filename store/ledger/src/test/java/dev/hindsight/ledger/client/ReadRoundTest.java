@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.History;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -14,14 +13,15 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.protocol.Feed;
 import dev.hindsight.ledger.protocol.Introduction;
+import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.News;
-import dev.hindsight.ledger.state.Codec;
+import dev.hindsight.ledger.protocol.Offset;
+import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,9 +36,10 @@ class ReadRoundTest {
   private static final List<String> NAMES = List.of("l0", "l1", "l2");
 
   private final Map<String, Feed> feeds =
-      NAMES.stream().collect(Collectors.toMap(name -> name, _ -> new Feed()));
+      NAMES.stream().collect(Collectors.toMap(name -> name, _ -> Feed.forReplay()));
   private final Set<String> paused = ConcurrentHashMap.newKeySet();
 
+  private final Set<String> pausesAfterAnswering = ConcurrentHashMap.newKeySet();
   private final Network network =
       new Network() {
         @Override
@@ -52,27 +53,23 @@ class ReadRoundTest {
           if (paused.contains(node)) {
             return new CompletableFuture<>();
           }
-          Decoder in = new Decoder(request, 1 + Long.BYTES, request.length - 1 - Long.BYTES);
-          long readerVersion = in.signed();
-          in.fixed();
-          feeds.get(node).learn(News.decode(in));
+          Decoder in = new Decoder(request);
+          assertEquals(LedgerRequest.READ, LedgerRequest.of(in));
+          Offset offset = Offset.decode(in);
+          boolean wantsTail = in.bool();
+          Feed feed = feeds.get(node);
+          feed.learn(News.decode(in));
+          if (pausesAfterAnswering.remove(node)) {
+            paused.add(node);
+          }
+          News news = wantsTail ? feed.after(offset.version()) : new News(feed.known(), List.of());
           return CompletableFuture.completedFuture(
-              feeds
-                  .get(node)
-                  .after(readerVersion)
-                  .encode(new Encoder().number(0).bool(true).number(0))
-                  .toBytes());
+              news.encode(new Encoder().number(0).bool(true).number(0)).toBytes());
         }
       };
 
   private void knows(String member, int version) {
-    feeds
-        .get(member)
-        .learn(
-            new News(
-                version,
-                0,
-                Collections.nCopies(version, Codec.change(new Change.Setting("k", "v")))));
+    feeds.get(member).learn(Writes.settings(version));
   }
 
   private long readWithout(String... members) {
@@ -81,10 +78,14 @@ class ReadRoundTest {
     CatalogCopy copy = new CatalogCopy();
     copy.jumpTo(Catalog.of(Writes.LAYOUT));
     ScheduledExecutorService home = LoopTimers.current();
+    MemberCalls calls = new MemberCalls(network, NAMES);
+    NAMES.reversed().forEach(name -> calls.prefer(List.of(name)));
+    FeedFollower follower =
+        new FeedFollower(
+            network, new Scheduler.Loop(home), copy, 1, new FeedFollower.Observer() {});
     return Fiber.await(
             CompletableFuture.supplyAsync(
-                    () -> new ReadRound(new MemberCalls(network, NAMES), copy, 1, -1, home).run(0),
-                    home)
+                    () -> new ReadRound(calls, follower, -1, home).run(0), home)
                 .join())
         .catalog()
         .version();
@@ -111,6 +112,25 @@ class ReadRoundTest {
   }
 
   @Test
+  void changesThatTheParentLacksComeFromTheMemberThatHasThem() {
+    knows("l0", 9);
+    knows("l1", 10);
+
+    assertEquals(10, readWithout("l2"));
+    assertEquals(10, feeds.get("l0").known());
+  }
+
+  @Test
+  void aVersionWhoseOnlyKnowerPausesHoldsUpNoRead() {
+    knows("l0", 9);
+    knows("l1", 10);
+    knows("l2", 9);
+    pausesAfterAnswering.add("l1");
+
+    assertEquals(9, readWithout());
+  }
+
+  @Test
   void aLaterEraIsFollowedOnlyIfItLeadsThroughWhatTheReaderHasSeen() {
     History first = History.NONE.then(Ancestry.FIRST, new History.Era(1, 0, 0, 1));
     CatalogCopy copy = new CatalogCopy();
@@ -120,7 +140,7 @@ class ReadRoundTest {
       History next = first.then(Ancestry.FIRST, new History.Era(2, after, after + 1, 1));
       Encoder reply = new Encoder();
       Introduction.write(Catalog.of(Writes.LAYOUT).with(next).skippedTo(20, Map.of()), 1, reply);
-      assertEquals(after == 10, copy.accepts(new Decoder(reply.toBytes())));
+      assertEquals(after == 10, copy.accepts(Introduction.read(new Decoder(reply.toBytes()))));
     }
   }
 

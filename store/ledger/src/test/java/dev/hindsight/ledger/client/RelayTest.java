@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
@@ -15,10 +16,10 @@ import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.News;
+import dev.hindsight.ledger.protocol.Offset;
 import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.ledger.raft.TestLedger;
 import dev.hindsight.ledger.relay.Relay;
-import dev.hindsight.ledger.relay.RelayTree;
 import dev.hindsight.ledger.relay.RelayedCommands;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
@@ -45,8 +46,7 @@ final class RelayTest {
   @Test
   void snapshotsStayFreshAsRelaysStopAndStartAgain(@TempDir Path folder) {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
-      RELAYS.forEach(
-          name -> Relay.start(ledger.networks.start(name), ledger.names, new RelayTree(RELAYS)));
+      RELAYS.forEach(name -> Relay.start(ledger.networks.start(name), ledger.names, RELAYS.size()));
       LedgerClient reader = RemoteLedger.connect(ledger.networks.start("g"), ledger.names, RELAYS);
       assertFresh(ledger, reader);
       for (String name : RELAYS) {
@@ -59,12 +59,12 @@ final class RelayTest {
   @Test
   void aRelayThatLacksTheReadersHistorySendsAWholeCatalog(@TempDir Path folder) {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
-      Relay.start(ledger.networks.start("r0"), ledger.names, new RelayTree(RELAYS));
+      Relay.start(ledger.networks.start("r0"), ledger.names, RELAYS.size());
       LedgerClient reader =
           RemoteLedger.connect(ledger.networks.start("g"), List.of("gone"), RELAYS);
       Fiber.await(reader.snapshot());
       ledger.write(5);
-      Relay.start(ledger.networks.start("r0"), ledger.names, new RelayTree(RELAYS));
+      Relay.start(ledger.networks.start("r0"), ledger.names, RELAYS.size());
       assertFresh(ledger, reader);
     }
   }
@@ -76,7 +76,7 @@ final class RelayTest {
   @Test
   void aRelayPassesCommandsOn(@TempDir Path folder) {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
-      Relay.start(ledger.networks.start("r0"), ledger.names, new RelayTree(RELAYS));
+      Relay.start(ledger.networks.start("r0"), ledger.names, RELAYS.size());
       LedgerClient writer =
           RemoteLedger.connect(ledger.networks.start("g"), List.of("gone"), RELAYS);
 
@@ -91,11 +91,7 @@ final class RelayTest {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
       Network network = ledger.networks.start("r0");
       RelayedCommands relay =
-          new RelayedCommands(
-              network,
-              new MemberCalls(network, ledger.names),
-              new Relays(network, new Scheduler.Loop(LoopTimers.current()), List.of()),
-              2);
+          new RelayedCommands(network, new MemberCalls(network, ledger.names), 2);
       CompletableFuture<byte[]> passedOn = new CompletableFuture<>();
       network.serve(
           Service.RELAYED_COMMAND,
@@ -137,7 +133,7 @@ final class RelayTest {
       Catalog catalog = Catalog.of(Writes.LAYOUT);
       CatalogCopy copy = new CatalogCopy();
       copy.jumpTo(catalog);
-      RelayedRounds rounds = new RelayedRounds(relays(networks.start("g")), copy, 1);
+      RelayedRounds rounds = rounds(networks.start("g"), copy);
       long beganNanos = System.nanoTime();
       Fiber.await(
           rounds.run(
@@ -152,26 +148,34 @@ final class RelayTest {
   @Test
   void aRelayGivesExactlyTheChangesUpToItsSnapshot(@TempDir Path folder) {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
-      Relay.start(ledger.networks.start("r0"), ledger.names, new RelayTree(RELAYS));
+      Relay.start(ledger.networks.start("r0"), ledger.names, RELAYS.size());
       Relays relays = relays(ledger.networks.start("g"));
-      long first = news(relays, 0).known();
+      Catalog first = ledger.read();
+      Offset offset = Offset.of(1, first);
+      news(relays, offset.encode(LedgerRequest.READ.begin()).bool(true), true);
       ledger.write(3);
-      News news = news(relays, first);
-      assertEquals(
-          List.of(first, first + 3, first + 3), List.of(news.base(), news.end(), news.known()));
-      assertEquals(first + 1, news.through(first + 1).end());
+
+      News news = news(relays, offset.encode(LedgerRequest.READ.begin()).bool(true), true);
+      assertEquals(first.version() + 3, news.known());
+      assertEquals(3, news.after(first.version()).size());
 
       ledger.write(2);
-      News further = news(relays, first, true);
-      assertEquals(List.of(first + 3, first + 5), List.of(further.base(), further.end()));
-      assertEquals(first, news(relays, first).base(), "a reader that lost a reply gets it again");
+      News further = news(relays, offset.encode(LedgerRequest.READ.begin()).bool(true), true);
+      assertEquals(first.version() + 3, further.blocks().getFirst().base());
+      assertEquals(first.version() + 5, further.blocks().getLast().end());
+      assertEquals(
+          5,
+          news(relays, offset.encode(LedgerRequest.FEED.begin()).bool(true).bool(true), false)
+              .after(first.version())
+              .size(),
+          "a reader that lost a reply gets it again");
     }
   }
 
   @Test
   void aVersionThatOnlyOneMemberToldOfIsNotReturned(@TempDir Path folder) {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
-      Relay.start(ledger.networks.start("r0"), ledger.names, new RelayTree(RELAYS));
+      Relay.start(ledger.networks.start("r0"), ledger.names, RELAYS.size());
       Catalog known = ledger.read();
       CatalogCopy copy = new CatalogCopy();
       copy.jumpTo(known.apply(new Change.Setting("key", "set")));
@@ -180,7 +184,7 @@ final class RelayTest {
       assertEquals(
           fromMembers,
           Fiber.await(
-              new RelayedRounds(relays(ledger.networks.start("g")), copy, 1)
+              rounds(ledger.networks.start("g"), copy)
                   .run(
                       LoopTimers.current(),
                       TimeUnit.MINUTES.toNanos(1),
@@ -192,29 +196,18 @@ final class RelayTest {
     return new Relays(network, new Scheduler.Loop(LoopTimers.current()), RELAYS);
   }
 
-  private static News news(Relays relays, long readerVersion) {
-    return news(relays, readerVersion, false);
+  private static RelayedRounds rounds(Network network, CatalogCopy copy) {
+    Scheduler home = new Scheduler.Loop(LoopTimers.current());
+    return new RelayedRounds(
+        relays(network), new FeedFollower(network, home, copy, 1, new FeedFollower.Observer() {}));
   }
 
-  private static News news(Relays relays, long readerVersion, boolean overlaps) {
-    byte[] request =
-        LedgerRequest.READ
-            .begin()
-            .fixed(1)
-            .signed(readerVersion)
-            .bool(overlaps)
-            .fixed(era(relays))
-            .toBytes();
-    Decoder reply = new Decoder(Fiber.await(relays.call("r0", request, 60_000)));
-    reply.number();
+  private static News news(Relays relays, Encoder request, boolean paced) {
+    Decoder reply = new Decoder(Fiber.await(relays.call("r0", request.toBytes(), 60_000)));
+    if (paced) {
+      reply.number();
+    }
     Introduction.read(reply);
     return News.decode(reply);
-  }
-
-  private static long era(Relays relays) {
-    byte[] request = LedgerRequest.READ.begin().fixed(2).signed(-1).bool(false).fixed(0).toBytes();
-    Decoder reply = new Decoder(Fiber.await(relays.call("r0", request, 60_000)));
-    reply.number();
-    return Introduction.read(reply).history().era();
   }
 }

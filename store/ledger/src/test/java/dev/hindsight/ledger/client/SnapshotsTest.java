@@ -3,17 +3,14 @@ package dev.hindsight.ledger.client;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.Change;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Scheduler;
-import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -52,9 +49,7 @@ class SnapshotsTest {
   }
 
   private static void answer(CompletableFuture<byte[]> request, int version) {
-    News news =
-        new News(
-            version, 0, Collections.nCopies(version, Codec.change(new Change.Setting("k", "v"))));
+    News news = Writes.settings(version);
     request.complete(news.encode(new Encoder().number(0).bool(true).number(0)).toBytes());
   }
 

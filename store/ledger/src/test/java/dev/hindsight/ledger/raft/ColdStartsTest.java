@@ -17,7 +17,6 @@ import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Limits;
 import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.ledger.relay.Relay;
-import dev.hindsight.ledger.relay.RelayTree;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -211,7 +210,7 @@ class ColdStartsTest {
   void readersLoseNothingThatTheySawWhenEveryMembersDiskGoesBack(int members, boolean wiped)
       throws IOException {
     ledger = new TestLedger(root, members);
-    Relay.start(ledger.networks.start("relay"), ledger.names, new RelayTree(List.of("relay")));
+    Relay.start(ledger.networks.start("relay"), ledger.names, 1);
     List<LedgerClient> readers =
         List.of(
             ledger.client,

@@ -65,10 +65,7 @@ final class ManyRelaysTest {
   }
 
   private void startRelay(String name) {
-    Relay.start(
-        watched(ledger.networks.start(name), fromRelays),
-        ledger.names,
-        new RelayTree(List.of(name)));
+    Relay.start(watched(ledger.networks.start(name), fromRelays), ledger.names, 1);
   }
 
   private LedgerClient node(List<String> relays) {
@@ -189,16 +186,14 @@ final class ManyRelaysTest {
   }
 
   @Test
-  void onlyTheUpperTierOfManyRelaysTalksToMembers() {
-    RelayTree tree = new RelayTree(RELAYS);
-    String lower = tree.lower().getFirst();
-    Relay.start(watched(ledger.networks.start(lower), fromNode), ledger.names, tree);
-    // Its first choice is down.
-    Relay.start(ledger.networks.start(tree.above(lower).get(1)), ledger.names, tree);
-    LedgerClient node = node(tree.lower());
+  void oneOfManyRelaysTalksToTheMembersItself() {
+    // The node's first choice is down, and no other relay runs.
+    Relay.start(ledger.networks.start("r1"), ledger.names, RELAYS.size());
+    LedgerClient node = node(RELAYS);
 
     long version = commit(node, incarnate(node));
     ledger.write(1);
+
     assertEquals(version + 1, Fiber.await(node.snapshot()).version());
     assertEquals(Writes.LAYOUT.epoch(), Fiber.await(node.layout(-1, 0)).epoch());
     TestLedger.await(() -> commitsAfter(node, 0, 0).lastCommit() == version);

@@ -1,6 +1,7 @@
 package dev.hindsight.ledger.client;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -24,7 +25,10 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
-/** The real {@link ReadRound} and {@link CommandSender}, in one simulated process. */
+/**
+ * The real {@link ReadRound}, {@link FeedFollower} and {@link CommandSender}, in one simulated
+ * process.
+ */
 public class SimulatedClient implements LedgerClient {
   private static final long LIMIT_MILLIS = 6_000;
   private static final long GAP_MICROS = 1_000;
@@ -73,6 +77,7 @@ public class SimulatedClient implements LedgerClient {
   private final Loop loop = new Loop();
   private final CatalogCopy copy = new CatalogCopy();
   private final MemberCalls members;
+  private final FeedFollower follower;
   private final CommandSender sender;
   private Catalog latest;
 
@@ -80,6 +85,9 @@ public class SimulatedClient implements LedgerClient {
     this.host = host;
     this.random = random;
     members = new MemberCalls(host, names);
+    follower =
+        new FeedFollower(
+            host, host, copy, random.nextLong(Long.MAX_VALUE), new FeedFollower.Observer() {});
     sender =
         new CommandSender(
             host,
@@ -93,6 +101,19 @@ public class SimulatedClient implements LedgerClient {
         () -> latest == null ? CompletableFuture.completedFuture(null) : snapshot());
   }
 
+  /** As a gateway's, to which the feed is pushed. */
+  public SimulatedClient following() {
+    copy.listen(
+        new CommitListener() {
+          @Override
+          public void changed(Change change, Catalog after) {}
+
+          @Override
+          public void jumped(Catalog to) {}
+        });
+    return this;
+  }
+
   private List<String> shuffled() {
     List<String> order = new ArrayList<>(members.names());
     Collections.shuffle(order, random);
@@ -102,7 +123,7 @@ public class SimulatedClient implements LedgerClient {
   @Override
   public CompletableFuture<Catalog> snapshot() {
     shuffled().forEach(member -> members.prefer(List.of(member)));
-    return new ReadRound(members, copy, 1, latest == null ? -1 : latest.version(), loop)
+    return new ReadRound(members, follower, latest == null ? -1 : latest.version(), loop)
         .run(0)
         .thenApply(
             result -> {

@@ -1,0 +1,302 @@
+package dev.hindsight.ledger.client;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.protocol.Introduction;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.News;
+import dev.hindsight.ledger.protocol.Offset;
+import dev.hindsight.ledger.protocol.Scheduler;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a {@link CatalogCopy} fed by one parent at a time: the member or relay that its rounds last
+ * used. A copy that replays changes always has a request open there, and any other asks only when a
+ * round has found it behind. Every request names the offset to go on from, so nothing is hedged,
+ * and another parent can take over at any point. Thread-safe; its state is on one thread.
+ */
+final class FeedFollower {
+  private static final long TICK_MICROS = 10_000;
+
+  /** So long a push that is on its way is waited for, before its blocks are asked for again. */
+  private static final int PUSH_TICKS = 2;
+
+  /** A parent that brings nothing for so long is given up. */
+  private static final int PATIENCE_TICKS = 30;
+
+  private static final long ORPHAN_MICROS = 1_000_000;
+
+  /** After so many searches for a parent in vain, that is left to the next snapshot. */
+  private static final int SEARCHES = 10;
+
+  private static final long CALL_TIMEOUT_MILLIS = 10_000;
+
+  record Parent(String node, boolean isRelay) {}
+
+  /** A member's or a relay's answer to a round. */
+  record Answer(long paceNanos, Introduction sender, long known) {}
+
+  /** Hears on the follower's thread. */
+  interface Observer {
+    /** Every few milliseconds, while some round waits for the feed. */
+    default void awaited() {}
+
+    /** Blocks have been pushed. */
+    default void fed() {}
+
+    /** It has had no parent for a while. A round would find one. */
+    default void orphaned() {}
+  }
+
+  private static final class Want extends CompletableFuture<Boolean> {
+    final Parent parent;
+    final long version;
+    int idleTicks;
+
+    Want(Parent parent, long version) {
+      this.parent = parent;
+      this.version = version;
+    }
+  }
+
+  /** Compared by identity. */
+  private static final class Request {
+    final Parent parent;
+    final Offset offset;
+    final long sentTick;
+
+    Request(Parent parent, Offset offset, long sentTick) {
+      this.parent = parent;
+      this.offset = offset;
+      this.sentTick = sentTick;
+    }
+  }
+
+  final CatalogCopy copy;
+  private final Network network;
+  private final Scheduler home;
+  private final long readerId;
+  private final Observer observer;
+
+  /** The highest version that a majority of members is known to know. */
+  private final AtomicLong confirmed = new AtomicLong(-1);
+
+  private final List<Want> wants = new ArrayList<>();
+
+  /** The requests that are answered at once. Only those that are overdue have company. */
+  private final Map<Parent, Request> fetches = new HashMap<>();
+
+  /** The request that waits at the parent for a push. */
+  private @Nullable Request held;
+
+  private volatile @Nullable Parent parent;
+  private boolean parentHasMore;
+  private long ticks;
+  private long versionAtTick;
+  private boolean ticking;
+  private boolean seeking;
+  private volatile boolean closed;
+
+  FeedFollower(
+      Network network, Scheduler home, CatalogCopy copy, long readerId, Observer observer) {
+    this.network = network;
+    this.home = home;
+    this.copy = copy;
+    this.readerId = readerId;
+    this.observer = observer;
+  }
+
+  Offset offset() {
+    return Offset.of(readerId, copy.catalog());
+  }
+
+  long confirmed() {
+    return confirmed.get();
+  }
+
+  void confirm(long version) {
+    confirmed.accumulateAndGet(version, Math::max);
+  }
+
+  @Nullable Parent parent() {
+    return parent;
+  }
+
+  /** A round's question. */
+  static byte[] question(Offset offset, boolean wantsTail, News writeBack) {
+    return writeBack.encode(offset.encode(LedgerRequest.READ.begin()).bool(wantsTail)).toBytes();
+  }
+
+  /** Reads the answer to it, and applies its tail. */
+  Answer answer(Parent from, Offset asked, byte[] reply) {
+    Decoder in = new Decoder(reply);
+    return take(from, asked, in.number(), in);
+  }
+
+  private Answer take(Parent from, Offset asked, long paceNanos, Decoder in) {
+    Introduction sender = Introduction.read(in);
+    if (!copy.accepts(sender)) {
+      throw new HindsightException(
+          ErrorCode.NOT_READY, from.node + " lacks commits that this node has seen");
+    }
+    News news = News.decode(in);
+    if (from.isRelay) {
+      confirm(news.known());
+    }
+    if (in.hasMore() && sender.version() > copy.version()) {
+      copy.jumpTo(Catalog.decode(in));
+    }
+    copy.follow(asked, news);
+    return new Answer(paceNanos, sender, news.known());
+  }
+
+  /** Takes a node that has just served a round as the parent. */
+  void adopt(Parent next) {
+    if (!next.equals(parent)) {
+      home.execute(
+          () -> {
+            parent = wants.isEmpty() ? next : parent;
+            step();
+          });
+    }
+  }
+
+  /**
+   * Brings the copy to a version that a node has named. It takes as long as that needs, but gives
+   * false once the node fails, or stops bringing anything.
+   */
+  CompletableFuture<Boolean> reach(Parent source, long version) {
+    Want want = new Want(source, version);
+    home.execute(
+        () -> {
+          wants.add(want);
+          step();
+        });
+    return want;
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private void step() {
+    end(want -> closed || want.version <= copy.version());
+    if (closed) {
+      return;
+    }
+    if (!wants.isEmpty() && !ticking) {
+      ticking = true;
+      home.after(TICK_MICROS, this::tick);
+    }
+    if (fetches.values().stream().anyMatch(fetch -> ticks - fetch.sentTick < PATIENCE_TICKS)) {
+      return;
+    }
+    Parent current = parent;
+    if (!wants.isEmpty()) {
+      wants.stream()
+          .filter(want -> !fetches.containsKey(want.parent))
+          .findFirst()
+          .filter(want -> !isHeldAt(want.parent) || want.idleTicks >= PUSH_TICKS)
+          .ifPresent(want -> ask(want.parent, true));
+    } else if (current != null
+        && copy.replays()
+        && !isHeldAt(current)
+        && !fetches.containsKey(current)) {
+      ask(current, parentHasMore);
+    }
+  }
+
+  private boolean isHeldAt(Parent node) {
+    return held != null && held.parent.equals(node);
+  }
+
+  private void end(Predicate<Want> over) {
+    List<Want> ended = wants.stream().filter(over).toList();
+    wants.removeAll(ended);
+    // Later, since a round that goes on may come straight back here.
+    ended.forEach(want -> home.after(0, () -> want.complete(want.version <= copy.version())));
+  }
+
+  private void ask(Parent node, boolean urgent) {
+    Request request = new Request(node, offset(), ticks);
+    parent = node;
+    held = urgent ? null : request;
+    if (urgent) {
+      fetches.put(node, request);
+    }
+    network
+        .callApart(
+            node.node,
+            node.isRelay ? Service.RELAY : Service.LEDGER,
+            request
+                .offset
+                .encode(LedgerRequest.FEED.begin())
+                .bool(copy.replays())
+                .bool(urgent)
+                .toBytes(),
+            CALL_TIMEOUT_MILLIS)
+        .thenApply(reply -> take(node, request.offset, 0, new Decoder(reply)))
+        .whenComplete((answer, _) -> home.after(0, () -> returned(request, answer)));
+  }
+
+  private void returned(Request request, @Nullable Answer answer) {
+    boolean urgent = fetches.remove(request.parent, request);
+    boolean moved = copy.version() > request.offset.version();
+    if (urgent || held == request) {
+      held = held == request ? null : held;
+      boolean fruitless = answer == null || (urgent && !moved);
+      parentHasMore = answer != null && !fruitless && answer.known > copy.version();
+      if (fruitless) {
+        end(want -> want.parent.equals(request.parent));
+      }
+      if (answer == null && request.parent.equals(parent)) {
+        parent = null;
+        seekParent(SEARCHES);
+      }
+    }
+    step();
+    if (moved) {
+      observer.fed();
+    }
+  }
+
+  private void seekParent(int left) {
+    if (left > 0 && !seeking && parent == null && copy.replays() && !closed) {
+      seeking = true;
+      home.after(
+          ORPHAN_MICROS,
+          () -> {
+            seeking = false;
+            if (parent == null && !closed) {
+              observer.orphaned();
+              seekParent(left - 1);
+            }
+          });
+    }
+  }
+
+  /** Patience is counted in ticks, so a pause of this process uses none. */
+  private void tick() {
+    ticks++;
+    boolean moved = copy.version() > versionAtTick;
+    versionAtTick = copy.version();
+    wants.forEach(want -> want.idleTicks = moved ? 0 : want.idleTicks + 1);
+    end(want -> want.idleTicks >= PATIENCE_TICKS);
+    ticking = false;
+    step();
+    if (!wants.isEmpty()) {
+      observer.awaited();
+    }
+  }
+}

@@ -1,0 +1,266 @@
+package dev.hindsight.ledger.protocol;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.HindsightException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member or a relay as the parent of readers: it sends each of them every block once.
+ *
+ * <p>A reader leaves one request here, on a connection of its own, and blocks are pushed as its
+ * answer. So a slow reader is sent no more than it takes, and no version waits behind a backlog.
+ * Packets cost more than bytes, so a short tail rides with a version instead, and a reader that
+ * asks for versions often is pushed nothing. Thread-safe.
+ */
+public final class FeedService {
+  /** The most that rides with a version. */
+  static final int TAIL_BYTES = 64 << 10;
+
+  /** So much is pushed at once. Less waits for a version to ride with, for a tick or two. */
+  private static final int PUSH_BYTES = TAIL_BYTES / 2;
+
+  /** A reader applies this in about ten milliseconds. */
+  private static final int REPLY_BYTES = 2 * TAIL_BYTES;
+
+  private static final long TICK_MICROS = 100_000;
+
+  /** A request is answered after so many ticks, even with nothing. */
+  private static final int HELD_TICKS = 50;
+
+  private static final int MOST_READERS = 10_000;
+
+  /** Where the feed comes from. */
+  public interface Source {
+    /** The newest that may be given out whole. */
+    Catalog catalog();
+
+    /** The last version that may be told, along with that catalog. */
+    long through(Catalog catalog);
+
+    /** Called now and then while readers wait. */
+    default void refresh() {}
+  }
+
+  private static final class Reader {
+    /** The version up to which blocks have left for it. */
+    long sent = -1;
+
+    /** A version that it was told of without the blocks. */
+    long owed;
+  }
+
+  private static final class Request extends CompletableFuture<byte[]> {
+    final Offset offset;
+    final Reader reader;
+    final boolean replays;
+    int ticks;
+
+    /** The version that could be told at the last tick. */
+    long newsAtTick;
+
+    Request(Offset offset, Reader reader, boolean replays) {
+      this.offset = offset;
+      this.reader = reader;
+      this.replays = replays;
+    }
+  }
+
+  private final Feed feed;
+  private final Source source;
+  private final Scheduler home;
+  private final Executor aside;
+  private final Map<Long, Reader> readers = new HashMap<>();
+  private final Map<Long, Request> held = new LinkedHashMap<>();
+  private boolean ticking;
+  private @Nullable HindsightException closed;
+
+  /**
+   * @param aside for encoding whole catalogs
+   */
+  public FeedService(Feed feed, Source source, Scheduler home, Executor aside) {
+    this.feed = feed;
+    this.source = source;
+    this.home = home;
+    this.aside = aside;
+  }
+
+  /** Ends the answer to a {@link LedgerRequest#READ}: an introduction, and the news. */
+  public byte[] version(Offset offset, boolean wantsTail, Encoder reply) {
+    Catalog catalog = source.catalog();
+    long through = source.through(catalog);
+    boolean kin = Introduction.write(catalog, offset.era(), reply);
+    News news = new News(Math.min(feed.known(), through), List.of());
+    if (wantsTail && news.known() > offset.version()) {
+      List<Runnable> answers = new ArrayList<>(0);
+      synchronized (this) {
+        Reader reader = reader(offset);
+        if (kin
+            && !feed.hasLost(reader.sent)
+            && feed.bytesBetween(reader.sent, through) <= TAIL_BYTES) {
+          news = take(reader, through, TAIL_BYTES);
+        } else {
+          reader.owed = news.known();
+          Request request = held.remove(offset.reader());
+          if (request != null) {
+            answers.add(answer(request, catalog));
+          }
+        }
+      }
+      answers.forEach(Runnable::run);
+    }
+    return news.encode(reply).toBytes();
+  }
+
+  /** Answers a {@link LedgerRequest#FEED}. */
+  public CompletableFuture<byte[]> blocks(Decoder in) {
+    Offset offset = Offset.decode(in);
+    boolean replays = in.bool();
+    boolean urgent = in.bool();
+    Catalog catalog = source.catalog();
+    List<Runnable> answers = new ArrayList<>();
+    Request request;
+    synchronized (this) {
+      if (closed != null) {
+        return CompletableFuture.failedFuture(closed);
+      }
+      request = new Request(offset, reader(offset), replays);
+      Request replaced = held.remove(offset.reader());
+      if (replaced != null) {
+        answers.add(() -> replaced.complete(reply(replaced.offset, catalog, News.NONE).toBytes()));
+      }
+      if (urgent) {
+        // What was sent may have been lost.
+        request.reader.sent = offset.version();
+      }
+      if (urgent || request.reader.owed > request.reader.sent || isFull(request, catalog)) {
+        answers.add(answer(request, catalog));
+      } else {
+        held.put(offset.reader(), request);
+        keepTicking();
+      }
+    }
+    answers.forEach(Runnable::run);
+    return request;
+  }
+
+  /** The feed has grown, or more of it may be told. */
+  public void advance() {
+    answerThose(this::isFull);
+  }
+
+  private interface Condition {
+    boolean holds(Request request, Catalog catalog);
+  }
+
+  private void answerThose(Condition due) {
+    List<Runnable> answers = new ArrayList<>(0);
+    synchronized (this) {
+      if (!held.isEmpty()) {
+        Catalog catalog = source.catalog();
+        held.values()
+            .removeIf(
+                request -> due.holds(request, catalog) && answers.add(answer(request, catalog)));
+      }
+    }
+    answers.forEach(Runnable::run);
+  }
+
+  private Reader reader(Offset offset) {
+    if (readers.size() > MOST_READERS) {
+      readers.keySet().retainAll(held.keySet());
+    }
+    Reader reader = readers.computeIfAbsent(offset.reader(), _ -> new Reader());
+    reader.sent = Math.max(reader.sent, offset.version());
+    return reader;
+  }
+
+  private boolean isFull(Request request, Catalog catalog) {
+    return needsWhole(request, catalog)
+        || (request.offset.sharesEra(catalog)
+            && feed.bytesBetween(request.reader.sent, source.through(catalog)) >= PUSH_BYTES);
+  }
+
+  /** A catalog is the cheaper way for a reader that has no use for the changes themselves. */
+  private boolean needsWhole(Request request, Catalog catalog) {
+    long from = request.reader.sent;
+    return catalog.version() > from
+        && (!request.offset.sharesEra(catalog)
+            || feed.hasLost(from)
+            || (!request.replays && catalog.version() - from > Feed.LEAST_CHANGES));
+  }
+
+  /** The result is run outside the lock, since a reader on this node applies the answer at once. */
+  private Runnable answer(Request request, Catalog catalog) {
+    request.reader.owed = 0;
+    long through = source.through(catalog);
+    if (needsWhole(request, catalog)) {
+      request.reader.sent = catalog.version();
+      News news = new News(Math.min(feed.known(), through), List.of());
+      return () ->
+          request.completeAsync(
+              () -> {
+                Encoder reply = reply(request.offset, catalog, news);
+                catalog.encode(reply);
+                return reply.toBytes();
+              },
+              aside);
+    }
+    News news = take(request.reader, through, request.offset.sharesEra(catalog) ? REPLY_BYTES : 0);
+    return () -> request.complete(reply(request.offset, catalog, news).toBytes());
+  }
+
+  private News take(Reader reader, long through, long enoughBytes) {
+    News news = feed.between(reader.sent, through, enoughBytes);
+    if (!news.blocks().isEmpty()) {
+      reader.sent = news.blocks().getLast().end();
+    }
+    return news;
+  }
+
+  private static Encoder reply(Offset offset, Catalog catalog, News news) {
+    Encoder reply = new Encoder();
+    Introduction.write(catalog, offset.era(), reply);
+    return news.encode(reply);
+  }
+
+  private void keepTicking() {
+    if (!ticking && !held.isEmpty()) {
+      ticking = true;
+      home.after(TICK_MICROS, this::tick);
+    }
+  }
+
+  private void tick() {
+    source.refresh();
+    answerThose(
+        (request, catalog) -> {
+          boolean waited = request.reader.sent < request.newsAtTick;
+          request.newsAtTick = Math.min(feed.known(), source.through(catalog));
+          return waited || ++request.ticks >= HELD_TICKS;
+        });
+    synchronized (this) {
+      ticking = false;
+      keepTicking();
+    }
+  }
+
+  /** Sends its readers elsewhere. */
+  public void close(HindsightException cause) {
+    List<Request> open;
+    synchronized (this) {
+      closed = cause;
+      open = List.copyOf(held.values());
+      held.clear();
+    }
+    open.forEach(request -> request.completeExceptionally(cause));
+  }
+}
