@@ -4,10 +4,10 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,7 @@ public final class Catalog {
   private final int level;
   private final long version;
   private final Layout layout;
-  private final long[] lastCommits;
+  private final Longs lastCommits;
   private final GraphHomes homes;
   private final Summary summary;
   private final Statistics statistics;
@@ -36,7 +36,7 @@ public final class Catalog {
     int level = Release.FIRST_LEVEL;
     long version;
     Layout layout = Layout.EMPTY;
-    long[] lastCommits = new long[0];
+    Longs lastCommits = Longs.ZEROS;
     GraphHomes homes = GraphHomes.EMPTY;
     Summary summary = Summary.EMPTY;
     Statistics statistics = Statistics.EMPTY;
@@ -51,8 +51,9 @@ public final class Catalog {
     void decodeShards(Decoder in) {
       version = in.number();
       layout = Layout.decode(in);
-      lastCommits = new long[layout.shards().size()];
-      Arrays.setAll(lastCommits, _ -> in.number());
+      for (Shard shard : layout.shards()) {
+        lastCommits = lastCommits.with(shard.id(), in.number());
+      }
     }
   }
 
@@ -120,7 +121,7 @@ public final class Catalog {
 
   /** The last version at or below this one that touched the shard, or 0. */
   public long lastCommit(int shard) {
-    return lastCommits[shard];
+    return lastCommits.get(Objects.checkIndex(shard, layout.shards().size()));
   }
 
   /** The id of the graph's home store, or -1 if it has none, and so no quad. */
@@ -309,20 +310,18 @@ public final class Catalog {
 
   /** Skips to a later version, in which the given shards have the given last commits. */
   public Catalog skippedTo(long laterVersion, Map<Integer, Long> lastCommitByShard) {
-    long[] newLastCommits = lastCommits.clone();
-    lastCommitByShard.forEach((shard, last) -> newLastCommits[shard] = last);
     return edited(
         draft -> {
           draft.version = laterVersion;
-          draft.lastCommits = newLastCommits;
+          lastCommitByShard.forEach(
+              (shard, last) -> draft.lastCommits = draft.lastCommits.with(shard, last));
         });
   }
 
   private void write(CommitRecord record, Draft next) {
     next.version++;
-    next.lastCommits = lastCommits.clone();
     for (int shard : record.shards()) {
-      next.lastCommits[shard] = next.version;
+      next.lastCommits = next.lastCommits.with(shard, next.version);
     }
     next.homes = homes.after(record, layout);
     for (StoreOperation operation : record.operations()) {
@@ -344,20 +343,17 @@ public final class Catalog {
   }
 
   private Catalog relaid(long newVersion, Layout next) {
-    long[] newLastCommits = Arrays.copyOf(lastCommits, next.shards().size());
-    for (int shard = lastCommits.length; shard < newLastCommits.length; shard++) {
-      newLastCommits[shard] = next.shard(shard).bornVersion();
-    }
-    for (Shard shard : layout.shards()) {
-      if (!shard.isDropped() && next.shard(shard.id()).isDropped()) {
-        newLastCommits[shard.id()] = newVersion;
-      }
-    }
     return edited(
         draft -> {
+          for (Shard shard : next.shards()) {
+            if (shard.id() >= layout.shards().size()) {
+              draft.lastCommits = draft.lastCommits.with(shard.id(), shard.bornVersion());
+            } else if (shard.isDropped() && !layout.shard(shard.id()).isDropped()) {
+              draft.lastCommits = draft.lastCommits.with(shard.id(), newVersion);
+            }
+          }
           draft.version = newVersion;
           draft.layout = next;
-          draft.lastCommits = newLastCommits;
           draft.homes = homes.in(next);
         });
   }
@@ -365,7 +361,7 @@ public final class Catalog {
   /** Equal catalogs give equal bytes. */
   public void encode(Encoder out) {
     layout.encode(out.number(level).number(version));
-    Arrays.stream(lastCommits).forEach(out::number);
+    layout.shards().forEach(shard -> out.number(lastCommits.get(shard.id())));
     homes.encode(out);
     out.list(
         settings.entrySet(),
