@@ -39,6 +39,7 @@ public final class LegacyLedger {
   public LegacyLedger(@Nullable Decoder snapshot, boolean beganInFormatOne) {
     this.beganInFormatOne = beganInFormatOne;
     books = snapshot == null ? Books.of(Layout.EMPTY) : decodeBooks(snapshot);
+    books.settled.useLegacyLimits(true);
     today = new LedgerState(books);
     recovery = new LegacyRecovery(books);
     rebuilds = new LegacyRebuilds(books, recovery);
@@ -234,6 +235,7 @@ public final class LegacyLedger {
 
   /** Nothing may be replayed afterwards. */
   public LedgerState finish() {
+    books.settled.useLegacyLimits(false);
     List<Change.Setting> settings =
         settingsOf(books.catalog)
             .filter(setting -> OBSOLETE_SETTINGS.stream().noneMatch(setting.key()::startsWith))

@@ -12,36 +12,42 @@ import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.RestoredKeys;
 import dev.hindsight.ledger.SharedKeys;
+import dev.hindsight.ledger.state.PackedMap.Packing;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayDeque;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers which write ids and idempotency keys have been used, in bounded memory.
  *
  * <p>An id is forgotten only once it is below the floor, so it never commits twice or after an
- * abort.
+ * abort. Ages are counted in the leader's ticks, ten seconds or more apart, so no wrong clock
+ * shortens one.
  */
 final class SettledWrites {
   /** The floor is the version of this many ticks ago, */
   static final int FLOOR_TICKS = 7;
 
-  /** or this many versions back, if that is higher. */
-  static final int FLOOR_VERSIONS = 250_000;
+  /** or this many versions back, if that is higher. That bounds the ids at about 80 MB. */
+  static final int FLOOR_VERSIONS = 2_000_000;
 
-  /**
-   * At least {@link #FLOOR_VERSIONS}, so a late copy of a duplicate finds its key or has expired.
-   */
-  static final int REMEMBERED_KEYS = FLOOR_VERSIONS;
+  /** So many keys are kept whatever their age, */
+  static final int REMEMBERED_KEYS = 250_000;
+
+  /** and any that are younger than this many ticks, */
+  static final int KEY_TICKS = 30;
+
+  /** up to this many, which take about 50 MB. */
+  static final int MOST_KEYS = 1_000_000;
+
+  /** The one limit of releases before 0.4.0, for ids and for keys. */
+  private static final int LEGACY_COUNT = 250_000;
 
   /** 128 bits of a cryptographic hash, since clients choose their keys. */
   private record KeyHash(long high, long low) {
@@ -74,17 +80,52 @@ final class SettledWrites {
     }
   }
 
+  private static final Packing<WriteId> IDS =
+      new Packing<>(
+          3,
+          (id, to, at) -> {
+            to[at] = id.begin();
+            to[at + 1] = id.origin();
+            to[at + 2] = id.sequence();
+          },
+          (from, at) -> new WriteId(from[at], from[at + 1], from[at + 2]));
+  private static final Packing<Long> VERSIONS =
+      new Packing<>(1, (version, to, at) -> to[at] = version, (from, at) -> from[at]);
+  private static final Packing<KeyHash> HASHES =
+      new Packing<>(
+          2,
+          (hash, to, at) -> {
+            to[at] = hash.high;
+            to[at + 1] = hash.low;
+          },
+          (from, at) -> new KeyHash(from[at], from[at + 1]));
+  private static final Packing<KeyUse> USES =
+      new Packing<>(
+          3,
+          (use, to, at) -> {
+            to[at] = use.marked;
+            to[at + 1] = use.fingerprint;
+            to[at + 2] = use.stores;
+          },
+          (from, at) -> new KeyUse(from[at], from[at + 1], from[at + 2]));
+
   /** Oldest first: the version of a commit, or the complement of the version at an abort. */
-  private final SequencedMap<WriteId, Long> ids = new LinkedHashMap<>();
+  private final PackedMap<WriteId, Long> ids = new PackedMap<>(IDS, VERSIONS);
 
   /** The keys of this cluster's writes, oldest first. */
-  private final SequencedMap<KeyHash, KeyUse> own = new LinkedHashMap<>();
+  private final PackedMap<KeyHash, KeyUse> own = new PackedMap<>(HASHES, USES);
 
   /** Those from backups. They have a limit of their own, so they push out none of the others. */
-  private final SequencedMap<KeyHash, KeyUse> restored = new LinkedHashMap<>();
+  private final PackedMap<KeyHash, KeyUse> restored = new PackedMap<>(HASHES, USES);
 
-  private final ArrayDeque<Long> versionsAtTicks = new ArrayDeque<>();
+  private final List<Long> versionsAtTicks = new ArrayList<>();
   private long floor;
+  private boolean legacy;
+
+  /** While an earlier release's log is replayed, each command must have the outcome that it had. */
+  void useLegacyLimits(boolean used) {
+    legacy = used;
+  }
 
   long floor() {
     return floor;
@@ -149,7 +190,7 @@ final class SettledWrites {
     if (!key.isEmpty()) {
       used(key, version, stores);
     }
-    raiseFloor(version - FLOOR_VERSIONS);
+    raiseFloor(version - (legacy ? LEGACY_COUNT : FLOOR_VERSIONS));
   }
 
   void used(String forms, long version, long stores) {
@@ -162,21 +203,20 @@ final class SettledWrites {
   /** As many as a restore can keep, with no marks. Restored ones count as the older. */
   byte[] keysToSave(long version) {
     Encoder out = new Encoder();
-    all()
-        .skip(Math.max(0, restored.size() + own.size() - REMEMBERED_KEYS))
-        .filter(key -> key.getValue().version() <= version)
-        .forEach(
-            key ->
-                out.fixed(key.getKey().high)
-                    .fixed(key.getKey().low)
-                    .fixed(key.getValue().version())
-                    .fixed(key.getValue().fingerprint)
-                    .fixed(key.getValue().stores));
+    AtomicInteger surplus = new AtomicInteger(restored.size() + own.size() - REMEMBERED_KEYS);
+    forEachKey(
+        (key, use) -> {
+          if (surplus.getAndDecrement() <= 0 && use.version() <= version) {
+            out.fixed(key.high).fixed(key.low).fixed(use.version());
+            out.fixed(use.fingerprint).fixed(use.stores);
+          }
+        });
     return out.toBytes();
   }
 
-  private Stream<Map.Entry<KeyHash, KeyUse>> all() {
-    return Stream.concat(restored.entrySet().stream(), own.entrySet().stream());
+  private void forEachKey(BiConsumer<KeyHash, KeyUse> action) {
+    restored.forEach(action);
+    own.forEach(action);
   }
 
   /** Adds the keys of a {@link KeyTable} that are not known, each under a version of its own. */
@@ -200,12 +240,12 @@ final class SettledWrites {
    * repeat of one that is left in part is refused.
    */
   void replaced(long store, long live, Coverage export) {
-    for (Map<KeyHash, KeyUse> table : List.of(restored, own)) {
-      table
-          .values()
-          .removeIf(use -> (use.stores & live) == store && use.version() > export.noneAfter());
-      table.replaceAll(
-          (_, use) -> {
+    for (PackedMap<KeyHash, KeyUse> table : List.of(restored, own)) {
+      table.rewrite(
+          use -> {
+            if ((use.stores & live) == store && use.version() > export.noneAfter()) {
+              return null;
+            }
             if ((use.stores & store) == 0) {
               return use;
             }
@@ -223,17 +263,33 @@ final class SettledWrites {
     (use.marked < 0 ? own : restored).remove(key);
     tableOf(use).put(key, use);
     if (restored.size() > REMEMBERED_KEYS) {
-      restored.pollFirstEntry();
+      restored.removeOldest();
     }
-    if (own.size() > REMEMBERED_KEYS) {
-      long forgotten = own.pollFirstEntry().getValue().version();
-      while (!restored.isEmpty() && restored.firstEntry().getValue().version() < forgotten) {
-        restored.pollFirstEntry();
+    expireKeys();
+  }
+
+  private void expireKeys() {
+    long aged = legacy ? Long.MAX_VALUE : versionAgo(KEY_TICKS);
+    while (own.size()
+        > (own.isEmpty() || own.oldest().version() <= aged ? REMEMBERED_KEYS : MOST_KEYS)) {
+      long forgotten = own.removeOldest().version();
+      while (!restored.isEmpty() && restored.oldest().version() < forgotten) {
+        restored.removeOldest();
+      }
+      if (!legacy) {
+        // So that a late copy of a duplicate finds its key, or has expired.
+        raiseFloor(forgotten);
       }
     }
   }
 
-  private SequencedMap<KeyHash, KeyUse> tableOf(KeyUse use) {
+  /** The version so many ticks before the last, or -1 if there have not been as many. */
+  private long versionAgo(int ticks) {
+    int at = versionsAtTicks.size() - 1 - ticks;
+    return at < 0 ? -1 : versionsAtTicks.get(at);
+  }
+
+  private PackedMap<KeyHash, KeyUse> tableOf(KeyUse use) {
     return use.marked < 0 ? restored : own;
   }
 
@@ -253,9 +309,11 @@ final class SettledWrites {
 
   void tick(long version) {
     versionsAtTicks.add(version);
-    if (versionsAtTicks.size() > FLOOR_TICKS) {
-      raiseFloor(versionsAtTicks.removeFirst());
+    if (versionsAtTicks.size() > KEY_TICKS + 1) {
+      versionsAtTicks.removeFirst();
     }
+    raiseFloor(versionAgo(FLOOR_TICKS));
+    expireKeys();
   }
 
   void raiseFloor(long version) {
@@ -263,11 +321,8 @@ final class SettledWrites {
       return;
     }
     floor = version;
-    for (Iterator<Long> oldest = ids.values().iterator(); oldest.hasNext(); oldest.remove()) {
-      long settled = oldest.next();
-      if (Math.max(settled, ~settled) >= floor) {
-        return;
-      }
+    while (!ids.isEmpty() && Math.max(ids.oldest(), ~ids.oldest()) < floor) {
+      ids.removeOldest();
     }
   }
 
@@ -275,23 +330,18 @@ final class SettledWrites {
     out.number(floor).list(versionsAtTicks, Encoder::number).number(ids.size());
     ids.forEach((id, version) -> id.encode(out.signed(version)));
     out.number(restored.size() + own.size());
-    all()
-        .forEach(
-            key ->
-                out.fixed(key.getKey().high)
-                    .fixed(key.getKey().low)
-                    .number(key.getValue().marked)
-                    .fixed(key.getValue().fingerprint));
+    forEachKey(
+        (key, use) -> out.fixed(key.high).fixed(key.low).number(use.marked).fixed(use.fingerprint));
   }
 
   /** Each format adds only to the end of a snapshot. */
   void encodeStores(Encoder out) {
-    all().forEach(key -> out.fixed(key.getValue().stores));
+    forEachKey((_, use) -> out.fixed(use.stores));
   }
 
   void decodeStores(Decoder in) {
-    restored.replaceAll((_, use) -> use.and(in.fixed()));
-    own.replaceAll((_, use) -> use.and(in.fixed()));
+    restored.rewrite(use -> use.and(in.fixed()));
+    own.rewrite(use -> use.and(in.fixed()));
   }
 
   static SettledWrites decode(Decoder in) {

@@ -5,10 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.Outcome;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SettledWritesTest {
@@ -20,6 +22,10 @@ class SettledWritesTest {
     for (long version = first; version <= last; version++) {
       to.used("key-" + version, version, 1);
     }
+  }
+
+  private void tick(int times, long version) {
+    IntStream.range(0, times).forEach(_ -> settled.tick(version));
   }
 
   private void restoreAfterFiveMoreWrites() {
@@ -53,9 +59,57 @@ class SettledWritesTest {
   }
 
   @Test
+  void aKeyGoesOnlyOncePastBothTheCountAndTheAge() {
+    long last = REMEMBERED_KEYS + 10;
+    write(settled, 1, last);
+
+    tick(SettledWrites.KEY_TICKS, last);
+    assertEquals(new Outcome.Duplicate(1), settled.outcome("key-1"));
+    tick(100, last);
+    assertNull(settled.outcome("key-10"));
+    assertEquals(new Outcome.Duplicate(11), settled.outcome("key-11"));
+  }
+
+  @Test
+  void youngKeysAreBoundedAndTakeTheFloorAlong() {
+    write(settled, 1, SettledWrites.MOST_KEYS + 10);
+
+    assertNull(settled.outcome("key-10"));
+    assertEquals(new Outcome.Duplicate(11), settled.outcome("key-11"));
+    assertEquals(10, settled.floor());
+  }
+
+  @Test
+  void aLoadMayCommitAfterAMinuteOfTwentyFiveThousandWritesASecond() {
+    WriteId load = new WriteId(0, 2, 0);
+    for (long version = 1; version <= SettledWrites.FLOOR_VERSIONS; version++) {
+      settled.committed(new WriteId(version - 1, 1, version), "", version, 1);
+      tick(version % 250_000 == 0 && version <= 1_500_000 ? 1 : 0, version);
+    }
+    assertNull(settled.outcome(load));
+    assertEquals(new Outcome.Committed(1, List.of()), settled.outcome(new WriteId(0, 1, 1)));
+
+    settled.committed(new WriteId(9, 3, 0), "", SettledWrites.FLOOR_VERSIONS + 1, 1);
+    assertEquals(Outcome.Reason.EXPIRED, ((Outcome.Refused) settled.outcome(load)).reason());
+  }
+
+  @Test
+  void anEarlierReleasesLogIsReplayedByTheCountAlone() {
+    settled.useLegacyLimits(true);
+    for (long version = 1; version <= 250_001; version++) {
+      settled.committed(new WriteId(version - 1, 1, version), "key-" + version, version, 1);
+    }
+
+    assertEquals(1, settled.floor());
+    assertNull(settled.outcome("key-1"));
+    assertEquals(new Outcome.Duplicate(2), settled.outcome("key-2"));
+  }
+
+  @Test
   void aRestoredKeyIsKeptForAsManyWritesAsAnyOther() {
     restoreAfterFiveMoreWrites();
     write(settled, RESTORE + 1, RESTORE + REMEMBERED_KEYS);
+    tick(SettledWrites.KEY_TICKS + 1, RESTORE + REMEMBERED_KEYS);
     assertEquals(new Outcome.Duplicate(RESTORE), settled.outcome("key-1"));
     settled.used("one-more", RESTORE + REMEMBERED_KEYS + 1, 1);
     assertNull(settled.outcome("key-1"));
