@@ -17,5 +17,6 @@ public enum Service {
   FORWARD,
   ACCESS_NEWS,
   KEEPER,
-  RUNNING
+  RUNNING,
+  HEALTH
 }

@@ -124,7 +124,7 @@ public final class Gateway implements AutoCloseable {
             settings.scratch());
 
     Admission admission = new Admission(network.loops());
-    Readiness readiness = new Readiness(network, ledger);
+    Readiness readiness = new Readiness(network, ledger, fleet);
     Demands demands = new Demands();
     Membership membership = new Membership(network.self(), gateways, settings.copies(), demands);
     copies =

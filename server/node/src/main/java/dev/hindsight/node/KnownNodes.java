@@ -1,8 +1,11 @@
 package dev.hindsight.node;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.gateway.routes.Fleet;
+import dev.hindsight.gateway.routes.ReplicaCensus;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.member.Member;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.wire.Network;
@@ -11,6 +14,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -18,37 +22,60 @@ import java.util.stream.IntStream;
 
 /**
  * A gateway's view of the cluster. Replica nodes come from the layout, since its configuration may
- * be older than the last change.
+ * be older than the last change. Where there are relays, they ask the other nodes for it.
  */
-record KnownNodes(ClusterConfig config, String self, Network network, LedgerClient ledger)
+record KnownNodes(
+    ClusterConfig config, String self, List<String> relays, Network network, LedgerClient ledger)
     implements Fleet {
   private static final long TIMEOUT_MILLIS = 1000;
 
   @Override
   public CompletableFuture<List<Member>> ask() {
+    Catalog catalog = ledger.latest();
+    Map<String, Set<Role>> roles = roles(config, catalog == null ? Layout.EMPTY : catalog.layout());
+    add(roles, List.of(self), Role.GATEWAY);
+    return HealthRelay.nodes(network, relays)
+        .thenCompose(
+            relayed -> {
+              Map<String, Member> members = new TreeMap<>();
+              relayed.orElse(List.of()).stream()
+                  .filter(member -> roles.containsKey(member.name()) && !member.name().equals(self))
+                  .forEach(member -> members.put(member.name(), member));
+              roles.keySet().removeAll(members.keySet());
+              return ask(network, roles)
+                  .thenApply(
+                      asked -> {
+                        asked.forEach(member -> members.put(member.name(), member));
+                        return List.copyOf(members.values());
+                      });
+            });
+  }
+
+  @Override
+  public CompletableFuture<Optional<ReplicaCensus>> sharedCensus(Layout layout) {
+    return HealthRelay.replicas(network, relays, layout);
+  }
+
+  static CompletableFuture<List<Member>> ask(Network network, Map<String, Set<Role>> nodes) {
     List<CompletableFuture<Member>> asked = new ArrayList<>();
-    roles()
-        .forEach(
-            (name, roles) ->
-                asked.add(
-                    NodeReport.ask(network, name, TIMEOUT_MILLIS)
-                        .thenApply(report -> member(name, roles, report))));
+    nodes.forEach(
+        (name, roles) ->
+            asked.add(
+                NodeReport.ask(network, name, TIMEOUT_MILLIS)
+                    .thenApply(report -> member(name, roles, report))));
     return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> asked.stream().map(CompletableFuture::join).toList());
   }
 
-  private Map<String, Set<Role>> roles() {
+  /** Those of the nodes that gateways depend on. */
+  static Map<String, Set<Role>> roles(ClusterConfig config, Layout layout) {
     Map<String, Set<Role>> roles = new TreeMap<>();
-    add(roles, List.of(self), Role.GATEWAY);
     for (Role role : List.of(Role.LEDGER, Role.RELAY, Role.PLANNER)) {
       add(roles, config.namesWith(role), role);
     }
-    Catalog catalog = ledger.latest();
-    if (catalog != null) {
-      catalog.layout().shards().stream()
-          .filter(shard -> !shard.retired())
-          .forEach(shard -> add(roles, shard.nodes(), Role.REPLICA));
-    }
+    layout.shards().stream()
+        .filter(shard -> !shard.retired())
+        .forEach(shard -> add(roles, shard.nodes(), Role.REPLICA));
     return roles;
   }
 

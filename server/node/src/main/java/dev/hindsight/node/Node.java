@@ -158,6 +158,7 @@ public final class Node {
     }
     if (self.has(Role.RELAY)) {
       Relay.start(network, config.namesWith(Role.LEDGER), config.namesWith(Role.RELAY).size());
+      network.serve(Service.HEALTH, new HealthRelay(config, network, ledger));
     }
     if (self.has(Role.PLANNER)) {
       startPlanner(folder.of(Role.PLANNER), network, ledger);
@@ -292,7 +293,7 @@ public final class Node {
                 ledger,
                 config.namesWith(Role.PLANNER),
                 config.namesWith(Role.GATEWAY),
-                new KnownNodes(config, self.name(), network, ledger)));
+                new KnownNodes(config, self.name(), config.relaysOf(self), network, ledger)));
     parts.push(gateway::drain);
     // A store that is down does not make a gateway unready here: its own nodes say so.
     waits.add(

@@ -57,6 +57,7 @@ public final class Call implements AutoCloseable {
   private final Caller caller;
   private final Object client;
   private @Nullable Catalog catalog;
+  private boolean hadSnapshot;
   private ReadScope scope = ReadScope.WHOLE;
   private @Nullable Deadline deadline;
   private final long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
@@ -137,7 +138,7 @@ public final class Call implements AutoCloseable {
   public Catalog renewCatalog() {
     long askedNanos = System.nanoTime();
     try {
-      catalog = exchange.await(backend.ledger().snapshot());
+      catalog = awaitSnapshot();
       backend.admission().snapshots().reached(true);
     } catch (HindsightException failure) {
       if (failure.code().httpStatus() == ErrorCode.LEDGER_UNREACHABLE.httpStatus()) {
@@ -151,6 +152,21 @@ public final class Call implements AutoCloseable {
           .waited(System.nanoTime() - askedNanos, backend.ledger()::snapshot);
     }
     return catalog;
+  }
+
+  /** A gateway that is behind the feed refuses calls that are young and have done nothing yet. */
+  private Catalog awaitSnapshot() {
+    if (!hadSnapshot) {
+      hadSnapshot = true;
+      try {
+        return exchange.await(backend.ledger().snapshotUnlessBehind());
+      } catch (HindsightException failure) {
+        if (failure.code() != ErrorCode.OVERLOADED || mayRefuse()) {
+          throw failure;
+        }
+      }
+    }
+    return exchange.await(backend.ledger().snapshot());
   }
 
   /** Takes a place in a lane, starts the clock, lists the call as running, and waits its turn. */

@@ -19,6 +19,7 @@ import dev.hindsight.gateway.forward.Forward.Outcome;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.Served;
+import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.QueryText;
@@ -142,7 +143,9 @@ public final class Forwarder {
         || call.parameters().chooses("copies", "on", "off")) {
       return null;
     }
-    Coverage own = backend.copy().at(known).coverage();
+    // A gateway that is behind the feed could only refuse the query.
+    Coverage own =
+        (backend.ledger().isBehind() ? ServingCopy.NONE : backend.copy()).at(known).coverage();
     if ((known.layout().allStores() & ~own.stores(null)) == 0 && !demands.isNearlyFull()) {
       return null;
     }

@@ -155,7 +155,7 @@ public final class HolderService implements Network.Handler {
 
     /** On a snapshot begun after the query arrived here, and so after it arrived anywhere. */
     private Query query(ParsedQuery parsed) {
-      Catalog catalog = Fiber.await(backend.ledger().snapshot());
+      Catalog catalog = Fiber.await(backend.ledger().snapshotUnlessBehind());
       outdated = !Arrays.equals(stamp.of(catalog), forward.stamp());
       return new Query(
           parsed.shape(),

@@ -1,6 +1,8 @@
 package dev.hindsight.gateway.routes;
 
+import dev.hindsight.catalog.Layout;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The cluster's nodes, which only the program around a gateway knows. */
@@ -25,6 +27,14 @@ public interface Fleet {
 
   /** Asks the nodes that this gateway depends on, and its own. It does not fail. */
   CompletableFuture<List<Member>> ask();
+
+  /**
+   * Which replicas serve, as some other node found within about a second, or nothing if this
+   * gateway must ask them itself. It does not fail.
+   */
+  default CompletableFuture<Optional<ReplicaCensus>> sharedCensus(Layout layout) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
 
   /** The base addresses of all gateways. */
   List<String> gateways();

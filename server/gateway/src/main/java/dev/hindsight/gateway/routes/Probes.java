@@ -78,6 +78,9 @@ public final class Probes {
     if (leaving) {
       throw new HindsightException(ErrorCode.NOT_READY, "the gateway is stopping");
     }
+    if (backend.ledger().isBehind()) {
+      throw new HindsightException(ErrorCode.NOT_READY, "the gateway is catching up with writes");
+    }
     checkWarm();
     boolean any = exchange.parameters().chooses("stores", "all", "any");
     boolean allRoles = exchange.parameters().chooses("roles", "gateway", "all");

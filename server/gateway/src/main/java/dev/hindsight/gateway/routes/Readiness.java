@@ -3,10 +3,10 @@ package dev.hindsight.gateway.routes;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.Strays;
-import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.TermKind;
@@ -18,33 +18,25 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
-import dev.hindsight.wire.Service;
-import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out, by asking them, whether the ledger and the replicas can answer. */
 public final class Readiness {
-  private static final long PROBE_MILLIS = 1000;
 
   /**
    * What one round of asking found.
    *
    * @param catalog null if the ledger did not answer
-   * @param applied by shard, the version that each of its serving replicas has applied
-   * @param diskless the nodes that serve reads, and whose disks take no writes
    */
-  record Survey(
-      @Nullable Catalog catalog, Map<Integer, Map<String, Long>> applied, Set<String> diskless) {
-    static final Survey NO_LEDGER = new Survey(null, Map.of(), Set.of());
+  record Survey(@Nullable Catalog catalog, ReplicaCensus replicas) {
+    static final Survey NO_LEDGER = new Survey(null, ReplicaCensus.NONE);
 
     /** The fewest serving voters that any of a store's shards has. */
     int servingVoters(Store store) {
@@ -125,12 +117,13 @@ public final class Readiness {
     }
 
     private Map<String, Long> serving(Shard shard) {
-      return applied.getOrDefault(shard.id(), Map.of());
+      return replicas.serving(shard.id());
     }
 
     private long writingVoters(Shard shard) {
       return shard.voters().stream()
-          .filter(voter -> serving(shard).containsKey(voter) && !diskless.contains(voter))
+          .filter(
+              voter -> serving(shard).containsKey(voter) && !replicas.diskless().contains(voter))
           .count();
     }
 
@@ -139,21 +132,54 @@ public final class Readiness {
     }
   }
 
-  private final Network network;
   private final LedgerClient ledger;
-  private CompletableFuture<Survey> round = CompletableFuture.completedFuture(Survey.NO_LEDGER);
+  private final Rounds brief;
 
-  public Readiness(Network network, LedgerClient ledger) {
-    this.network = network;
+  /** These always ask the replicas themselves, and so have their versions. */
+  private final Rounds exact;
+
+  public Readiness(Network network, LedgerClient ledger, Fleet fleet) {
     this.ledger = ledger;
+    exact = new Rounds(layout -> ReplicaCensus.take(network, layout));
+    brief =
+        new Rounds(
+            layout ->
+                fleet
+                    .sharedCensus(layout)
+                    .thenCompose(
+                        shared ->
+                            shared
+                                .map(CompletableFuture::completedFuture)
+                                .orElseGet(() -> ReplicaCensus.take(network, layout))));
   }
 
   /** Callers share a round that is under way, so asking often costs the cluster little. */
-  synchronized CompletableFuture<Survey> survey() {
-    if (round.isDone()) {
-      round = ledger.snapshot().thenCompose(this::probe).exceptionally(_ -> Survey.NO_LEDGER);
+  private final class Rounds {
+    private final Function<Layout, CompletableFuture<ReplicaCensus>> census;
+    private CompletableFuture<Survey> round = CompletableFuture.completedFuture(Survey.NO_LEDGER);
+
+    Rounds(Function<Layout, CompletableFuture<ReplicaCensus>> census) {
+      this.census = census;
     }
-    return round;
+
+    synchronized CompletableFuture<Survey> current() {
+      if (round.isDone()) {
+        round =
+            ledger
+                .snapshot()
+                .thenCompose(
+                    catalog ->
+                        census
+                            .apply(catalog.layout())
+                            .thenApply(found -> new Survey(catalog, found)))
+                .exceptionally(_ -> Survey.NO_LEDGER);
+      }
+      return round;
+    }
+  }
+
+  CompletableFuture<Survey> survey() {
+    return brief.current();
   }
 
   /** The mask of the stores that take no writes. It never fails. */
@@ -179,39 +205,9 @@ public final class Readiness {
 
   /** A round that is under way may have begun before a write that the caller knows of. */
   private Survey surveyFrom(long version) {
-    Survey shared = Fiber.await(survey());
+    Survey shared = Fiber.await(exact.current());
     Catalog catalog = shared.catalog();
-    return catalog != null && catalog.version() < version ? Fiber.await(survey()) : shared;
-  }
-
-  private CompletableFuture<Survey> probe(Catalog catalog) {
-    Map<Integer, Map<String, Long>> applied = new HashMap<>();
-    Set<String> diskless = ConcurrentHashMap.newKeySet();
-    List<CompletableFuture<?>> probes = new ArrayList<>();
-    for (Shard shard : catalog.layout().shards()) {
-      Map<String, Long> versions = new ConcurrentHashMap<>();
-      applied.put(shard.id(), versions);
-      for (String node : shard.retired() ? List.<String>of() : shard.nodes()) {
-        probes.add(
-            network
-                .call(
-                    node,
-                    Service.REPLICA,
-                    new ReplicaRequest.Probe().encode(shard.id()),
-                    PROBE_MILLIS)
-                .thenApply(Decoder::new)
-                .thenAccept(
-                    reply -> {
-                      versions.put(node, reply.number());
-                      if (!reply.bool()) {
-                        diskless.add(node);
-                      }
-                    })
-                .exceptionally(_ -> null));
-      }
-    }
-    return CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> new Survey(catalog, applied, diskless));
+    return catalog != null && catalog.version() < version ? Fiber.await(exact.current()) : shared;
   }
 
   void serveStores(Call call) {

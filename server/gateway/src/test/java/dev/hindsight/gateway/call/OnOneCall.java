@@ -56,8 +56,8 @@ abstract class OnOneCall {
                 new Class<?>[] {LedgerClient.class},
                 (_, method, _) ->
                     switch (method.getName()) {
-                      case "snapshot" -> snapshot();
-                      case "isRelayed" -> false;
+                      case "snapshot", "snapshotUnlessBehind" -> snapshot();
+                      case "isRelayed", "isBehind" -> false;
                       default -> null;
                     });
     QueryRunner runner =

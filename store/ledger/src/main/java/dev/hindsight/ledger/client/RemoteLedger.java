@@ -22,7 +22,6 @@ import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Network;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 public final class RemoteLedger implements LedgerClient {
 
   private static final long SUBMIT_LIMIT_MILLIS = 6_000;
-  private static final long SYNC_QUESTION_MILLIS = 1_000;
   private static final long KEYS_PATIENCE_MILLIS = 500;
   private static final long BUNCH_GAP_MICROS = 1_000;
 
@@ -104,30 +102,20 @@ public final class RemoteLedger implements LedgerClient {
         .thenCompose(led -> led ? majoritySyncs() : CompletableFuture.completedFuture(false));
   }
 
-  /**
-   * Asks every member. Silence alone is no objection, since the leader may hear what this node
-   * cannot.
-   */
+  /** A relay that gives no answer makes no objection, as a silent member makes none. */
   private CompletableFuture<Boolean> majoritySyncs() {
-    CompletableFuture<Boolean> verdict = new CompletableFuture<>();
-    AtomicInteger able = new AtomicInteger();
-    AtomicInteger unable = new AtomicInteger();
     byte[] question = LedgerRequest.CAN_SYNC.begin().toBytes();
-    CompletableFuture.allOf(
-            quickestFirst.names().stream()
-                .map(member -> quickestFirst.call(member, question, SYNC_QUESTION_MILLIS))
-                .map(
-                    reply ->
-                        reply.thenAccept(
-                            bytes -> {
-                              (new Decoder(bytes).bool() ? able : unable).incrementAndGet();
-                              if (able.get() >= quickestFirst.majority()) {
-                                verdict.complete(true);
-                              }
-                            }))
-                .toArray(CompletableFuture<?>[]::new))
-        .whenComplete((_, _) -> verdict.complete(unable.get() == 0));
-    return verdict;
+    return new RelayedRequest<>(
+            relays,
+            LoopTimers.current(),
+            new RelayedRequest.Patience(RelayedRequest.HEDGE_NANOS, 0, true),
+            relay ->
+                relays
+                    .call(relay, question, SUBMIT_LIMIT_MILLIS)
+                    .thenApply(reply -> new Decoder(reply).bool()),
+            quickestFirst::majoritySyncs)
+        .run()
+        .exceptionally(_ -> true);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.hindsight.ledger.protocol;
 
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Fiber;
@@ -13,10 +14,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The ledger's nodes as one caller reaches them. Thread-safe. */
 public final class MemberCalls {
+  private static final long SYNC_QUESTION_MILLIS = 1_000;
   private static final long SPARE_AGAIN_NANOS = 1_000_000_000;
 
   private final Network network;
@@ -84,6 +87,32 @@ public final class MemberCalls {
 
   public CompletableFuture<byte[]> call(String member, byte[] request, long timeoutMillis) {
     return network.call(member, Service.LEDGER, request, timeoutMillis);
+  }
+
+  /**
+   * Asks every member. Silence alone is no objection, since the leader may hear what this node
+   * cannot.
+   */
+  public CompletableFuture<Boolean> majoritySyncs() {
+    CompletableFuture<Boolean> verdict = new CompletableFuture<>();
+    AtomicInteger able = new AtomicInteger();
+    AtomicInteger unable = new AtomicInteger();
+    byte[] question = LedgerRequest.CAN_SYNC.begin().toBytes();
+    CompletableFuture.allOf(
+            names().stream()
+                .map(member -> call(member, question, SYNC_QUESTION_MILLIS))
+                .map(
+                    reply ->
+                        reply.thenAccept(
+                            bytes -> {
+                              (new Decoder(bytes).bool() ? able : unable).incrementAndGet();
+                              if (able.get() >= majority()) {
+                                verdict.complete(true);
+                              }
+                            }))
+                .toArray(CompletableFuture<?>[]::new))
+        .whenComplete((_, _) -> verdict.complete(unable.get() == 0));
+    return verdict;
   }
 
   /** Asks at once and waits. Those that do not answer are left out. */

@@ -40,6 +40,7 @@ public final class Relay {
   private final CatalogCopy copy = new CatalogCopy(feed);
   private final Pacer pacer = new Pacer();
   private final Map<LookUp, CompletableFuture<byte[]>> passedOn = new ConcurrentHashMap<>();
+  private final SharedAnswer<Boolean> syncs = new SharedAnswer<>();
   private final AtomicBoolean confirming = new AtomicBoolean();
   private final AtomicLong pushedFor = new AtomicLong();
   private final MemberCalls quickestFirst;
@@ -116,6 +117,10 @@ public final class Relay {
               new LookUp.OfCommits(in.natural(), in.signed(), in.signed(), in.number()),
               Relay::commits);
       case LAYOUT -> passOn(new LookUp.OfLayout(in.signed(), in.number()), Relay::layout);
+      case CAN_SYNC ->
+          syncs
+              .get(quickestFirst::majoritySyncs)
+              .thenApply(able -> new Encoder().bool(able).toBytes());
       case STATUS -> CompletableFuture.completedFuture(new byte[0]);
       default -> throw Decoder.malformed("a relay takes no request of kind " + kind);
     };

@@ -32,6 +32,7 @@ class SettledWritesTest {
     write(settled, 1, REMEMBERED_KEYS);
     byte[] backup = settled.keysToSave(REMEMBERED_KEYS);
     write(settled, REMEMBERED_KEYS + 1, REMEMBERED_KEYS + 5);
+    tick(SettledWrites.KEY_TICKS + 1, REMEMBERED_KEYS + 5);
     settled.remember(backup, _ -> ~RESTORE);
   }
 
