@@ -1,5 +1,11 @@
 package dev.hindsight.ledger;
 
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.util.function.Supplier;
+import java.util.Arrays;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.ledger.client.RemoteLedger;
 import dev.hindsight.ledger.protocol.MemberCalls;
@@ -36,12 +42,12 @@ import org.jspecify.annotations.Nullable;
  * Measures member processes under open-loop load, and checks that snapshots are fresh.
  *
  * <p>Arguments: folder, first port, writes a second, snapshots a second, clients, seconds, and
- * optionally a signal (STOP or KILL) and its target (leader or follower), sent once for each five
+ * optionally a signal (STOP or KILL) and its target (leader, follower or relay), sent once for each five
  * seconds. With {@code -Drelays=N} the clients go through so many relays, {@code -DrelaysInProcess}
  * to a process. {@code -Dmembers} and {@code -DfaultMillis} default to 3 and 2,500. {@code
  * -DmemberCores} and {@code -DrelayCores} pin those processes, to starve them.
  *
- * <p>{@code -Dreplicas} adds so many clients that wait for layouts, look up commits and report as
+ * <p>{@code -Dloops} is each client's number of loops. {@code -Dreplicas} adds so many clients that wait for layouts, look up commits and report as
  * replica nodes do. {@code -Dcredentials} turns on TLS; it names a folder that {@code cluster init}
  * made for hosts called l0, l1, r0 and so on.
  */
@@ -64,12 +70,29 @@ final class LedgerLoad {
   private final Histogram readMicros = new ConcurrentHistogram(3);
   private final AtomicLong fresh = new AtomicLong();
   private final LongAdder failed = new LongAdder();
+  private final LongAdder jumps = new LongAdder();
   private final LongAdder stale = new LongAdder();
   private final Map<String, Process> processes = new ConcurrentHashMap<>();
   private final String folder;
   private final int port;
   private final @Nullable Credentials ofClients = credentials(NAMES.getFirst());
   private volatile boolean done;
+
+  /** Checks that a client hears every change once, as a gateway's serving copy must. */
+  private final class Follower implements CommitListener {
+    private long version = -1;
+
+    @Override
+    public void changed(Change change, Catalog after) {
+      stale.add(after.version() == ++version ? 0 : 1);
+    }
+
+    @Override
+    public void jumped(Catalog to) {
+      jumps.add(version < 0 ? 0 : 1);
+      version = to.version();
+    }
+  }
 
   private LedgerLoad(String folder, int port) {
     this.folder = folder;
@@ -83,7 +106,7 @@ final class LedgerLoad {
         NettyNetwork network = load.network(name, credentials(name));
         network.listen(load.address(name));
         if (RELAYS.contains(name)) {
-          Relay.start(network, NAMES, RELAYS.size());
+          Relay.start(far(network), NAMES, RELAYS.size());
         } else if (Writes.REPLICAS.contains(name)) {
           BareKeeper _ = new BareKeeper(Path.of(arguments[0], name), network, NAMES);
         } else {
@@ -132,9 +155,44 @@ final class LedgerLoad {
   }
 
   private NettyNetwork network(String name, @Nullable Credentials credentials) {
-    NettyNetwork network = new NettyNetwork("load", name, 1, credentials);
+    NettyNetwork network = new NettyNetwork("load", name, name.startsWith("client") ? Integer.getInteger("loops", 1) : 1, credentials);
     NODES.forEach(node -> network.locate(node, address(node)));
     return network;
+  }
+
+  /** Adds {@code -DroundTripMicros} to each call. */
+  private static Network far(NettyNetwork network) {
+    long micros = Long.getLong("roundTripMicros", 0);
+    if (micros == 0) {
+      return network;
+    }
+    return new Network() {
+      @Override
+      public String self() {
+        return network.self();
+      }
+
+      @Override
+      public CompletableFuture<byte[]> call(String node, Service service, byte[] request, long millis) {
+        return later(() -> network.call(node, service, request, millis));
+      }
+
+      @Override
+      public CompletableFuture<byte[]> callApart(String node, Service service, byte[] request, long millis) {
+        return later(() -> network.callApart(node, service, request, millis));
+      }
+
+      @Override
+      public void serve(Service service, Handler handler) {
+        network.serve(service, handler);
+      }
+
+      private CompletableFuture<byte[]> later(Supplier<CompletableFuture<byte[]>> call) {
+        return CompletableFuture.completedFuture(call)
+            .thenComposeAsync(
+                Supplier::get, task -> network.loops().schedule(task, micros, TimeUnit.MICROSECONDS));
+      }
+    };
   }
 
   private void launch(String name) throws IOException {
@@ -176,7 +234,7 @@ final class LedgerLoad {
             .toList();
     List<LedgerClient> clients =
         IntStream.range(0, networks.size())
-            .mapToObj(i -> RemoteLedger.connect(networks.get(i), NAMES, relaysOf(i)))
+            .mapToObj(i -> RemoteLedger.connect(far(networks.get(i)), NAMES, relaysOf(i)))
             .toList();
     NettyNetwork own = network("writer");
     LedgerClient writer = RemoteLedger.connect(own, NAMES);
@@ -191,6 +249,7 @@ final class LedgerLoad {
     MemberCalls members = new MemberCalls(own, NAMES);
     long termBefore = term(members);
     AtomicInteger turn = new AtomicInteger();
+    clients.forEach(client -> client.listen(new Follower()));
     clients.forEach(LedgerClient::snapshot);
     clients.forEach(client -> watchLayout(client, -1, 30_000));
     startReplicas(holders);
@@ -211,6 +270,7 @@ final class LedgerLoad {
     readMicros.reset();
     Duration membersBefore = cpu(NAMES);
     Duration relaysBefore = cpu(RELAY_PROCESSES);
+    Duration ownBefore = cpu(ProcessHandle.current());
     int seconds = Integer.parseInt(arguments[5]);
     failed.reset();
     repeat(
@@ -221,22 +281,22 @@ final class LedgerLoad {
                 writeMicros.getTotalCount(), readMicros.getTotalCount(), failed.sum()));
     for (int left = seconds; left > 0; left -= 5) {
       if (arguments.length > 6) {
-        disturb(members, arguments[6], arguments[7].equals("leader"));
+        disturb(members, arguments[6], arguments[7]);
       } else {
         Thread.sleep(5_000);
       }
     }
     done = true;
     System.out.printf(
-        "committed/read/failed by each second%nwrites %s%nreads  %s%nfailed %s, stale %s, new terms %d%n",
-        describe(writeMicros), describe(readMicros), failed, stale, term(members) - termBefore);
+        "committed/read/failed by each second%nwrites %s%nreads  %s%nfailed %s, stale %s, jumps %s, new terms %d%n",
+        describe(writeMicros), describe(readMicros), failed, stale, jumps, term(members) - termBefore);
     System.out.printf(
         "members' sockets and pipes %s%n", NAMES.stream().map(this::sockets).toList());
     if (arguments.length == 6) {
       System.out.printf(
-          "members' cores %.2f, relays' %.2f%n",
+          "members' cores %.2f, relays' %.2f, clients' %.2f%n",
           cpu(NAMES).minus(membersBefore).toMillis() / 1000.0 / seconds,
-          cpu(RELAY_PROCESSES).minus(relaysBefore).toMillis() / 1000.0 / seconds);
+          cpu(RELAY_PROCESSES).minus(relaysBefore).toMillis() / 1000.0 / seconds, cpu(ProcessHandle.current()).minus(ownBefore).toMillis() / 1000.0 / seconds);
     }
   }
 
@@ -283,7 +343,7 @@ final class LedgerLoad {
     return members.statuses(NAMES, 10_000).stream().mapToLong(MemberStatus::term).max().orElse(-1);
   }
 
-  private void disturb(MemberCalls members, String signal, boolean leader) throws Exception {
+  private void disturb(MemberCalls members, String signal, String target) throws Exception {
     List<MemberStatus> statuses = List.of();
     while (statuses.stream().filter(status -> status.votes() && !status.leader().isEmpty()).count()
         < NAMES.size()) {
@@ -292,7 +352,7 @@ final class LedgerLoad {
     }
     String leading = statuses.getFirst().leader();
     String victim =
-        NAMES.stream().filter(name -> name.equals(leading) == leader).findFirst().orElseThrow();
+        target.equals("relay") ? RELAY_PROCESSES.getFirst() : NAMES.stream().filter(name -> name.equals(leading) == target.equals("leader")).findFirst().orElseThrow();
     signal(signal, victim);
     Thread.sleep(FAULT_MILLIS);
     if (signal.equals("KILL")) {
@@ -313,7 +373,7 @@ final class LedgerLoad {
     CommitRecord record =
         Writes.insert(fresh.get(), "s" + dueNanos, "p" + Math.floorMod(dueNanos, 17), "o");
     client
-        .submit(Writes.commit(record.carrying(new byte[CARRIED_BYTES]), holders))
+        .submit(Writes.commit(record.carrying(carried()), holders))
         .whenComplete(
             (outcome, _) -> {
               if (outcome instanceof Outcome.Committed committed) {
@@ -323,6 +383,13 @@ final class LedgerLoad {
                 failed.increment();
               }
             });
+  }
+
+  /** A fifth is random, so it deflates about as a real write does. */
+  private static byte[] carried() {
+    byte[] random = new byte[CARRIED_BYTES / 5];
+    ThreadLocalRandom.current().nextBytes(random);
+    return Arrays.copyOf(random, CARRIED_BYTES);
   }
 
   private void read(LedgerClient client, long dueNanos) {
@@ -360,8 +427,12 @@ final class LedgerLoad {
   private Duration cpu(List<String> nodes) {
     return nodes.stream()
         .map(processes::get)
-        .map(process -> process.info().totalCpuDuration().orElse(Duration.ZERO))
+        .map(process -> cpu(process.toHandle()))
         .reduce(Duration.ZERO, Duration::plus);
+  }
+
+  private static Duration cpu(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElse(Duration.ZERO);
   }
 
   private static String describe(Histogram micros) {

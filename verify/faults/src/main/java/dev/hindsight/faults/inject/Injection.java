@@ -84,7 +84,6 @@ final class Injection {
       case MOVED_AND_LOST_LEDGER -> new AimedLedgerLosses(ledger()).loseTheFirstNodes();
       case LEDGER_MISHAP -> new LedgerMishap(operator(), workload, status, random).run();
       case RELAYS_DOWN -> {
-        // If there are two tiers, the first relays are the upper one.
         List<String> first = status.withRole("relay").subList(0, Nemesis.RELAYS_OF_A_NODE);
         // An outage would excuse every failure, so those that the cluster needs are left alone.
         List<String> relays = new ArrayList<>();
