@@ -1,9 +1,5 @@
 package dev.hindsight.ledger;
 
-import dev.hindsight.wire.Network;
-import dev.hindsight.wire.Service;
-import java.util.function.Supplier;
-import java.util.Arrays;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
@@ -15,11 +11,14 @@ import dev.hindsight.ledger.relay.Relay;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.Credentials;
 import dev.hindsight.wire.NettyNetwork;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +30,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,14 +42,14 @@ import org.jspecify.annotations.Nullable;
  * Measures member processes under open-loop load, and checks that snapshots are fresh.
  *
  * <p>Arguments: folder, first port, writes a second, snapshots a second, clients, seconds, and
- * optionally a signal (STOP or KILL) and its target (leader, follower or relay), sent once for each five
- * seconds. With {@code -Drelays=N} the clients go through so many relays, {@code -DrelaysInProcess}
- * to a process. {@code -Dmembers} and {@code -DfaultMillis} default to 3 and 2,500. {@code
- * -DmemberCores} and {@code -DrelayCores} pin those processes, to starve them.
+ * optionally a signal (STOP or KILL) and its target (leader, follower or relay), sent once for each
+ * five seconds. With {@code -Drelays=N} the clients go through so many relays, {@code
+ * -DrelaysInProcess} to a process. {@code -Dmembers} and {@code -DfaultMillis} default to 3 and
+ * 2,500. {@code -DmemberCores} and {@code -DrelayCores} pin those processes, to starve them.
  *
- * <p>{@code -Dloops} is each client's number of loops. {@code -Dreplicas} adds so many clients that wait for layouts, look up commits and report as
- * replica nodes do. {@code -Dcredentials} turns on TLS; it names a folder that {@code cluster init}
- * made for hosts called l0, l1, r0 and so on.
+ * <p>{@code -Dloops} is each client's number of loops. {@code -Dreplicas} adds so many clients that
+ * wait for layouts, look up commits and report as replica nodes do. {@code -Dcredentials} turns on
+ * TLS; it names a folder that {@code cluster init} made for hosts called l0, l1, r0 and so on.
  */
 final class LedgerLoad {
   private static final List<String> NAMES =
@@ -155,7 +155,12 @@ final class LedgerLoad {
   }
 
   private NettyNetwork network(String name, @Nullable Credentials credentials) {
-    NettyNetwork network = new NettyNetwork("load", name, name.startsWith("client") ? Integer.getInteger("loops", 1) : 1, credentials);
+    NettyNetwork network =
+        new NettyNetwork(
+            "load",
+            name,
+            name.startsWith("client") ? Integer.getInteger("loops", 1) : 1,
+            credentials);
     NODES.forEach(node -> network.locate(node, address(node)));
     return network;
   }
@@ -173,12 +178,14 @@ final class LedgerLoad {
       }
 
       @Override
-      public CompletableFuture<byte[]> call(String node, Service service, byte[] request, long millis) {
+      public CompletableFuture<byte[]> call(
+          String node, Service service, byte[] request, long millis) {
         return later(() -> network.call(node, service, request, millis));
       }
 
       @Override
-      public CompletableFuture<byte[]> callApart(String node, Service service, byte[] request, long millis) {
+      public CompletableFuture<byte[]> callApart(
+          String node, Service service, byte[] request, long millis) {
         return later(() -> network.callApart(node, service, request, millis));
       }
 
@@ -190,7 +197,8 @@ final class LedgerLoad {
       private CompletableFuture<byte[]> later(Supplier<CompletableFuture<byte[]>> call) {
         return CompletableFuture.completedFuture(call)
             .thenComposeAsync(
-                Supplier::get, task -> network.loops().schedule(task, micros, TimeUnit.MICROSECONDS));
+                Supplier::get,
+                task -> network.loops().schedule(task, micros, TimeUnit.MICROSECONDS));
       }
     };
   }
@@ -289,14 +297,20 @@ final class LedgerLoad {
     done = true;
     System.out.printf(
         "committed/read/failed by each second%nwrites %s%nreads  %s%nfailed %s, stale %s, jumps %s, new terms %d%n",
-        describe(writeMicros), describe(readMicros), failed, stale, jumps, term(members) - termBefore);
+        describe(writeMicros),
+        describe(readMicros),
+        failed,
+        stale,
+        jumps,
+        term(members) - termBefore);
     System.out.printf(
         "members' sockets and pipes %s%n", NAMES.stream().map(this::sockets).toList());
     if (arguments.length == 6) {
       System.out.printf(
           "members' cores %.2f, relays' %.2f, clients' %.2f%n",
           cpu(NAMES).minus(membersBefore).toMillis() / 1000.0 / seconds,
-          cpu(RELAY_PROCESSES).minus(relaysBefore).toMillis() / 1000.0 / seconds, cpu(ProcessHandle.current()).minus(ownBefore).toMillis() / 1000.0 / seconds);
+          cpu(RELAY_PROCESSES).minus(relaysBefore).toMillis() / 1000.0 / seconds,
+          cpu(ProcessHandle.current()).minus(ownBefore).toMillis() / 1000.0 / seconds);
     }
   }
 
@@ -352,7 +366,12 @@ final class LedgerLoad {
     }
     String leading = statuses.getFirst().leader();
     String victim =
-        target.equals("relay") ? RELAY_PROCESSES.getFirst() : NAMES.stream().filter(name -> name.equals(leading) == target.equals("leader")).findFirst().orElseThrow();
+        target.equals("relay")
+            ? RELAY_PROCESSES.getFirst()
+            : NAMES.stream()
+                .filter(name -> name.equals(leading) == target.equals("leader"))
+                .findFirst()
+                .orElseThrow();
     signal(signal, victim);
     Thread.sleep(FAULT_MILLIS);
     if (signal.equals("KILL")) {
