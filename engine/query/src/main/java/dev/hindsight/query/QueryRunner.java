@@ -7,4 +7,12 @@ public interface QueryRunner {
    * {@link Fiber}; on a plain thread it blocks.
    */
   void run(Query query, ResultSink sink);
+
+  /**
+   * Waits for other queries' work that will make this one cheap, and says whether there was any.
+   * The query is then best run on a new snapshot.
+   */
+  default boolean awaitOthers(Query query) {
+    return false;
+  }
 }

@@ -58,9 +58,10 @@ final class HeavyShape {
     return (double) heavyNanos.sum() / 1e6 / Math.max(1, heavyRuns());
   }
 
-  void ranHeavily(long nanos) {
+  void ranHeavily(Query query, long nanos) {
     heavyNanos.add(nanos);
     heavyRuns.incrementAndGet();
+    hear(query);
   }
 
   @Nullable Rewrite rewrite() {
@@ -75,15 +76,17 @@ final class HeavyShape {
 
   /** Answers a query from views if it can, and says whether it did. */
   boolean answer(Query query, ResultSink sink) {
-    askedAtNanos = System.nanoTime();
-    State known = state;
-    if (!fits(known, query) || (known.rewrite == null && isProven())) {
-      known = revised(query);
-    }
+    State known = hear(query);
     return known.rewrite != null
         && !known.rewrite.keepsNothing()
         && isReadable(query)
         && known.rewrite.answer(query, sink);
+  }
+
+  private State hear(Query query) {
+    askedAtNanos = System.nanoTime();
+    State known = state;
+    return fits(known, query) && (known.rewrite != null || !isProven()) ? known : revised(query);
   }
 
   private boolean isProven() {

@@ -106,6 +106,20 @@ final class Rewrite {
     return !keepsNothing() && ready(query).size() == definitions.size();
   }
 
+  /** Waits for the fills under way that a query would read, and says whether there were any. */
+  boolean awaitFills(Query query) {
+    Term[] parameters = Runner.padded(query.parameters(), shape.parameters() + 1);
+    boolean waited = false;
+    for (int i = 0; i < definitions.size(); i++) {
+      View view = views.get(key(i, query, parameters));
+      waited |=
+          view != null
+              && view.isFilling()
+              && view.awaitFill(query, definitions.get(i).keys(parameters));
+    }
+    return waited;
+  }
+
   /** Answers a query if any view helps it, and says whether it did. */
   boolean answer(Query query, ResultSink sink) {
     Term[] parameters = Runner.padded(query.parameters(), numbering.parameters());
@@ -168,21 +182,14 @@ final class Rewrite {
     }
     try {
       return view.rows(runner, keys);
-    } catch (TooLarge _) {
-      drop(view, true);
-      return null;
     } catch (HindsightException failure) {
       // A fill reads more than its query asked for, which may be what has failed.
-      if (failure.code() != ErrorCode.MEMORY_LIMIT && failure.code() != ErrorCode.LIMIT_EXCEEDED) {
-        if (failure.code() == ErrorCode.DEADLINE && view.partitions().isEmpty()) {
-          drop(view, true);
-        }
+      boolean atFault =
+          failure.code() == ErrorCode.MEMORY_LIMIT || failure.code() == ErrorCode.LIMIT_EXCEEDED;
+      if (!atFault) {
         throw failure;
       }
       drop(view, true);
-      return null;
-    } catch (ArithmeticException _) {
-      drop(view, true); // A value occurs more often than a view can count.
       return null;
     }
   }

@@ -1,8 +1,11 @@
 package dev.hindsight.views;
 
-/** Ends work on a view that has grown past what it is worth. */
-final class TooLarge extends RuntimeException {
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+
+/** Ends work on a view that has grown past what it is worth. No client ever sees it. */
+final class TooLarge extends HindsightException {
   TooLarge() {
-    super(null, null, false, false);
+    super(ErrorCode.LIMIT_EXCEEDED, "a view has grown too large");
   }
 }

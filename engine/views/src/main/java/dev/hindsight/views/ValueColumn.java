@@ -60,7 +60,7 @@ final class ValueColumn implements Column {
 
   @Override
   public void add(int cell, int[] ids, long[] counts) {
-    count(cell, ids[place], Math.toIntExact(counts[0]));
+    count(cell, ids[place], counts[0]);
   }
 
   @Override
@@ -113,7 +113,7 @@ final class ValueColumn implements Column {
     return Math.max(Terms.UNBOUND, summaries[cell] - 1);
   }
 
-  private void count(int cell, int id, int times) {
+  private void count(int cell, int id, long times) {
     if (8L * (used[cell] + 1) > 3L * tables[cell].length) {
       rebuild(cell);
     }
@@ -122,7 +122,10 @@ final class ValueColumn implements Column {
     used[cell] += table[at] == 0 ? 1 : 0;
     table[at] = id + 1;
     int before = table[at + 1];
-    table[at + 1] = Math.addExact(before, times);
+    if (before + times > Integer.MAX_VALUE) {
+      throw new TooLarge();
+    }
+    table[at + 1] = (int) (before + times);
     if (!extreme) {
       summaries[cell] +=
           id == Terms.UNBOUND ? 0 : Integer.signum(table[at + 1]) - Integer.signum(before);

@@ -1,12 +1,10 @@
 package dev.hindsight.views;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
+import dev.hindsight.query.Query;
 import dev.hindsight.query.cache.SharedWork;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
@@ -15,27 +13,15 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions of one subquery that have been asked for, all exact at one version. */
 final class View {
-  private static final long UPKEEP_MILLIS = 2000;
-
-  /**
-   * About what one value of the anchor costs. Past the cost of all fills, filling again is cheaper.
-   */
-  private static final long ANCHOR_NANOS = 10_000;
 
   /** More than the terms of any partition take. */
   private static final int TERM_BYTES_PER_BYTE = 16;
-
-  private static final int LEAST_ANCHORS = 4096;
-  private static final int MOST_ANCHORS = 1 << 17;
-  private static final int MOST_CHANGED_ROWS = 1 << 19;
 
   /** A partition, and what it is worth. */
   static final class Kept {
@@ -131,34 +117,69 @@ final class View {
     return partitions.keySet().containsAll(keys);
   }
 
+  boolean isFilling() {
+    return !fills.isIdle();
+  }
+
+  /** Waits for another query that fills the first missing partition, and says whether one has. */
+  boolean awaitFill(Query query, List<List<Term>> keys) {
+    List<Term> missing = firstMissing(keys);
+    return missing != null && fills.await(missing, query, _ -> true);
+  }
+
+  private @Nullable List<Term> firstMissing(List<List<Term>> keys) {
+    for (List<Term> key : keys) {
+      if (!partitions.containsKey(key)) {
+        return key;
+      }
+    }
+    return null;
+  }
+
   /** The subquery's rows at a query's version, or null if the query must find them itself. */
   @Nullable Rows rows(Runner query, List<List<Term>> keys) {
     askedAtNanos = System.nanoTime();
-    List<Term> missing =
-        keys.stream().filter(key -> !partitions.containsKey(key)).findFirst().orElse(null);
-    if (missing == null || (fills.await(missing, query.like(), _ -> true) && has(keys))) {
-      return turn.take(() -> moveTo(query.catalog()) ? read(keys, Map.of(), query) : null);
-    }
-    try (SharedWork<List<Term>>.Lead lead = fills.lead(missing, query.like());
-        MemoryAccount.Holding memory =
-            query.like().congestion().memory(MemoryAccount.PROCESS).open()) {
-      Map<List<Term>, Kept> filled = new HashMap<>();
-      for (List<Term> key : keys) {
-        if (!partitions.containsKey(key) && !filled.containsKey(key)) {
-          filled.put(
-              key, fill(key, new Runner(query.engine(), lead.query(), query.parameters()), memory));
+    Map<List<Term>, Kept> filled = new HashMap<>();
+    var _ = isFilling() && awaitFill(query.like(), keys);
+    List<Term> missing = firstMissing(keys);
+    if (missing != null) {
+      try (SharedWork<List<Term>>.Lead lead = fills.lead(missing, query.like());
+          MemoryAccount.Holding memory =
+              query.like().congestion().memory(MemoryAccount.PROCESS).open()) {
+        for (List<Term> key : keys) {
+          if (!partitions.containsKey(key) && !filled.containsKey(key)) {
+            filled.put(
+                key,
+                fill(key, new Runner(query.engine(), lead.query(), query.parameters()), memory));
+          }
+        }
+        boolean alone = filled.keySet().containsAll(keys);
+        Rows rows = alone ? read(keys, filled, filled, query) : null;
+        keep(filled, query.catalog());
+        if (alone) {
+          return rows;
         }
       }
-      return turn.take(
-          () -> {
-            if (moveTo(query.catalog())) {
-              filled.values().forEach(this::keep);
-            } else if (!filled.keySet().containsAll(keys)) {
-              return null;
-            }
-            return read(keys, filled, query);
-          });
     }
+    return turn.take(() -> moveTo(query.catalog()) ? read(keys, partitions, filled, query) : null);
+  }
+
+  /** Takes in new partitions. After a long fill they do most of their catching up out of turn. */
+  private void keep(Map<List<Term>, Kept> filled, Catalog filledAt) {
+    Catalog ahead = at;
+    boolean behind = ahead.version() > filledAt.version();
+    if (behind && !bring(filled, filledAt, ahead)) {
+      return;
+    }
+    Catalog reached = behind ? ahead : filledAt;
+    var _ =
+        turn.take(
+            () -> {
+              if (at.version() > reached.version() ? bring(filled, reached, at) : moveTo(reached)) {
+                filled.values().forEach(this::keep);
+              }
+              return true;
+            });
   }
 
   private Kept fill(List<Term> key, Runner query, MemoryAccount.Holding memory) {
@@ -217,11 +238,15 @@ final class View {
     return kept.bytes;
   }
 
-  private @Nullable Rows read(List<List<Term>> keys, Map<List<Term>, Kept> filled, Runner query) {
+  private @Nullable Rows read(
+      List<List<Term>> keys,
+      Map<List<Term>, Kept> from,
+      Map<List<Term>, Kept> filled,
+      Runner query) {
     long start = Fiber.computingNanos();
     List<Kept> all = new ArrayList<>(keys.size());
     for (List<Term> key : keys) {
-      Kept kept = filled.getOrDefault(key, partitions.get(key));
+      Kept kept = from.get(key);
       if (kept == null) {
         return null;
       }
@@ -265,103 +290,52 @@ final class View {
 
   /** Says whether it is now at that version. What cannot be brought forward is dropped. */
   private boolean moveTo(Catalog target) {
-    if (target.version() != at.version() && !partitions.isEmpty()) {
-      long start = Fiber.computingNanos();
-      Map<List<@Nullable Term>, long[]> difference = differenceTo(target);
-      if (difference == null && target.version() < at.version()) {
+    if (target.version() != at.version()
+        && !partitions.isEmpty()
+        && !bring(partitions, at, target)) {
+      if (target.version() < at.version()) {
         return false;
       }
-      boolean applied = false;
-      try {
-        if (difference != null) {
-          // Additions come first, so that no count is ever negative.
-          apply(difference, true);
-          apply(difference, false);
-          applied = true;
-        }
-      } finally {
-        if (!applied) {
-          partitions.values().forEach(this::drop);
-          balance.reset();
-        }
-      }
-      balance.keptUp(Fiber.computingNanos() - start);
+      reset();
     }
     at = target;
     movedAtNanos = System.nanoTime();
     return true;
   }
 
+  private void reset() {
+    partitions.values().forEach(this::drop);
+    balance.reset();
+  }
+
   /**
-   * How the counts of the feed's rows differ at another version. Null if that is too dear to learn.
+   * Takes some partitions from one version to another, or leaves them as they are and says false.
    */
-  private @Nullable Map<List<@Nullable Term>, long[]> differenceTo(Catalog target) {
-    List<ChangeLog.Commit> commits = log.between(at.version(), target.version());
-    long worthNanos = heldFillNanos.get();
-    long millis =
-        UPKEEP_MILLIS
-            + TimeUnit.NANOSECONDS.toMillis(Math.min(worthNanos, MOST_ANCHORS * ANCHOR_NANOS));
-    Runner then = model.forUpkeep(target, millis);
-    Map<List<@Nullable Term>, long[]> difference = new HashMap<>();
+  private boolean bring(Map<List<Term>, Kept> some, Catalog from, Catalog to) {
+    long start = Fiber.computingNanos();
+    long worthNanos =
+        Math.max(
+            heldFillNanos.get(),
+            some.values().stream().limit(1).mapToLong(kept -> kept.fillNanos).sum());
+    Difference difference =
+        Difference.between(from, to, log, definition, model, some::containsKey, worthNanos);
     try {
-      int most = Math.clamp(worthNanos / ANCHOR_NANOS, LEAST_ANCHORS, MOST_ANCHORS);
-      Set<Term> anchors =
-          commits == null ? null : definition.anchor().affectedBy(commits, most, then);
-      if (anchors == null) {
-        return null;
+      if (difference != null) {
+        difference.forEach(
+            (key, row, counts) -> {
+              Kept kept = some.get(key);
+              if (kept != null) {
+                kept.partition.add(row, counts);
+                kept.rows = null;
+                reweigh(kept);
+              }
+            });
       }
-      if (!anchors.isEmpty()) {
-        definition.feed().run(then, anchors, MOST_CHANGED_ROWS, row -> count(row, 1, difference));
-        definition
-            .feed()
-            .run(
-                model.forUpkeep(at, millis),
-                anchors,
-                MOST_CHANGED_ROWS,
-                row -> count(row, -1, difference));
-      }
-      return difference;
-    } catch (TooLarge | HindsightException _) {
-      return null;
+    } catch (RuntimeException | Error halfApplied) {
+      reset();
+      throw halfApplied;
     }
-  }
-
-  private void count(List<@Nullable Term> row, int sign, Map<List<@Nullable Term>, long[]> into) {
-    if (partitions.containsKey(row.subList(0, definition.lifted().size()))) {
-      int width = definition.form().counts().size();
-      long[] counts =
-          into.computeIfAbsent(row.subList(0, row.size() - width), _ -> new long[width]);
-      for (int i = 0; i < width; i++) {
-        byte[] count = requireNonNull(row.get(row.size() - width + i)).bytes();
-        counts[i] += sign * Grouping.countIn(count, 0, count.length);
-      }
-    }
-  }
-
-  private void apply(Map<List<@Nullable Term>, long[]> difference, boolean additions) {
-    int keyWidth = definition.lifted().size();
-    for (Map.Entry<List<@Nullable Term>, long[]> entry : difference.entrySet()) {
-      List<@Nullable Term> row = entry.getKey();
-      long[] counts = entry.getValue();
-      Kept kept =
-          (counts[0] >= 0) == additions && !isNothing(counts)
-              ? partitions.get(row.subList(0, keyWidth))
-              : null;
-      if (kept != null) {
-        kept.partition.add(row.subList(keyWidth, row.size()), counts);
-        kept.rows = null;
-        reweigh(kept);
-        Fiber.breathe();
-      }
-    }
-  }
-
-  private static boolean isNothing(long[] counts) {
-    for (long count : counts) {
-      if (count != 0) {
-        return false;
-      }
-    }
-    return true;
+    balance.keptUp(Fiber.computingNanos() - start);
+    return difference != null;
   }
 }

@@ -39,6 +39,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
   /** What admission is told that an answer from views takes. */
   private static final double ANSWER_MICROS = 200;
 
+  private static final double VERY_HEAVY_MICROS = 10_000;
   private static final int TICKS_PER_SWEEP = 120;
   private static final int MOST_SHAPES = 1024;
   private static final int MOST_SHAPE_BYTES = 16 << 10;
@@ -97,12 +98,21 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
       return;
     }
     long start = Fiber.computingNanos();
-    next.run(query, sink);
-    long nanos = Fiber.computingNanos() - start;
-    if (nanos >= shared.settings().heavyNanos()
-        && shared.predictedMicros().applyAsDouble(query) >= shared.settings().heavyMicros()) {
-      noteHeavy(now, query, nanos);
+    try {
+      next.run(query, sink);
+    } finally {
+      long nanos = Fiber.computingNanos() - start;
+      if (nanos >= shared.settings().heavyNanos()
+          && shared.predictedMicros().applyAsDouble(query) >= shared.settings().heavyMicros()) {
+        noteHeavy(now, query, nanos);
+      }
     }
+  }
+
+  @Override
+  public boolean awaitOthers(Query query) {
+    Rewrite rewrite = rewriteFor(query);
+    return rewrite != null && rewrite.awaitFills(query);
   }
 
   private static boolean isOpenToViews(Query query) {
@@ -125,17 +135,31 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
     }
     if (shape != null) {
       anyKept = true;
-      shape.ranHeavily(nanos);
+      shape.ranHeavily(query, nanos);
     }
   }
 
-  /** About how much CPU time a query will take. */
+  /**
+   * About how much CPU time a query that has just arrived will take. One that is expected to be
+   * very heavy counts as a heavy run at once: under overload it may never get to run without a
+   * view.
+   */
   public double predictedMicros(Query query) {
+    Rewrite rewrite = rewriteFor(query);
+    if (rewrite != null && rewrite.isReady(query)) {
+      return ANSWER_MICROS;
+    }
+    double micros = shared.predictedMicros().applyAsDouble(query);
+    Era now = era;
+    if (micros >= VERY_HEAVY_MICROS && rewrite == null && now != null && isOpenToViews(query)) {
+      noteHeavy(now, query, (long) (1000 * micros));
+    }
+    return micros;
+  }
+
+  private @Nullable Rewrite rewriteFor(Query query) {
     HeavyShape shape = shapeOf(query);
-    Rewrite rewrite = shape != null && isOpenToViews(query) ? shape.rewriteFor(query) : null;
-    return rewrite != null && rewrite.isReady(query)
-        ? ANSWER_MICROS
-        : shared.predictedMicros().applyAsDouble(query);
+    return shape != null && isOpenToViews(query) ? shape.rewriteFor(query) : null;
   }
 
   private @Nullable HeavyShape shapeOf(Query query) {

@@ -1,14 +1,15 @@
 package dev.hindsight.query.cache;
 
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Summary;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import dev.hindsight.operators.Footprint;
+import dev.hindsight.query.Reach;
 import dev.hindsight.query.plan.Outline;
-import dev.hindsight.query.plan.Pattern;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What a shape's answers depend on, besides the keys that a run looks up: the catalog's proofs that
@@ -18,20 +19,34 @@ import java.util.stream.IntStream;
  * @param anyPredicate whether a pattern's predicate is a variable
  * @param listsCatalog whether it takes the names of graphs or predicates from the catalog
  */
-record Dependence(List<Term> predicates, boolean anyPredicate, boolean listsCatalog) {
+record Dependence(
+    List<Reach> patterns, List<Term> predicates, boolean anyPredicate, boolean listsCatalog) {
   /** Written when a graph is listed, or a prefix claimed or given up. */
   static final long HOMES = Footprint.region(1, Footprint.ANY, Footprint.ANY);
 
   static Dependence of(Outline outline) {
-    List<Pattern> patterns =
-        IntStream.range(0, outline.items())
-            .mapToObj(outline::pattern)
-            .filter(Objects::nonNull)
-            .toList();
+    List<Reach> patterns = Reach.of(outline.shape());
     return new Dependence(
-        patterns.stream().map(Pattern::fixedPredicate).filter(Objects::nonNull).distinct().toList(),
-        patterns.stream().anyMatch(pattern -> pattern.fixedPredicate() == null),
+        patterns,
+        patterns.stream()
+            .map(Reach::predicate)
+            .flatMap(
+                it ->
+                    it instanceof Operand.Constant(Term named) ? Stream.of(named) : Stream.empty())
+            .distinct()
+            .toList(),
+        patterns.stream().anyMatch(pattern -> !(pattern.predicate() instanceof Operand.Constant)),
         outline.listsCatalog());
+  }
+
+  /** All that a query may look up, for when its run has looked up too much to list. */
+  Footprint atMost(Term[] parameters) {
+    Footprint footprint = new Footprint();
+    for (Reach pattern : patterns) {
+      ReadSet.Entry triples = pattern.triples(parameters);
+      footprint.add(triples.subject(), triples.predicate(), triples.object());
+    }
+    return footprint;
   }
 
   /** Written when any triple of a predicate may have been. */
@@ -45,7 +60,7 @@ record Dependence(List<Term> predicates, boolean anyPredicate, boolean listsCata
   }
 
   int bytes() {
-    return Math.toIntExact(200 + Terms.bytesHeldBy(predicates));
+    return Math.toIntExact(200 + 100L * patterns.size() + Terms.bytesHeldBy(predicates));
   }
 
   /** Adds its regions to those of a run. */

@@ -153,6 +153,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
   private final Sightings sightings = new Sightings();
 
   private final Refills refills = new Refills();
+  private final SharedWork<Key> running = new SharedWork<>();
 
   private final Cache<String, Optional<Dependence>> dependences =
       Caffeine.newBuilder()
@@ -252,37 +253,65 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     Key key =
         new Key(
             query.shape().id(), Arrays.asList(query.parameters()), query.dataset(), query.stores());
-    long version = query.catalog().version();
     Entry entry = entries.getIfPresent(key);
-    if (entry != null
-        && entry.dependence.holdsAcross(entry.summary, query.catalog().summary())
-        && entry.firstVersion <= version
-        && clock.untouchedSince(
-            version <= entry.version ? NO_REGIONS : entry.regions, entry.version)) {
-      entry.version = Math.max(entry.version, version);
-      hits.increment();
-      hitListener.accept(query);
-      if (!entry.used) {
-        entry.used = true;
-        refills.used(key.hashCode());
-      }
-
-      sink.plan(entry.plan, entry.source);
-      sink.served(Served.CACHE);
-      if (entry.rows > 0) {
-        sink.rows(entry.columns, entry.rows, entry);
-      }
-    } else if (entry == null && !sightings.again(key.hashCode())) {
+    if (entry != null && answers(entry, key, query, sink)) {
+      return;
+    }
+    if (entry == null && !sightings.again(key.hashCode())) {
       count(Miss.NEW);
       next.run(query, sink);
-    } else {
-      count(entry == null ? Miss.ABSENT : Miss.WRITTEN);
-      if (refills.isDue(key.hashCode())) {
-        fill(key, query, sink);
-      } else {
-        next.run(query, sink);
+      return;
+    }
+    if (running.await(key, query, first -> willAnswer(first, query))) {
+      entry = entries.getIfPresent(key);
+      if (entry != null && answers(entry, key, query, sink)) {
+        return;
       }
     }
+    count(entry == null ? Miss.ABSENT : Miss.WRITTEN);
+    if (refills.isDue(key.hashCode())) {
+      try (SharedWork<Key>.Lead lead = running.lead(key, query)) {
+        fill(key, lead.query(), sink);
+      }
+    } else {
+      next.run(query, sink);
+    }
+  }
+
+  /** Whether the result of an equal query that is running will be a later one's too. */
+  private boolean willAnswer(Query first, Query later) {
+    long version = first.catalog().version();
+    Dependence dependence = dependenceOf(later.shape()).orElse(null);
+    if (dependence == null || version >= later.catalog().version()) {
+      return dependence != null && version == later.catalog().version();
+    }
+    Footprint footprint = dependence.atMost(later.parameters());
+    dependence.addTo(footprint, later.catalog().summary());
+    return clock.untouchedSince(footprint.regions(), version);
+  }
+
+  /** Gives the sink an entry's rows if they are the query's answer, and says whether they were. */
+  private boolean answers(Entry entry, Key key, Query query, ResultSink sink) {
+    long version = query.catalog().version();
+    if (!entry.dependence.holdsAcross(entry.summary, query.catalog().summary())
+        || entry.firstVersion > version
+        || !clock.untouchedSince(
+            version <= entry.version ? NO_REGIONS : entry.regions, entry.version)) {
+      return false;
+    }
+    entry.version = Math.max(entry.version, version);
+    hits.increment();
+    hitListener.accept(query);
+    if (!entry.used) {
+      entry.used = true;
+      refills.used(key.hashCode());
+    }
+    sink.plan(entry.plan, entry.source);
+    sink.served(Served.CACHE);
+    if (entry.rows > 0) {
+      sink.rows(entry.columns, entry.rows, entry);
+    }
+    return true;
   }
 
   private void count(Miss miss) {
@@ -298,16 +327,22 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
       next.run(watched, recorder);
     }
     Catalog catalog = query.catalog();
-    Dependence dependence =
-        footprint.isTooLarge() ? null : dependenceOf(query.shape()).orElse(null);
+    Dependence dependence = recorder.tooLarge ? null : dependenceOf(query.shape()).orElse(null);
+    Footprint read = footprint;
     if (dependence != null) {
-      dependence.addTo(footprint, catalog.summary());
+      dependence.addTo(read, catalog.summary());
+      if (read.isTooLarge()) {
+        read = dependence.atMost(query.parameters());
+        dependence.addTo(read, catalog.summary());
+      }
     }
-    if (footprint.isTooLarge() || key.bytes() > MAX_ENTRY_BYTES) {
+    if (recorder.tooLarge
+        || (dependence != null && read.isTooLarge())
+        || key.bytes() > MAX_ENTRY_BYTES) {
       tooLarge.increment();
     } else if (dependence != null
         && (footprint.asked() & barred.applyAsLong(catalog.layout())) == 0) {
-      entries.put(key, new Entry(recorder, footprint.regions(), catalog, dependence));
+      entries.put(key, new Entry(recorder, read.regions(), catalog, dependence));
       weigh();
       MemoryAccount.PROCESS.trimCaches();
     }
@@ -321,6 +356,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     final int[][] columns;
     TermTable terms = new TermTable();
     int rows;
+    boolean tooLarge;
     String plan = "";
     PlanSource source = PlanSource.BASELINE;
 
@@ -345,7 +381,8 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
 
     @Override
     public void rows(int[][] more, int count, Terms theirs) {
-      if (footprint.isTooLarge() || !copy(more, count, theirs)) {
+      if (tooLarge || !copy(more, count, theirs)) {
+        tooLarge = true;
         footprint.overflow();
         terms = new TermTable();
         Arrays.fill(columns, new int[0]);

@@ -19,9 +19,9 @@ import java.util.function.Supplier;
  */
 public final class SharedWork<K> {
   /** How often a waiter looks whether it should still wait. */
-  private static final long LOOK_MILLIS = 20;
+  private static final long LOOK_MILLIS = 50;
 
-  private static final int MOST_STILL_LOOKS = 10;
+  private static final int MOST_STILL_LOOKS = 20;
 
   private final Map<K, Lead> leads = new ConcurrentHashMap<>();
 
@@ -77,6 +77,10 @@ public final class SharedWork<K> {
     public MemoryAccount memory(MemoryAccount otherwise) {
       return own.memory(otherwise);
     }
+  }
+
+  public boolean isIdle() {
+    return leads.isEmpty();
   }
 
   /** Announces a query's work. Only the first for a key is waited for. */

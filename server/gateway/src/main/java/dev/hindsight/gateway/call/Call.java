@@ -312,7 +312,8 @@ public final class Call implements AutoCloseable {
    */
   public Query admit(ParsedQuery parsed, Dataset dataset) {
     Query query = query(parsed, dataset, null);
-    if (!position.weigh(backend.weigh(query, client))) {
+    boolean waited = backend.runner().awaitOthers(query);
+    if (!position.weigh(backend.weigh(query, client)) && !waited) {
       return query;
     }
     renewCatalog();

@@ -6,6 +6,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
+import dev.hindsight.query.Reach;
 import dev.hindsight.query.ResultSink;
 
 /**

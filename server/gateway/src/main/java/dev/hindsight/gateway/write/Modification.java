@@ -1,18 +1,22 @@
 package dev.hindsight.gateway.write;
 
 import dev.hindsight.algebra.Dataset;
+import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.query.Reach;
 import dev.hindsight.rdf.Nodes;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.modify.request.UpdateDeleteWhere;
 import org.apache.jena.sparql.modify.request.UpdateModify;
@@ -44,6 +48,18 @@ record Modification(
             ? Queries.selectReplacements(modify.getWherePattern(), variables)
             : Queries.select(modify.getWherePattern(), variables);
     return new Modification(deleted, inserted, variables, where, datasetOf(call, modify));
+  }
+
+  /** What the WHERE clauses of an update may read, in time to refuse it. */
+  static Set<ReadSet.Entry> likelyReads(List<Update> operations) {
+    Set<ReadSet.Entry> reads = new HashSet<>();
+    for (Update operation : operations) {
+      if (spelledOut(operation) instanceof UpdateModify modify) {
+        ParsedQuery where = Queries.select(modify.getWherePattern(), List.of());
+        Reach.of(where.shape()).forEach(pattern -> reads.add(pattern.triples(where.parameters())));
+      }
+    }
+    return reads;
   }
 
   /** A DELETE WHERE as the DELETE/INSERT that it is short for, and any other operation as it is. */

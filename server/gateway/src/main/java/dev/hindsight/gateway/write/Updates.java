@@ -110,7 +110,7 @@ public final class Updates {
             run.apply(operations.get(i), i == operations.size() - 1);
           }
         },
-        LikelyReads.of(operations));
+        Modification.likelyReads(operations));
   }
 
   /** The dataset is that of a WHERE. It must not be taken to limit what else an update removes. */

@@ -1,27 +1,29 @@
-package dev.hindsight.gateway.call;
+package dev.hindsight.query;
 
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.Term;
-import dev.hindsight.query.Query;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One triple pattern of a shape, as far as it says which shards a query may read.
+ * One triple pattern of a shape. Together they are all that its queries may read, whatever the
+ * plan, and all who must know that beforehand go by them: outages, the result cache, and the
+ * admission of updates.
  *
  * @param graph null for the default graph
  */
-record Reach(Operand subject, Operand predicate, @Nullable Operand graph) {
+public record Reach(Operand subject, Operand predicate, Operand object, @Nullable Operand graph) {
   private static final Operand ANY = new Operand.Variable(0);
 
-  static List<Reach> of(Shape shape) {
+  public static List<Reach> of(Shape shape) {
     Set<Reach> all = new LinkedHashSet<>();
     collect(shape.root(), null, all);
     return List.copyOf(all);
@@ -30,19 +32,19 @@ record Reach(Operand subject, Operand predicate, @Nullable Operand graph) {
   private static void collect(Algebra pattern, @Nullable Operand graph, Set<Reach> into) {
     switch (pattern) {
       case Algebra.Triple triple ->
-          into.add(new Reach(triple.subject(), triple.predicate(), graph));
+          into.add(new Reach(triple.subject(), triple.predicate(), triple.object(), graph));
       case Algebra.Closure closure -> {
         collect(closure.step(), graph, into);
         if (closure.reflexive()
             && closure.subject() instanceof Operand.Variable
             && closure.object() instanceof Operand.Variable) {
-          into.add(new Reach(ANY, ANY, graph));
+          into.add(new Reach(ANY, ANY, ANY, graph));
         }
       }
       case Algebra.Graph(Operand name, Algebra input) -> {
         collect(input, name, into);
         if (!input.matchesTriple()) {
-          into.add(new Reach(ANY, ANY, name)); // It asks which graphs there are.
+          into.add(new Reach(ANY, ANY, ANY, name)); // It asks which graphs there are.
         }
       }
       default -> pattern.operands().forEach(operand -> collect(operand, graph, into));
@@ -63,7 +65,7 @@ record Reach(Operand subject, Operand predicate, @Nullable Operand graph) {
    *
    * @param unknown those that may hold graphs of which the catalog knows nothing
    */
-  long stores(Query query, long unknown) {
+  public long stores(Query query, long unknown) {
     List<Term> graphs = graphs(query);
     if (graphs == null) {
       return query.stores() & query.catalog().layout().allStores();
@@ -77,9 +79,9 @@ record Reach(Operand subject, Operand predicate, @Nullable Operand graph) {
   }
 
   /** Those of some stores whose {@link Strays} it may match. */
-  long strayStores(Query query, long among) {
+  public long strayStores(Query query, long among) {
     Catalog catalog = query.catalog();
-    Term wanted = term(predicate, query);
+    Term wanted = term(predicate, query.parameters());
     long stores =
         among & query.stores() & (wanted == null ? among : catalog.summary().stores(wanted));
     List<Term> graphs = graphs(query);
@@ -91,19 +93,25 @@ record Reach(Operand subject, Operand predicate, @Nullable Operand graph) {
                 .reduce(0, (some, more) -> some | more);
   }
 
+  /** The triples that it matches with some constants, in any graph. */
+  public ReadSet.Entry triples(Term[] parameters) {
+    return ReadSet.Entry.of(
+        term(subject, parameters), term(predicate, parameters), term(object, parameters));
+  }
+
   /** Null for all. */
   private @Nullable List<Term> graphs(Query query) {
-    Term named = graph == null ? null : term(graph, query);
+    Term named = graph == null ? null : term(graph, query.parameters());
     return named != null
         ? List.of(named)
         : graph == null ? query.dataset().defaultGraphs() : query.dataset().namedGraphs();
   }
 
   /** Null for a variable. */
-  static @Nullable Term term(Operand place, Query query) {
+  private static @Nullable Term term(Operand place, Term[] parameters) {
     return switch (place) {
       case Operand.Constant(Term term) -> term;
-      case Operand.Parameter(int index) -> query.parameters()[index];
+      case Operand.Parameter(int index) -> parameters[index];
       case Operand.Variable _ -> null;
     };
   }

@@ -1,4 +1,4 @@
-package dev.hindsight.gateway.call;
+package dev.hindsight.query;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 

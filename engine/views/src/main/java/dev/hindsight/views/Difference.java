@@ -1,0 +1,122 @@
+package dev.hindsight.views;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.wire.Fiber;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** How the counts of the rows of a view's feed differ between two versions. */
+final class Difference {
+  /** Only a store that stalls, where the copy has no longer got a version, takes so long. */
+  private static final long MOST_MILLIS = 10_000;
+
+  /**
+   * About what one value of the anchor costs. Past the cost of the fills, filling again is cheaper.
+   */
+  private static final long ANCHOR_NANOS = 10_000;
+
+  private static final int LEAST_ANCHORS = 1 << 13;
+  private static final int MOST_ANCHORS = 1 << 17;
+  private static final int MOST_ROWS = 1 << 19;
+
+  /** Takes a row whose counts have changed by so much, for the partition of a key. */
+  interface Reader {
+    void accept(List<@Nullable Term> key, List<@Nullable Term> row, long[] counts);
+  }
+
+  private final int keyWidth;
+  private final int countWidth;
+  private final Predicate<List<@Nullable Term>> wanted;
+  private final Map<List<@Nullable Term>, long[]> rows = new HashMap<>();
+
+  private Difference(Definition definition, Predicate<List<@Nullable Term>> wanted) {
+    keyWidth = definition.lifted().size();
+    countWidth = definition.form().counts().size();
+    this.wanted = wanted;
+  }
+
+  /**
+   * Null if it cannot be learned, or is not worth that. Either version may be the earlier.
+   *
+   * @param wanted tests the keys of partitions
+   * @param worthNanos what filling those took
+   */
+  static @Nullable Difference between(
+      Catalog from,
+      Catalog to,
+      ChangeLog log,
+      Definition definition,
+      Runner model,
+      Predicate<List<@Nullable Term>> wanted,
+      long worthNanos) {
+    List<ChangeLog.Commit> commits = log.between(from.version(), to.version());
+    Runner after = model.forUpkeep(to, MOST_MILLIS);
+    try {
+      int most = Math.clamp(worthNanos / ANCHOR_NANOS, LEAST_ANCHORS, MOST_ANCHORS);
+      Set<Term> anchors =
+          commits == null ? null : definition.anchor().affectedBy(commits, most, after);
+      if (anchors == null) {
+        return null;
+      }
+      Difference difference = new Difference(definition, wanted);
+      if (!anchors.isEmpty()) {
+        definition.feed().run(after, anchors, MOST_ROWS, row -> difference.count(row, 1));
+        definition
+            .feed()
+            .run(
+                model.forUpkeep(from, MOST_MILLIS),
+                anchors,
+                MOST_ROWS,
+                row -> difference.count(row, -1));
+      }
+      return difference;
+    } catch (HindsightException _) {
+      return null;
+    }
+  }
+
+  private void count(List<@Nullable Term> row, int sign) {
+    if (wanted.test(row.subList(0, keyWidth))) {
+      int first = row.size() - countWidth;
+      long[] counts = rows.computeIfAbsent(row.subList(0, first), _ -> new long[countWidth]);
+      for (int i = 0; i < countWidth; i++) {
+        byte[] count = requireNonNull(row.get(first + i)).bytes();
+        counts[i] += sign * Grouping.countIn(count, 0, count.length);
+      }
+    }
+  }
+
+  /** Rows that are added come first, so that a maximum which is replaced need not be sought. */
+  void forEach(Reader reader) {
+    give(reader, true);
+    give(reader, false);
+  }
+
+  private void give(Reader reader, boolean additions) {
+    for (Map.Entry<List<@Nullable Term>, long[]> entry : rows.entrySet()) {
+      List<@Nullable Term> row = entry.getKey();
+      long[] counts = entry.getValue();
+      if ((counts[0] >= 0) == additions && !isNothing(counts)) {
+        reader.accept(row.subList(0, keyWidth), row.subList(keyWidth, row.size()), counts);
+        Fiber.breathe();
+      }
+    }
+  }
+
+  private static boolean isNothing(long[] counts) {
+    for (long count : counts) {
+      if (count != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
