@@ -25,21 +25,24 @@ final class Definer {
   private final Subquery subquery;
   private final Numbering numbering;
   private final BitSet varying;
+  private final int now;
   private final Map<Integer, List<Operand>> lists = new HashMap<>();
   private Algebra body;
 
-  private Definer(Subquery subquery, Numbering numbering, BitSet varying) {
+  private Definer(Subquery subquery, Numbering numbering, BitSet varying, int now) {
+    this.now = now;
     this.subquery = subquery;
     this.numbering = numbering;
     this.varying = (BitSet) varying.clone();
     body = subquery.body();
   }
 
-  /** Those of the outermost subqueries that can be kept. */
+  /** Those of the outermost subqueries that can be kept. The parameter {@code now} never recurs. */
   static List<Definition> all(
       List<Subquery> subqueries,
       List<Integer> outputs,
       BitSet varying,
+      int now,
       Numbering numbering,
       Catalog catalog) {
     List<Definition> all = new ArrayList<>();
@@ -49,13 +52,14 @@ final class Definer {
       // A list that cannot be lifted is part of the body after all.
       for (boolean splitsLists : List.of(true, false)) {
         if (own == null && subquery.mayBeKept()) {
-          own = new Definer(subquery, numbering, varying).define(outputs, splitsLists, catalog);
+          own =
+              new Definer(subquery, numbering, varying, now).define(outputs, splitsLists, catalog);
         }
       }
       if (own != null && (inner.isEmpty() || own.anchor().rowsPerValue() <= MOST_NESTED_ROWS)) {
         all.add(own);
       } else {
-        all.addAll(all(inner, outputs, varying, numbering, catalog));
+        all.addAll(all(inner, outputs, varying, now, numbering, catalog));
       }
     }
     return all;
@@ -129,6 +133,7 @@ final class Definer {
         lists,
         varyingIn(Rewriting.parameters(general)),
         varyingIn(tested),
+        form instanceof Ranking && !tested.get(now) ? varyingIn(tested) : List.of(),
         columns,
         over);
   }

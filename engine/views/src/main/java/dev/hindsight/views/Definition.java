@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one subquery is kept, given which of its shape's parameters have been seen to vary.
@@ -17,6 +19,8 @@ import java.util.function.UnaryOperator;
  * @param fixed the parameters that vary and are neither lifted nor only tested: each value of them
  *     has a view of its own
  * @param tested the parameters of the residual filters
+ * @param narrowing the same if a partition may lack the rows that pass them, and otherwise none. A
+ *     narrow partition has only such rows, and their values at the end of its key
  * @param columns the variables of the rows that it gives
  * @param over puts a table of those rows in the subquery's place
  */
@@ -29,6 +33,7 @@ record Definition(
     Map<Integer, List<Operand>> lists,
     List<Integer> fixed,
     List<Integer> tested,
+    List<Integer> narrowing,
     List<Integer> columns,
     UnaryOperator<Algebra> over) {
 
@@ -56,5 +61,15 @@ record Definition(
 
   List<Term> fixedValues(Term[] parameters) {
     return fixed.isEmpty() ? List.of() : fixed.stream().map(index -> parameters[index]).toList();
+  }
+
+  /** The key of the narrow partition that a query may read, if there can be one. */
+  @Nullable List<List<Term>> narrowKeys(Term[] parameters) {
+    return narrowing.isEmpty()
+        ? null
+        : List.of(
+            Stream.concat(lifted.stream(), narrowing.stream())
+                .map(index -> parameters[index])
+                .toList());
   }
 }

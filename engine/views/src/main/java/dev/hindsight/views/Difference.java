@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** How the counts of the rows of a view's feed differ between two versions. */
@@ -27,27 +26,26 @@ final class Difference {
   private static final int MOST_ANCHORS = 1 << 17;
   private static final int MOST_ROWS = 1 << 19;
 
-  /** Takes a row whose counts have changed by so much, for the partition of a key. */
+  /** Takes a row whose counts have changed by so much. */
   interface Reader {
-    void accept(List<@Nullable Term> key, List<@Nullable Term> row, long[] counts);
+    void accept(List<@Nullable Term> row, long[] counts);
   }
 
   private final int keyWidth;
   private final int countWidth;
-  private final Predicate<List<@Nullable Term>> wanted;
-  private final Map<List<@Nullable Term>, long[]> rows = new HashMap<>();
 
-  private Difference(Definition definition, Predicate<List<@Nullable Term>> wanted) {
+  private final Map<List<@Nullable Term>, Map<List<@Nullable Term>, long[]>> byKey =
+      new HashMap<>();
+
+  private Difference(Definition definition) {
     keyWidth = definition.lifted().size();
     countWidth = definition.form().counts().size();
-    this.wanted = wanted;
   }
 
   /**
    * Null if it cannot be learned, or is not worth that. Either version may be the earlier.
    *
-   * @param wanted tests the keys of partitions
-   * @param worthNanos what filling those took
+   * @param worthNanos what filling the partitions took
    */
   static @Nullable Difference between(
       Catalog from,
@@ -55,7 +53,6 @@ final class Difference {
       ChangeLog log,
       Definition definition,
       Runner model,
-      Predicate<List<@Nullable Term>> wanted,
       long worthNanos) {
     List<ChangeLog.Commit> commits = log.between(from.version(), to.version());
     Runner after = model.forUpkeep(to, MOST_MILLIS);
@@ -66,7 +63,7 @@ final class Difference {
       if (anchors == null) {
         return null;
       }
-      Difference difference = new Difference(definition, wanted);
+      Difference difference = new Difference(definition);
       if (!anchors.isEmpty()) {
         definition.feed().run(after, anchors, MOST_ROWS, row -> difference.count(row, 1));
         definition
@@ -84,31 +81,47 @@ final class Difference {
   }
 
   private void count(List<@Nullable Term> row, int sign) {
-    if (wanted.test(row.subList(0, keyWidth))) {
-      int first = row.size() - countWidth;
-      long[] counts = rows.computeIfAbsent(row.subList(0, first), _ -> new long[countWidth]);
-      for (int i = 0; i < countWidth; i++) {
-        byte[] count = requireNonNull(row.get(first + i)).bytes();
-        counts[i] += sign * Grouping.countIn(count, 0, count.length);
-      }
+    int first = row.size() - countWidth;
+    long[] counts =
+        byKey
+            .computeIfAbsent(row.subList(0, keyWidth), _ -> new HashMap<>(4))
+            .computeIfAbsent(row.subList(keyWidth, first), _ -> new long[countWidth]);
+    for (int i = 0; i < countWidth; i++) {
+      byte[] count = requireNonNull(row.get(first + i)).bytes();
+      counts[i] += sign * Grouping.countIn(count, 0, count.length);
     }
   }
 
-  /** Rows that are added come first, so that a maximum which is replaced need not be sought. */
-  void forEach(Reader reader) {
-    give(reader, true);
-    give(reader, false);
+  /** The values of the lifted constants for which it may have rows. */
+  Set<List<@Nullable Term>> keys() {
+    return byKey.keySet();
   }
 
-  private void give(Reader reader, boolean additions) {
+  /**
+   * Gives the rows for some values of the lifted constants, and says whether there were any. Those
+   * that are added come first, so that a maximum which is replaced need not be sought.
+   */
+  boolean give(List<? extends @Nullable Term> key, Reader reader) {
+    Map<List<@Nullable Term>, long[]> rows = byKey.get(key);
+    if (rows == null) {
+      return false;
+    }
+    boolean added = give(rows, true, reader);
+    return give(rows, false, reader) || added;
+  }
+
+  private static boolean give(
+      Map<List<@Nullable Term>, long[]> rows, boolean additions, Reader reader) {
+    boolean any = false;
     for (Map.Entry<List<@Nullable Term>, long[]> entry : rows.entrySet()) {
-      List<@Nullable Term> row = entry.getKey();
       long[] counts = entry.getValue();
       if ((counts[0] >= 0) == additions && !isNothing(counts)) {
-        reader.accept(row.subList(0, keyWidth), row.subList(keyWidth, row.size()), counts);
+        reader.accept(entry.getKey(), counts);
+        any = true;
         Fiber.breathe();
       }
     }
+    return any;
   }
 
   private static boolean isNothing(long[] counts) {

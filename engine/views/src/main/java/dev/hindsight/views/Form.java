@@ -15,8 +15,12 @@ sealed interface Form permits Grouping, Ranking {
   /** The first is that of all solutions. Each adds up over the values of the anchor. */
   List<Aggregate> counts();
 
-  /** Runs the body for one partition. The listener hears of its size as it grows. */
-  Partition fill(Runner runner, Dictionary dictionary, LongConsumer bytes);
+  /**
+   * Runs the body for one partition. The listener hears of its size as it grows.
+   *
+   * @param narrow see {@link Definition#narrowing}
+   */
+  Partition fill(Runner runner, boolean narrow, Dictionary dictionary, LongConsumer bytes);
 
   /** The subquery's rows, or null if the partitions do not have them all. */
   @Nullable Rows read(List<Partition> partitions, Constants constants, Dictionary dictionary);

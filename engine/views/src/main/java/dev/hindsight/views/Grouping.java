@@ -202,7 +202,7 @@ final class Grouping implements Form {
   }
 
   @Override
-  public Partition fill(Runner runner, Dictionary dictionary, LongConsumer bytes) {
+  public Partition fill(Runner runner, boolean narrow, Dictionary dictionary, LongConsumer bytes) {
     Groups[] groups = {new Groups(dictionary)};
     feed.run(
         runner,

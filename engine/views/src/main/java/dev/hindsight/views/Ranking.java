@@ -8,6 +8,7 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
 import dev.hindsight.functions.Evaluator;
 import dev.hindsight.functions.TermOrder;
+import dev.hindsight.operators.Deadline;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -54,6 +55,7 @@ final class Ranking implements Form {
   private final int depth;
   private final List<Aggregate> counts;
   private final DerivedQuery first;
+  private final DerivedQuery firstPassing;
 
   /**
    * For an order whose keys are variables.
@@ -78,11 +80,19 @@ final class Ranking implements Form {
             .distinct()
             .toList();
     conditions = residual.stream().map(Evaluator::compile).toList();
-    depth = (residual.isEmpty() ? 2 : 8) * needed + LEAST_SPARE_ROWS;
+    depth = 2 * needed + LEAST_SPARE_ROWS;
     counts = List.of(Grouping.countOfAll(numbering));
-    first =
-        new DerivedQuery(
-            new Algebra.Window(new Algebra.Project(order, slots), 0, depth), slots, numbering);
+    first = firstOf(order, numbering);
+    firstPassing =
+        residual.isEmpty()
+            ? first
+            : firstOf(
+                new Algebra.Order(new Algebra.Filter(order.input(), residual), keys), numbering);
+  }
+
+  private DerivedQuery firstOf(Algebra.Order order, Numbering numbering) {
+    return new DerivedQuery(
+        new Algebra.Window(new Algebra.Project(order, slots), 0, depth), slots, numbering);
   }
 
   /** How many of its input's first rows a window needs, or 0 if they are too many to keep. */
@@ -119,8 +129,16 @@ final class Ranking implements Form {
     long bytes = 200;
     boolean spent;
 
+    /** Of a narrow one, the constants whose filters all its rows pass. */
+    Term @Nullable [] passing;
+
     @Override
     public void add(List<@Nullable Term> cells, long[] times) {
+      if (passing != null
+          && !new Constants(passing, Deadline.afterMillis(Long.MAX_VALUE))
+              .holds(conditions, slots, cells::get)) {
+        return;
+      }
       Encoder place = new Encoder(32);
       for (Algebra.SortKey key : keys) {
         TermOrder.write(
@@ -160,19 +178,21 @@ final class Ranking implements Form {
   }
 
   @Override
-  public Partition fill(Runner runner, Dictionary dictionary, LongConsumer bytes) {
+  public Partition fill(Runner runner, boolean narrow, Dictionary dictionary, LongConsumer bytes) {
     Leaders leaders = new Leaders();
     int[] count = {0};
-    first.run(
-        runner,
-        depth,
-        row -> {
-          leaders.add(row, new long[] {1});
-          count[0]++;
-        });
+    (narrow ? firstPassing : first)
+        .run(
+            runner,
+            depth,
+            row -> {
+              leaders.add(row, new long[] {1});
+              count[0]++;
+            });
     if (count[0] == depth) {
       leaders.dropLast(); // The limit may have cut off rows that equal it.
     }
+    leaders.passing = narrow ? runner.parameters() : null;
     bytes.accept(leaders.bytes);
     return leaders;
   }
@@ -186,7 +206,9 @@ final class Ranking implements Form {
     long missing = needed;
     for (Map.Entry<Row, Long> entry : leaders.rows.entrySet()) {
       List<@Nullable Term> cells = entry.getKey().cells;
-      if ((conditions.isEmpty() || constants.holds(conditions, slots, cells::get))
+      if ((conditions.isEmpty()
+              || leaders.passing != null
+              || constants.holds(conditions, slots, cells::get))
           && (!distinct || seen.add(cells.subList(0, selected)))) {
         for (long left = Math.min(missing, distinct ? 1 : entry.getValue());
             left > 0;

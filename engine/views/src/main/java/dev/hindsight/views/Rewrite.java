@@ -69,7 +69,13 @@ final class Rewrite {
     BitSet all = (BitSet) varying.clone();
     all.set(shape.parameters());
     definitions =
-        Definer.all(Subquery.in(root, List.of()), shape.outputs(), all, numbering, log.latest());
+        Definer.all(
+            Subquery.in(root, List.of()),
+            shape.outputs(),
+            all,
+            shape.parameters(),
+            numbering,
+            log.latest());
     firstTable = numbering.parameters();
     definitions.forEach(_ -> numbering.newParameter());
   }
@@ -181,7 +187,9 @@ final class Rewrite {
       view = views.computeIfAbsent(key, _ -> new View(definition, shared, log, runner));
     }
     try {
-      return view.rows(runner, keys);
+      List<List<Term>> narrow = definition.narrowKeys(runner.parameters());
+      Rows rows = narrow != null && view.has(narrow) ? null : view.rows(runner, keys);
+      return rows == null && narrow != null ? view.rows(runner, narrow) : rows;
     } catch (HindsightException failure) {
       // A fill reads more than its query asked for, which may be what has failed.
       boolean atFault =

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -186,7 +187,7 @@ final class View {
     long start = Fiber.computingNanos();
     long heldBefore = memory.bytes();
     Runner runner = query;
-    for (int i = 0; i < key.size(); i++) {
+    for (int i = 0; i < definition.lifted().size(); i++) {
       runner = runner.with(definition.lifted().get(i), key.get(i));
     }
     Partition partition =
@@ -194,6 +195,7 @@ final class View {
             .form()
             .fill(
                 runner,
+                key.size() > definition.lifted().size(),
                 dictionary,
                 bytes -> {
                   if (bytes + dictionary.bytes() > shared.settings().limitBytes() / 2
@@ -317,19 +319,10 @@ final class View {
         Math.max(
             heldFillNanos.get(),
             some.values().stream().limit(1).mapToLong(kept -> kept.fillNanos).sum());
-    Difference difference =
-        Difference.between(from, to, log, definition, model, some::containsKey, worthNanos);
+    Difference difference = Difference.between(from, to, log, definition, model, worthNanos);
     try {
       if (difference != null) {
-        difference.forEach(
-            (key, row, counts) -> {
-              Kept kept = some.get(key);
-              if (kept != null) {
-                kept.partition.add(row, counts);
-                kept.rows = null;
-                reweigh(kept);
-              }
-            });
+        apply(difference, some);
       }
     } catch (RuntimeException | Error halfApplied) {
       reset();
@@ -337,5 +330,18 @@ final class View {
     }
     balance.keptUp(Fiber.computingNanos() - start);
     return difference != null;
+  }
+
+  private void apply(Difference difference, Map<List<Term>, Kept> some) {
+    Collection<Kept> reached =
+        definition.narrowing().isEmpty() || difference.keys().isEmpty()
+            ? difference.keys().stream().map(some::get).filter(Objects::nonNull).toList()
+            : some.values();
+    for (Kept kept : reached) {
+      if (difference.give(kept.key.subList(0, definition.lifted().size()), kept.partition::add)) {
+        kept.rows = null;
+        reweigh(kept);
+      }
+    }
   }
 }

@@ -20,9 +20,12 @@ import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
+import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -159,6 +162,81 @@ class ResultCacheTest {
       ask(stores, cache, text);
 
       assertEquals(1, cache.hits());
+    }
+  }
+
+  @Test
+  void aResultThatLookedUpTooMuchToListLastsUntilOneOfItsPatternsIsWritten(@TempDir Path folder) {
+    try (TestFederation stores = new TestFederation(folder, 1)) {
+      ResultCache cache = cache(stores);
+      for (String predicate : List.of("p", "q")) {
+        stores.insert(
+            0,
+            IntStream.range(0, 20_000)
+                .mapToObj(i -> TestFederation.quad(0, "s" + i, predicate, "o"))
+                .toList());
+      }
+      String text =
+          "SELECT (COUNT(*) AS ?n) { ?s <urn:x:p> <urn:x:o> OPTIONAL { ?s <urn:x:q> ?v } }";
+      ask(stores, cache, text);
+      ask(stores, cache, text);
+
+      stores.insert(0, List.of(TestFederation.quad(0, "s1", "p", "other")));
+      ask(stores, cache, text);
+      assertEquals(1, cache.hits());
+
+      stores.insert(0, List.of(TestFederation.quad(0, "s1", "q", "other")));
+      assertEquals(List.of(List.of(Term.integer(20_001))), ask(stores, cache, text));
+      assertEquals(1, cache.hits());
+    }
+  }
+
+  @Test
+  void equalQueriesThatComeDuringARunShareIt(@TempDir Path folder) {
+    try (TestFederation stores = new TestFederation(folder, 1)) {
+      insert(stores, "o");
+      AtomicInteger runs = new AtomicInteger();
+      CompletableFuture<Boolean> allCame = new CompletableFuture<>();
+      ResultCache cache =
+          new ResultCache(
+              (_, _) -> {
+                if (runs.incrementAndGet() > 1) {
+                  Fiber.await(allCame);
+                }
+              },
+              _ -> 0);
+      cache.jumped(stores.catalog());
+      String text = "SELECT * { <urn:x:s> <urn:x:p> ?o }";
+      ask(stores, cache, text);
+      ParsedQuery parsed = Queries.parse(text, null);
+      Query query =
+          new Query(
+              parsed.shape(),
+              parsed.parameters(),
+              parsed.dataset(),
+              stores.catalog(),
+              Query.ALL_STORES,
+              Deadline.afterMillis(60_000),
+              false,
+              true,
+              null);
+
+      List<CompletableFuture<Boolean>> answers =
+          IntStream.range(0, 10)
+              .mapToObj(
+                  _ ->
+                      Fiber.start(
+                          stores.loops().next(),
+                          () -> {
+                            cache.run(query, ResultSink.DISCARD);
+                            return true;
+                          }))
+              .toList();
+      Fiber.await(Fiber.start(stores.loops().next(), () -> allCame.complete(true)));
+      answers.forEach(CompletableFuture::join);
+
+      assertEquals(2, runs.get());
+      assertEquals(9, cache.hits());
     }
   }
 

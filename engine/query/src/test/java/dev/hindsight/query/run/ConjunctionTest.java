@@ -66,8 +66,12 @@ class ConjunctionTest {
       quads.add(quad(0, "other" + i, "genre", "crime"));
     }
     // Each of two teams has 200 shifts, and each day has many other shifts.
-for (int i = 0; i < 20_000; i++) { quads.add(quad(0, "shift" + i, "team", "team" + i % 100)); quads.add(quad(0, "shift" + i, "day", "day" + i % 97)); quads.add(quad(0, "shift" + i, "kind", "kind" + i % 3)); }
-federation.insert(0, quads);
+    for (int i = 0; i < 20_000; i++) {
+      quads.add(quad(0, "shift" + i, "team", "team" + i % 100));
+      quads.add(quad(0, "shift" + i, "day", "day" + i % 97));
+      quads.add(quad(0, "shift" + i, "kind", "kind" + i % 3));
+    }
+    federation.insert(0, quads);
   }
 
   @AfterAll
@@ -122,17 +126,26 @@ federation.insert(0, quads);
     assertEquals(plain, run(star, 8).reads);
   }
 
-  @Test void twoStarsThatMeetAreEachReadOnce() {
-for (String rest : List.of("", "?b :kind ?k FILTER(?k != :kind1)", "OPTIONAL { ?c :team :team3 ; :day ?d ; :kind :kind0 }", "FILTER NOT EXISTS { ?c :team :team3 ; :day ?d ; :kind :kind0 }")) {
- String stars = "?a :team :team1 ; :day ?d . ?b :team :team2 ; :day ?d . ";
- Outcome outcome = run(stars + rest, true);
+  @Test
+  void twoStarsThatMeetAreEachReadOnce() {
+    for (String rest :
+        List.of(
+            "",
+            "?b :kind ?k FILTER(?k != :kind1)",
+            "OPTIONAL { ?c :team :team3 ; :day ?d ; :kind :kind0 }",
+            "FILTER NOT EXISTS { ?c :team :team3 ; :day ?d ; :kind :kind0 }")) {
+      String stars = "?a :team :team1 ; :day ?d . ?b :team :team2 ; :day ?d . ";
+      Outcome outcome = run(stars + rest, true);
 
- assertEquals(run(stars + rest, false).rows, outcome.rows, rest);
- assertTrue(outcome.reads < 6_000, rest + " read " + outcome.reads); }
-assertEquals(412, run("?a :team :team1 ; :day ?d . ?b :team :team2 ; :day ?d", true).rows.size());
-}
+      assertEquals(run(stars + rest, false).rows, outcome.rows, rest);
+      assertTrue(outcome.reads < 6_000, rest + " read " + outcome.reads);
+    }
+    assertEquals(
+        412, run("?a :team :team1 ; :day ?d . ?b :team :team2 ; :day ?d", true).rows.size());
+  }
 
-@Test void aLimitStillStopsTheJoinEarly() {
+  @Test
+  void aLimitStillStopsTheJoinEarly() {
     Outcome outcome = run("{ SELECT * { ?r :about ?x . ?other :about ?x } LIMIT 5 }", true);
 
     assertEquals(5, outcome.rows.size());

@@ -1,0 +1,270 @@
+package dev.hindsight.views;
+
+import static dev.hindsight.views.ViewedFederation.iri;
+import static dev.hindsight.views.ViewedFederation.quad;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Every answer here is compared with a plain run's. The tests add that a view gave it, with no new
+ * fill.
+ */
+final class ViewsTest {
+  private static final String COUNT = "SELECT (COUNT(*) AS ?n) { ?r :drug :d }";
+
+  @TempDir Path folder;
+  private ViewedFederation federation;
+
+  @BeforeEach
+  void start() {
+    federation = new ViewedFederation(folder.resolve("eager"), ViewedFederation.EAGER);
+  }
+
+  @AfterEach
+  void stop() {
+    federation.close();
+  }
+
+  @Test
+  void aTripleCountsOnceForAsLongAsAnyStoreHasIt() {
+    insert(quad(0, "r", "drug", iri("d")));
+    keep(COUNT);
+    insert(quad(1, "r", "drug", iri("d")));
+    insert(quad(1, "r", "drug", iri("d")));
+    assertEquals(rowOf(Term.integer(1)), kept(COUNT));
+    delete(quad(0, "r", "drug", iri("d")));
+    assertEquals(rowOf(Term.integer(1)), kept(COUNT));
+    delete(quad(1, "r", "drug", iri("d")));
+    assertEquals(rowOf(Term.integer(0)), kept(COUNT));
+  }
+
+  @Test
+  void theMaximumAndAGroupsLastRowCanBeDeleted() {
+    String text = "SELECT ?g (MAX(?v) AS ?most) { ?r :in ?g ; :value ?v } GROUP BY ?g";
+    insert(
+        quad(0, "a", "in", iri("g")),
+        quad(0, "a", "value", Term.integer(1)),
+        quad(0, "a", "value", Term.integer(9)));
+    keep(text);
+    delete(quad(0, "a", "value", Term.integer(9)));
+    assertEquals(rowOf(iri("g"), Term.integer(1)), kept(text));
+    delete(quad(0, "a", "in", iri("g")), quad(0, "a", "value", Term.integer(1)));
+    assertEquals(List.of(), kept(text));
+  }
+
+  @Test
+  void aSumForgetsADoubleThatIsDeleted() {
+    String text = "SELECT (SUM(?v) AS ?sum) { ?r :value ?v }";
+    Quad huge = quad(0, "b", "value", Term.of(TermKind.DOUBLE, "1e100"));
+    insert(quad(0, "a", "value", Term.integer(1)), huge);
+    keep(text);
+    delete(huge);
+    assertEquals(rowOf(Term.integer(1)), kept(text));
+  }
+
+  @Test
+  void aRollUpFollowsItsHierarchy() {
+    String text = "SELECT (COUNT(DISTINCT ?r) AS ?n) { ?r :class/:broader* :top }";
+    insert(quad(0, "r", "class", iri("low")), quad(0, "middle", "broader", iri("top")));
+    keep(text);
+    insert(quad(1, "low", "broader", iri("middle")));
+    assertEquals(rowOf(Term.integer(1)), kept(text));
+    delete(quad(0, "middle", "broader", iri("top")));
+    assertEquals(rowOf(Term.integer(0)), kept(text));
+  }
+
+  @Test
+  void onlyABulkWriteOfWhatItReadsHasAViewFilledAgain() {
+    insert(quad(0, "r", "drug", iri("d")));
+    keep(COUNT);
+    federation.write(0, List.of(quad(0, "r", "other", iri("d"))), true, true);
+    kept(COUNT);
+    federation.write(0, List.of(quad(0, "s", "drug", iri("d"))), true, true);
+    federation.ask(COUNT);
+    assertEquals(1, federation.metric("view_resets_total"));
+    keep(COUNT);
+    assertEquals(rowOf(Term.integer(2)), kept(COUNT));
+  }
+
+  @Test
+  void newRangesOfManyDatesNeedNoFill() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<Quad> quads = new ArrayList<>();
+    for (int report = 0; report < 6000; report++) {
+      quads.addAll(report("r" + report, random.nextInt(2000), random));
+    }
+    federation.write(0, quads, true, true);
+    String text =
+        "SELECT ?g (COUNT(*) AS ?n) (MIN(?v) AS ?least) (AVG(?v) AS ?mean) (COUNT(DISTINCT ?v) AS ?kinds)"
+            + " { ?r :date ?t ; :in ?g ; :value ?v FILTER(?t >= %s && ?t < %s) } GROUP BY ?g";
+    federation.ask(text.formatted(day(1), day(2)));
+    keep(text.formatted(day(3), day(4)));
+    for (int step = 0; step < 60; step++) {
+      List<Quad> added = new ArrayList<>();
+      for (int i = 0; i < 50; i++) {
+        added.addAll(report("new" + step + "-" + i, 2000 + step, random));
+      }
+      federation.write(0, added, true, false);
+      federation.write(0, quads.subList(100 * step, 100 * step + 100), false, false);
+      int first = random.nextInt(2000);
+      kept(text.formatted(day(first), day(first + 1 + random.nextInt(1500))));
+      kept(text.formatted(day(700), day(2030)));
+    }
+  }
+
+  @Test
+  void theLatestRowsOfAnyPeriodAreKeptAndOutlastDeletes() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<Quad> dates =
+        IntStream.range(0, 300).mapToObj(i -> quad(0, "r" + i, "date", day(i / 3))).toList();
+    federation.write(0, dates, true, true);
+    String text = "SELECT ?r { ?r :date ?t FILTER(?t < %s) } ORDER BY DESC(?t) LIMIT 5";
+    federation.ask(text.formatted(day(1)));
+    keep(text.formatted(day(50)));
+    kept(text.formatted(day(200)));
+    for (int last = dates.size(); last > 0; last -= 4) {
+      federation.write(0, dates.subList(last - 4, last), false, false);
+      insert(quad(0, "late" + last, "date", day(random.nextInt(60))));
+      federation.ask(text.formatted(day(200)));
+      federation.ask(text.formatted(day(50)));
+    }
+    assertTrue(federation.metric("view_fills_total") < 15);
+  }
+
+  @Test
+  void nowIsTheTimeOfEachQuery() throws InterruptedException {
+    String text = "SELECT (COUNT(*) AS ?n) { ?r :at ?t FILTER(?t < NOW()) }";
+    insert(
+        quad(
+            0,
+            "a",
+            "at",
+            Term.typed("2001-01-01T00:00:00Z", "http://www.w3.org/2001/XMLSchema#dateTime")));
+    keep(text);
+    Instant soon = Instant.now().plusMillis(50);
+    insert(
+        quad(
+            0,
+            "b",
+            "at",
+            Term.typed(soon.toString(), "http://www.w3.org/2001/XMLSchema#dateTime")));
+    federation.views.tick();
+    Thread.sleep(60);
+    assertEquals(rowOf(Term.integer(2)), kept(text));
+  }
+
+  @Test
+  void whatDependsOnChanceOrOnTheOrderOfRowsIsNotKept() {
+    insert(quad(0, "r", "drug", iri("d")));
+    for (String text :
+        List.of(
+            "SELECT (COUNT(*) AS ?n) { ?r :drug ?d FILTER(RAND() < 2) }",
+            "SELECT (GROUP_CONCAT(?d) AS ?all) { ?r :drug ?d }",
+            "SELECT (COUNT(*) AS ?n) { ?a :drug* ?b }")) {
+      federation.ask(text);
+      assertFalse(federation.ask(text).fromView(), text);
+    }
+  }
+
+  @Test
+  void viewsStayWithinTheirMemory() {
+    federation.close();
+    federation =
+        new ViewedFederation(
+            folder.resolve("small"),
+            new ViewSettings(0, 0, 1, TimeUnit.SECONDS.toNanos(10), 100_000));
+    federation.write(
+        0,
+        IntStream.range(0, 20_000)
+            .mapToObj(i -> quad(0, "r" + i % 200, "drug", iri("d" + i / 200)))
+            .toList(),
+        true,
+        true);
+    for (int drug = 0; drug < 100; drug++) {
+      federation.ask("SELECT ?r (COUNT(*) AS ?n) { ?r :drug :d%d } GROUP BY ?r".formatted(drug));
+      federation.views.tick();
+      assertTrue(federation.views.bytes() <= 100_000);
+    }
+    assertTrue(federation.metric("view_partitions") > 1);
+    federation.views.shed(Long.MAX_VALUE / 2);
+    assertEquals(0, federation.metric("views"));
+  }
+
+  @Test
+  void aViewThatIsAlwaysFilledInVainIsDropped() {
+    federation.close();
+    federation =
+        new ViewedFederation(folder.resolve("strict"), new ViewSettings(0, 0, 1, 0, 1 << 30));
+    insert(quad(0, "r", "drug", iri("d")));
+    federation.ask(COUNT);
+    federation.ask(COUNT);
+    assertEquals(1, federation.metric("views"));
+    federation.write(0, List.of(quad(0, "s", "drug", iri("d"))), true, true);
+    federation.ask(COUNT);
+    for (int load = 0; load < 100 && federation.metric("views") > 0; load++) {
+      federation.write(0, List.of(quad(0, "s" + load, "drug", iri("d"))), true, true);
+      federation.ask(COUNT);
+      federation.views.tick();
+    }
+    assertEquals(1, federation.metric("views_dropped_total"));
+    assertFalse(federation.ask(COUNT).fromView());
+  }
+
+  private static List<Quad> report(String name, int day, SplittableRandom random) {
+    return List.of(
+        quad(0, name, "date", day(day)),
+        quad(0, name, "in", iri("g" + random.nextInt(3))),
+        quad(0, name, "value", Term.integer(random.nextInt(500))));
+  }
+
+  private static Term day(int number) {
+    return Term.typed(
+        LocalDate.ofEpochDay(18_000L + number).toString(), "http://www.w3.org/2001/XMLSchema#date");
+  }
+
+  private static List<List<Term>> rowOf(Term... cells) {
+    return List.of(List.of(cells));
+  }
+
+  private void insert(Quad... quads) {
+    federation.write(storeOf(quads[0]), List.of(quads), true, false);
+  }
+
+  private void delete(Quad... quads) {
+    federation.write(storeOf(quads[0]), List.of(quads), false, false);
+  }
+
+  private static int storeOf(Quad quad) {
+    return quad.graph().text().endsWith("0") ? 0 : 1;
+  }
+
+  private void keep(String text) {
+    federation.ask(text);
+    assertTrue(federation.ask(text).fromView());
+  }
+
+  private List<List<Term>> kept(String text) {
+    long fills = federation.metric("view_fills_total");
+    ViewedFederation.Answer answer = federation.ask(text);
+    assertTrue(answer.fromView());
+    assertEquals(fills, federation.metric("view_fills_total"));
+    return answer.rows();
+  }
+}
