@@ -1,6 +1,7 @@
 // Shows the page that the address names, and keeps it current.
 
 import { setToken, token } from "./api.js";
+import { clientsPage } from "./clients.js";
 import { copiesPage } from "./copies.js";
 import { dataPage } from "./data.js";
 import { byId } from "./dom.js";
@@ -22,6 +23,7 @@ const pages = {
   stores: storesPage,
   copies: copiesPage,
   running: runningPage,
+  clients: clientsPage,
 };
 
 let turn = 0;

@@ -39,10 +39,18 @@ public sealed class MemoryAccount permits MemoryAccount.Share, RequestMemory {
     void shed(long bytes);
   }
 
-  /** This process had no room. The same failure of another node arrives as a plain one. */
-  public static final class Spent extends HindsightException {
+  /**
+   * This process had no room. An operator that can moves to disk. The same failure of another node
+   * arrives as a plain one.
+   */
+  public static final class Spent extends Shortage {
     private Spent() {
-      super(ErrorCode.OVERLOADED, "other requests hold this node's memory");
+      super("other requests hold this node's memory");
+    }
+
+    @Override
+    public boolean isOver() {
+      return true;
     }
   }
 

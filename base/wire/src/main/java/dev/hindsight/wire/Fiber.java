@@ -117,11 +117,12 @@ public final class Fiber extends Continuation {
     }
   }
 
-  /** Counts the caller in its loop's backlog during the next wait, which should be a short one. */
-  public static void willBeBack() {
-    if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
+  /** Marks a result that the caller awaits next as a quick one, so that it stays in the backlog. */
+  public static <T> CompletableFuture<T> soon(CompletableFuture<T> result) {
+    if (!result.isDone() && getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
       fiber.isComingBack = true;
     }
+    return result;
   }
 
   /** Charges the calling fiber with time that other threads or nodes have computed for it. */

@@ -121,8 +121,7 @@ class RunQueueTest {
                 own.next(),
                 () -> {
                   Fiber.join(share);
-                  Fiber.willBeBack();
-                  return Fiber.await(snapshot);
+                  return Fiber.await(Fiber.soon(snapshot));
                 });
           }
           RunQueue queue = RunQueue.of(own.next());

@@ -5,6 +5,7 @@ import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.functions.Evaluator;
 import dev.hindsight.functions.TermOrder;
 import dev.hindsight.wire.Fiber;
@@ -130,7 +131,7 @@ final class OrderOperator implements Operator {
         return null;
       } catch (HindsightException failure) {
         boolean lacksMemory =
-            failure.code() == ErrorCode.MEMORY_LIMIT || failure.code() == ErrorCode.OVERLOADED;
+            failure.code() == ErrorCode.MEMORY_LIMIT || failure instanceof MemoryAccount.Spent;
         if (!spills || !lacksMemory) {
           throw failure;
         }

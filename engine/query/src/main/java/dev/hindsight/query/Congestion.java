@@ -2,41 +2,34 @@ package dev.hindsight.query;
 
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Refusal;
 import java.util.function.Supplier;
 
-/**
- * Holds a query back from a store that is overloaded while others are not, and from memory that
- * others hold.
- */
+/** What a running query asks of admission, and tells it. */
 public interface Congestion {
-  Congestion IGNORED =
-      new Congestion() {
-        @Override
-        public boolean awaitTurn(String store) {
-          return false;
-        }
-
-        @Override
-        public boolean mayRefuse() {
-          return false;
-        }
-      };
-
-  /**
-   * Returns, once the query may ask the store, whether it had to wait.
-   *
-   * @throws HindsightException {@code OVERLOADED} if too many are waiting already
-   */
-  boolean awaitTurn(String store);
+  Congestion IGNORED = () -> false;
 
   /** Whether the query is still young enough to be refused. After that it is carried through. */
   boolean mayRefuse();
 
   /**
+   * Returns, once the query may send a store a request, whether it had to wait. Each call is
+   * followed by one of {@link #heardFrom}.
+   *
+   * @throws Refusal if too many are waiting already
+   */
+  default boolean asks(String store, Runnable beforeWaiting) {
+    return false;
+  }
+
+  /** Hears that a request has had its first reply, or is no longer wanted. */
+  default void heardFrom(String store) {}
+
+  /**
    * Hears that the query is at work, and for how long replicas have computed for it since it last
    * said. Returns, once it may go on, whether it was held back.
    *
-   * @throws HindsightException {@code OVERLOADED} if it has proved heavy, and too many such wait
+   * @throws Refusal if it has proved heavy, and too many such wait
    */
   default boolean worked(long remoteNanos) {
     return false;

@@ -41,18 +41,7 @@ class OverloadedStoreTest {
         .formatted(subject, ", STR(?a)".repeat(shape));
   }
 
-  private static final Congestion YOUNG =
-      new Congestion() {
-        @Override
-        public boolean awaitTurn(String store) {
-          return false;
-        }
-
-        @Override
-        public boolean mayRefuse() {
-          return true;
-        }
-      };
+  private static final Congestion YOUNG = () -> true;
 
   private final TestFederation federation;
 

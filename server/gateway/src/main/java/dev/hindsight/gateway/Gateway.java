@@ -188,6 +188,7 @@ public final class Gateway implements AutoCloseable {
               Map<String, Number> all = new TreeMap<>(learner.metrics());
               all.putAll(engine.metrics());
               all.putAll(served.metrics());
+              all.putAll(admission.clients().metrics());
               all.putAll(forwarder.metrics());
               all.put("hindsight_copy_groups", membership.groupCount());
               all.put("hindsight_copy_limit_bytes", settings.copies().limitBytes());
@@ -212,7 +213,7 @@ public final class Gateway implements AutoCloseable {
             forwarder,
             new CopyRoutes(
                 network, gateways, settings.copies(), copies, membership, demands, views),
-            new RunningRoutes(network, gateways, running),
+            new RunningRoutes(network, gateways, running, admission.clients()),
             policies,
             readiness,
             probes,

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** Requests that wait for a server which never answers hold up no others. */
 class HungServerTest {
-  /** More than an event loop's lane runs, slow ones included. */
+  /** More than there are permits of any kind. */
   private static final int MANY = 300;
 
   private static final Semaphore ASKED = new Semaphore(0);

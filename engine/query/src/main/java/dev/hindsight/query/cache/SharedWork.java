@@ -53,8 +53,13 @@ public final class SharedWork<K> {
 
   private record Watched(Congestion own, AtomicLong beats) implements Congestion {
     @Override
-    public boolean awaitTurn(String store) {
-      return own.awaitTurn(store);
+    public boolean asks(String store, Runnable beforeWaiting) {
+      return own.asks(store, beforeWaiting);
+    }
+
+    @Override
+    public void heardFrom(String store) {
+      own.heardFrom(store);
     }
 
     @Override
@@ -93,7 +98,7 @@ public final class SharedWork<K> {
   /**
    * Waits for the work on a key, if there is any by a query that passes a test, and says whether
    * that has ended. It gives up on work that stands still, which may be waiting for the caller's
-   * own place in a lane, or for a slow client.
+   * own permit, or for a slow client.
    */
   public boolean await(K key, Query query, Predicate<Query> useful) {
     Lead lead = leads.get(key);

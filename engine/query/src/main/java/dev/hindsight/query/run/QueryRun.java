@@ -160,8 +160,8 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   @Override
   protected void breathe() {
     checkLimits();
-    worked(0);
     sendRound();
+    worked(0);
     Fiber.breathe();
   }
 
@@ -172,7 +172,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   }
 
   /** Requests wait for this, so that their replicas can be chosen together. */
-  private void sendRound() {
+  void sendRound() {
     unsent.removeIf(ShardCall::isFinished);
     if (!unsent.isEmpty()) {
       ShardCall.start(unsent);

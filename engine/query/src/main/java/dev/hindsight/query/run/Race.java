@@ -2,6 +2,7 @@ package dev.hindsight.query.run;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Refusal;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.RunStats;
@@ -104,7 +105,7 @@ final class Race implements ListWatch {
       }
       return scouted;
     } catch (HindsightException failure) {
-      if (MISHAPS.contains(failure.code()) && sink.reset()) {
+      if (MISHAPS.contains(failure.code()) && !(failure instanceof Refusal) && sink.reset()) {
         detours = null;
         return null;
       }

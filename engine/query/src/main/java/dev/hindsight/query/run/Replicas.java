@@ -28,12 +28,11 @@ import org.jspecify.annotations.Nullable;
 final class Replicas {
   private static final long SILENT_NANOS = 8_000_000;
   private static final long FAILED_NANOS = 500_000_000;
-  private static final long ANSWERING_NANOS = 1_000_000_000;
+
   private static final int LOYALTY = 8;
   private static final int NEAREST_COPIES = 3;
   private static final int MIRROR_IN_FLIGHT = 64;
-  private static final int SWAMPED_IN_FLIGHT = 16;
-  private static final long SWAMPED_NANOS = 500_000_000;
+
   private static final long MIRROR_PENALTY = 1L << 20;
   private static final long SLOW_PENALTY = 1L << 25;
   private static final long SILENT_PENALTY = 1L << 30;
@@ -60,18 +59,6 @@ final class Replicas {
 
   private static final double HEDGE_BURST = 200;
 
-  /** A reply is late once it has waited this long, plus eight times what the quicker ones wait. */
-  private static final long LATE_NANOS = 10_000_000;
-
-  /** A shard is congested once it has had requests, and no reply but late ones, for this long. */
-  private static final long STANDING_NANOS = 100_000_000;
-
-  /** It stays so for this long after a late reply. */
-  private static final long CONGESTED_NANOS = 500_000_000;
-
-  /** Or for this long, if queries still have to wait for their turn at it. */
-  private static final long MOST_CONGESTED_NANOS = 10_000_000_000L;
-
   /** One loop's view of one node. */
   static final class Node {
     final String name;
@@ -87,7 +74,7 @@ final class Replicas {
     private long heardNanos;
     private long failedNanos = System.nanoTime() - FAILED_NANOS;
     private long sampledNanos;
-    private long lastTookNanos;
+
     private long quickestNanos = Long.MAX_VALUE;
 
     /**
@@ -113,8 +100,7 @@ final class Replicas {
         failedNanos = heardNanos;
         return;
       }
-      lastTookNanos = heardNanos - sentNanos;
-      quickestNanos = Math.min(quickestNanos, lastTookNanos);
+      quickestNanos = Math.min(quickestNanos, heardNanos - sentNanos);
       double step = 1 + Math.min(MAX_CREEP, (double) (heardNanos - sampledNanos) / CREEP_NANOS);
       sampledNanos = heardNanos;
       typicalNanos =
@@ -123,10 +109,6 @@ final class Replicas {
               : (double) (heardNanos - sentNanos) > typicalNanos
                   ? typicalNanos * step
                   : typicalNanos / step;
-    }
-
-    boolean isAnswering(long now) {
-      return typicalNanos > 0 && now - sampledNanos < ANSWERING_NANOS;
     }
 
     /** For how long it has owed a reply and sent none. */
@@ -155,11 +137,6 @@ final class Replicas {
     /** The mask of copies that have long been much slower than another. */
     private long slow;
 
-    private final AtomicInteger unanswered = new AtomicInteger();
-    private long promptNanos;
-    private long lateNanos = System.nanoTime() - MOST_CONGESTED_NANOS;
-    private long congestedUntilNanos = lateNanos;
-
     Copies(Node[] nodes, int near, int home) {
       this.near = near;
       this.nodes = nodes;
@@ -168,55 +145,6 @@ final class Replicas {
 
     Node[] nodes() {
       return nodes;
-    }
-
-    /**
-     * Whether they are at work, and each owes this loop a long and slow line of replies.
-     *
-     * @param waitedNanos how long the caller has stood in that line
-     */
-    boolean areSwamped(long waitedNanos, long now) {
-      boolean answering = false;
-      for (Node node : nodes) {
-        if (node.inFlight.get() < SWAMPED_IN_FLIGHT
-            || Math.max(waitedNanos, node.lastTookNanos) < SWAMPED_NANOS) {
-          return false;
-        }
-        answering |= node.isAnswering(now);
-      }
-      return answering;
-    }
-
-    /** Whether its queue stands, while those of other shards do not. */
-    boolean isCongested(long now) {
-      if (unanswered.get() > 0 && now - promptNanos > STANDING_NANOS) {
-        lateNanos = now;
-        prolongCongestion(now);
-      }
-      return now - congestedUntilNanos < 0;
-    }
-
-    /** Notes a sign that it is still in more demand than it can meet. */
-    void prolongCongestion(long now) {
-      if (now - lateNanos < MOST_CONGESTED_NANOS) {
-        congestedUntilNanos = now + CONGESTED_NANOS;
-      }
-    }
-
-    void asked(long now) {
-      if (unanswered.getAndIncrement() == 0) {
-        promptNanos = now;
-      }
-    }
-
-    void answered(boolean late, long now) {
-      unanswered.decrementAndGet();
-      if (!late) {
-        promptNanos = now;
-      } else if (now - congestedUntilNanos < 0) {
-        lateNanos = now;
-        prolongCongestion(now);
-      }
     }
 
     /** The index of the best copy that is not in a mask, or -1. */
@@ -296,9 +224,6 @@ final class Replicas {
     private long epoch = -1;
     private double hedges = HEDGE_BURST;
 
-    /** Creeps toward the lower quartile of the time that requests wait, over all shards. */
-    private double usualWaitNanos = STANDING_NANOS;
-
     View(Network network, int preference, LongAdder packets) {
       this.packets = packets;
       this.network = network;
@@ -317,14 +242,6 @@ final class Replicas {
         byShard[shard.id()] = copies;
       }
       return copies;
-    }
-
-    /** Notes the first outcome of a request that a shard was {@link Copies#asked}. */
-    void answered(Copies copies, Node node, long askedNanos) {
-      long waitNanos = node.heardNanos - askedNanos - node.quickestNanos;
-      usualWaitNanos =
-          Math.max(1000, usualWaitNanos * (waitNanos > usualWaitNanos ? 1.003 : 0.991));
-      copies.answered(waitNanos > LATE_NANOS + 8 * usualWaitNanos, node.heardNanos);
     }
 
     /** Notes a request that is about to be sent. */

@@ -80,8 +80,8 @@ final class ShardCall {
   private boolean finished;
   private boolean stalled;
 
-  /** Whether the first reply, which shows how congested the shard is, is still to come. */
-  private boolean timing;
+  /** Whether it holds a permit to ask its store, as it does until the first page comes. */
+  private boolean asking;
 
   /** The copy whose rows are being read, once one has answered. */
   private int chosen = -1;
@@ -103,17 +103,13 @@ final class ShardCall {
     arrived = new ArrivedPages(run.account());
     view = run.federation().replicas().view();
     copies = view.copies(run.query().catalog().layout(), shard);
-    long now = System.nanoTime();
-    // A long query's requests wait their turn at a replica, however idle it is.
-    timing = !Fiber.isLong();
-    if (timing && copies.isCongested(now)) {
-      run.disturbed();
-      if (run.query().congestion().awaitTurn(storeName())) {
-        now = System.nanoTime();
-        copies.prolongCongestion(now);
+    // A long query's requests give way at a replica, so their time says nothing of its capacity.
+    if (!Fiber.isLong()) {
+      if (run.query().congestion().asks(storeName(), run::sendRound)) {
+        run.disturbed();
       }
+      asking = true;
     }
-    refuseIfSwamped(0, now);
     run.opened(this, shard, keyTerms);
     run.requested();
   }
@@ -126,9 +122,7 @@ final class ShardCall {
         Fiber.isLong() ? null : Round.choose(calls.stream().map(call -> call.copies).toList(), now);
     for (int i = 0; i < calls.size(); i++) {
       ShardCall call = calls.get(i);
-      if (call.timing) {
-        call.copies.asked(now);
-      }
+
       call.startNanos = now;
       call.wantedNanos = now;
       call.ask(choices == null ? call.copies.best(0, now) : choices[i], now);
@@ -179,7 +173,7 @@ final class ShardCall {
         failOver(now);
         continue;
       }
-      refuseIfSwamped(now - wantedNanos, now);
+
       long patience = patienceNanos(now);
       if (now - sentNanos >= patience) {
         sentNanos = now;
@@ -216,6 +210,7 @@ final class ShardCall {
   private void finish() {
     if (!finished) {
       finished = true;
+      heard();
       arrived.close();
       run.callEnded();
     }
@@ -354,13 +349,10 @@ final class ShardCall {
     Fiber.sleepNanos(Math.min(passes, 10) * PAUSE_BETWEEN_PASSES_NANOS);
   }
 
-  /** A burst can be admitted before any reply shows that its replicas are behind. */
-  private void refuseIfSwamped(long waitedNanos, long now) {
-    if (!Fiber.isLong()
-        && copies.areSwamped(waitedNanos, now)
-        && run.query().congestion().mayRefuse()) {
-      throw new HindsightException(
-          ErrorCode.OVERLOADED, "store " + storeName() + " has too many requests waiting");
+  private void heard() {
+    if (asking) {
+      asking = false;
+      run.query().congestion().heardFrom(storeName());
     }
   }
 
@@ -415,9 +407,8 @@ final class ShardCall {
             (bytes, failure) -> {
               node.answered(
                   now, failure == null || !isAboutTheCopy(HindsightException.of(failure)));
-              if (timing) {
-                timing = false;
-                view.answered(copies, node, startNanos);
+              if (failure == null) {
+                heard();
               }
               if (failure != null) {
                 reply.completeExceptionally(failure);

@@ -1,8 +1,6 @@
 package dev.hindsight.query.run;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
@@ -12,24 +10,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReplicasTest {
-  private static final long MILLI = 1_000_000;
-
-  private final Replicas.Node node = new Replicas.Node("a", false);
-  private final Replicas.Copies copies = new Replicas.Copies(new Replicas.Node[] {node}, 1, 1);
-  private final long start = System.nanoTime();
-
-  @Test
-  void aShardIsCongestedWhileItsRepliesAreAllLateAndThenNoLonger() {
-    copies.asked(start);
-    copies.asked(start);
-    assertFalse(copies.isCongested(start + 50 * MILLI));
-
-    copies.answered(true, start + 80 * MILLI);
-    assertTrue(copies.isCongested(start + 150 * MILLI));
-
-    copies.answered(false, start + 200 * MILLI);
-    assertFalse(copies.isCongested(start + 700 * MILLI));
-  }
 
   @Test
   void ofManyCopiesTheNearestComeFirstAndTheVotersAreKept() {
@@ -46,49 +26,5 @@ class ReplicasTest {
       assertEquals(
           List.of("cell", "zone", "far", "voter"), Stream.of(used).map(copy -> copy.name).toList());
     }
-  }
-
-  @Test
-  void aQueueOfItsOwnMakingDoesNotKeepAShardCongested() {
-    copies.asked(start);
-    assertTrue(copies.isCongested(start + 150 * MILLI));
-    copies.answered(false, start + 200 * MILLI);
-
-    for (long at = 200; at < 12_000; at += 100) {
-      copies.prolongCongestion(start + at * MILLI);
-    }
-    assertFalse(copies.isCongested(start + 12_000 * MILLI));
-  }
-
-  @Test
-  void onlyARecentGoodReplyShowsThatAReplicaIsBusyAndNotGone() {
-    Replicas.Node node = new Replicas.Node("replica", false);
-    node.sent(start);
-    node.sent(start);
-    node.answered(start, false);
-    assertFalse(node.isAnswering(System.nanoTime()));
-
-    node.answered(start, true);
-    assertTrue(node.isAnswering(start));
-    assertFalse(node.isAnswering(System.nanoTime() + 4000 * MILLI));
-  }
-
-  @Test
-  void aShardIsSwampedOnlyWhenEveryReplicaHasALongLineAndOneIsAnswering() {
-    Replicas.Node first = new Replicas.Node("first", false);
-    Replicas.Node second = new Replicas.Node("second", false);
-    Replicas.Copies both = new Replicas.Copies(new Replicas.Node[] {first, second}, 2, 2);
-    for (int i = 0; i < 40; i++) {
-      first.sent(start);
-    }
-    first.answered(start, true);
-    assertFalse(both.areSwamped(600 * MILLI, start));
-
-    for (int i = 0; i < 40; i++) {
-      second.sent(start);
-    }
-    assertFalse(both.areSwamped(400 * MILLI, start));
-    assertTrue(both.areSwamped(600 * MILLI, start));
-    assertFalse(both.areSwamped(600 * MILLI, System.nanoTime() + 4000 * MILLI));
   }
 }

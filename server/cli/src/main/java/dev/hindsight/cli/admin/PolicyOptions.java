@@ -1,11 +1,13 @@
 package dev.hindsight.cli.admin;
 
 import dev.hindsight.gateway.access.Grant;
+import dev.hindsight.gateway.access.Limits;
 import dev.hindsight.gateway.access.Policy;
 import dev.hindsight.gateway.access.SignOn;
 import dev.hindsight.node.config.Usage;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -58,8 +60,29 @@ final class PolicyOptions {
       description = "Gives a group read, write or admin, as in curators=write:a,b. Repeatable.")
   @Nullable List<String> groups;
 
+  @Option(
+      names = "--max-timeout",
+      paramLabel = "SPAN",
+      description = "Cuts longer timeouts to this, such as 30s, unless the token has its own.")
+  @Nullable String maxTimeout;
+
+  @Option(
+      names = "--max-cores",
+      paramLabel = "N",
+      description = "The cores that a client may use on a gateway, unless its token has its own.")
+  @Nullable String maxCores;
+
   boolean isGiven() {
-    return Stream.of(origins, addresses, proxies, issuer, audience, groupsClaim, groups)
+    return Stream.of(
+            origins,
+            addresses,
+            proxies,
+            issuer,
+            audience,
+            groupsClaim,
+            groups,
+            maxTimeout,
+            maxCores)
         .anyMatch(Objects::nonNull);
   }
 
@@ -68,7 +91,22 @@ final class PolicyOptions {
         replacing(former.allowedOrigins(), origins),
         replacing(former.allowedAddresses(), addresses),
         replacing(former.trustedProxies(), proxies),
-        signOnOver(former.signOn()));
+        signOnOver(former.signOn()),
+        limitsOver(Objects.requireNonNullElse(former.limits(), Limits.NONE)).orNull());
+  }
+
+  private Limits limitsOver(Limits former) {
+    Usage.require(
+        maxCores == null || maxCores.matches("(\\d*\\.?\\d+)?"),
+        "--max-cores is a number, such as 2 or 0.5");
+    return new Limits(
+        changed(former.timeoutMillis(), maxTimeout, Limits::millisOf),
+        changed(former.cores(), maxCores, Double::valueOf));
+  }
+
+  private static <T> @Nullable T changed(
+      @Nullable T former, @Nullable String given, Function<String, T> read) {
+    return given == null ? former : given.isEmpty() ? null : read.apply(given);
   }
 
   static List<String> replacing(List<String> former, @Nullable List<String> given) {

@@ -110,6 +110,7 @@ final class SettingsOptions {
         loops == null ? former.loops() : loops,
         javaOptions == null ? former.javaOptions() : options,
         copyMemory == null ? former.copyMemory() : copyMemory,
-        PolicyOptions.replacing(former.noCopy(), noCopy));
+        PolicyOptions.replacing(former.noCopy(), noCopy),
+        trusted.limits());
   }
 }

@@ -35,10 +35,22 @@ public final class TokenCommand {
               paramLabel = "WHEN",
               description = "Such as 12h, 30d or 2030-01-31T00:00:00Z. Default: with its maker.")
           @Nullable String expires,
+      @Option(
+              names = "--max-timeout",
+              paramLabel = "SPAN",
+              description = "Cuts longer timeouts to this, such as 30s.")
+          @Nullable String maxTimeout,
+      @Option(
+              names = "--max-cores",
+              paramLabel = "N",
+              description = "The cores that it may use on a gateway, such as 2 or 0.5.")
+          @Nullable Double maxCores,
       @Parameters(paramLabel = "NAME") String name)
       throws IOException {
     String body =
-        ConfigJson.pretty(new TokenOrder(name, rights.read, rights.write, rights.admin, expires));
+        ConfigJson.pretty(
+            new TokenOrder(
+                name, rights.read, rights.write, rights.admin, expires, maxTimeout, maxCores));
     JsonNode made =
         gateway.ask(
             client ->

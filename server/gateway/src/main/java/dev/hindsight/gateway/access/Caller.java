@@ -8,10 +8,15 @@ import org.jspecify.annotations.Nullable;
  * @param identity tells callers apart: the hash of our own token, or a provider and its subject
  * @param name for people
  * @param user what a provider says of the caller, if that is how it signed in
+ * @param limits those of its own token
  */
-public record Caller(String identity, String name, Provider.@Nullable User user) {
+public record Caller(String identity, String name, Provider.@Nullable User user, Limits limits) {
   /** Has no token, and on an open gateway may do everything. */
   static final Caller ANONYMOUS = new Caller("", "anonymous", null);
+
+  Caller(String identity, String name, Provider.@Nullable User user) {
+    this(identity, name, user, Limits.NONE);
+  }
 
   public boolean isAnonymous() {
     return identity.isEmpty();

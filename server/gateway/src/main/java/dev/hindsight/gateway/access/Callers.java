@@ -16,6 +16,7 @@ import java.util.Base64;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,15 @@ public final class Callers {
 
   public long failedSignOnFetches() {
     return users.failedFetches();
+  }
+
+  /** Of callers whose tokens have none of their own. */
+  public Limits defaultLimits() {
+    return Objects.requireNonNullElse(policies.latest().policy().limits(), Limits.NONE);
+  }
+
+  public Limits limits(Caller caller) {
+    return caller.limits().orElse(policies.latest().policy().limits());
   }
 
   public KeySalts salts() {
@@ -131,7 +141,7 @@ public final class Callers {
       exchange.signedInAs(token.name());
       throw unauthenticated("the token expired at " + token.end());
     }
-    return new Caller(hash, token.name(), null);
+    return new Caller(hash, token.name(), null, token.ownLimits());
   }
 
   private @Nullable Standing standingOf(String hash, Catalog catalog) {

@@ -2,6 +2,7 @@ package dev.hindsight.gateway.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.gateway.http.Json;
@@ -16,12 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param allowedOrigins other sites whose pages may call, such as {@code https://lab.example}
  * @param allowedAddresses URL prefixes that SERVICE, LOAD and JSON-LD contexts may open
  * @param trustedProxies addresses and networks whose {@code X-Forwarded-For} is believed
+ * @param limits of callers whose tokens have none of their own
  */
 public record Policy(
     List<String> allowedOrigins,
     List<String> allowedAddresses,
     List<String> trustedProxies,
-    @Nullable SignOn signOn) {
+    @Nullable SignOn signOn,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Limits limits) {
   public static final Policy NONE = new Policy(List.of(), List.of(), List.of(), null);
 
   private static final String KEY = "policy/v1";
@@ -30,6 +33,14 @@ public record Policy(
   public Policy {
     var _ = new AllowedAddresses(allowedAddresses);
     var _ = new Proxies(trustedProxies);
+  }
+
+  public Policy(
+      List<String> allowedOrigins,
+      List<String> allowedAddresses,
+      List<String> trustedProxies,
+      @Nullable SignOn signOn) {
+    this(allowedOrigins, allowedAddresses, trustedProxies, signOn, null);
   }
 
   public Change.Setting asSetting() {

@@ -2,6 +2,7 @@ package dev.hindsight.gateway.access;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.hindsight.gateway.http.Json;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -26,19 +27,38 @@ record Token(
     @Nullable Long endSecond,
     @Nullable String madeBy,
     @Nullable String parent,
-    boolean keysByName) {
+    boolean keysByName,
+    @Nullable Limits limits) {
   Token {
     read = List.copyOf(read);
     write = List.copyOf(write);
     admin = List.copyOf(admin);
   }
 
-  Token(Grant grant, @Nullable Long endSecond, @Nullable String madeBy, @Nullable String parent) {
-    this(grant.name(), grant.read(), grant.write(), grant.admin(), endSecond, madeBy, parent, true);
+  Token(
+      Grant grant,
+      @Nullable Long endSecond,
+      @Nullable String madeBy,
+      @Nullable String parent,
+      Limits limits) {
+    this(
+        grant.name(),
+        grant.read(),
+        grant.write(),
+        grant.admin(),
+        endSecond,
+        madeBy,
+        parent,
+        true,
+        limits.orNull());
   }
 
   Grant grant() {
     return new Grant(name, read, write, admin);
+  }
+
+  Limits ownLimits() {
+    return limits == null ? Limits.NONE : limits;
   }
 
   boolean hasRights() {
@@ -46,7 +66,8 @@ record Token(
   }
 
   Token withoutRights() {
-    return new Token(name, List.of(), List.of(), List.of(), endSecond, madeBy, parent, keysByName);
+    return new Token(
+        name, List.of(), List.of(), List.of(), endSecond, madeBy, parent, keysByName, limits);
   }
 
   boolean hasExpired() {
@@ -62,6 +83,15 @@ record Token(
         Json.object("name", name, "read", read, "write", write, "admin", admin, "expires", end());
     if (madeBy != null) {
       described.put("madeBy", madeBy);
+    }
+    Long millis = ownLimits().timeoutMillis();
+    if (millis != null) {
+      described.put(
+          "maxTimeout", BigDecimal.valueOf(millis, 3).stripTrailingZeros().toPlainString() + "s");
+    }
+    Double cores = ownLimits().cores();
+    if (cores != null) {
+      described.put("maxCores", cores);
     }
     return described;
   }

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.access;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.http.Json;
@@ -22,7 +23,9 @@ public record TokenOrder(
     List<String> read,
     List<String> write,
     List<String> admin,
-    @Nullable String expires) {
+    @Nullable String expires,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String maxTimeout,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double maxCores) {
   /** Refuses one without a good name, or without a right. */
   public static TokenOrder read(byte[] json) {
     TokenOrder order;
@@ -36,7 +39,7 @@ public record TokenOrder(
             .anyMatch(stores -> stores != null && stores.contains(null))) {
       throw bad(
           "the body must be JSON with a 'name', lists of stores as 'read', 'write' or 'admin', and"
-              + " perhaps 'expires'");
+              + " perhaps 'expires', 'maxTimeout' and 'maxCores'");
     }
     if (!Objects.toString(order.name, "").matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
         || order.grant().stores().findAny().isEmpty()) {
@@ -44,6 +47,10 @@ public record TokenOrder(
           "a token needs a name of letters, digits, '_', '.' and '-', and at least one right");
     }
     return order;
+  }
+
+  Limits limits() {
+    return new Limits(maxTimeout == null ? null : Limits.millisOf(maxTimeout), maxCores);
   }
 
   Grant grant() {

@@ -138,8 +138,12 @@ public final class Tokens {
   /** A new token's secret, which cannot be read again, and what may be told of it. */
   public record Made(String secret, Map<String, Object> description) {}
 
-  /** Stores a new token, which ends no later than its parent. It waits. */
-  public Made create(Caller caller, Rights rights, Catalog catalog, TokenOrder order) {
+  /**
+   * Stores a new token, which ends no later than its parent and has no higher limits. Only an
+   * administrator of every store may pass the cluster's defaults. It waits.
+   */
+  public Made create(
+      Caller caller, Rights rights, Catalog catalog, TokenOrder order, Limits defaults) {
     Grant grant = order.grant();
     grant
         .stores()
@@ -155,7 +159,11 @@ public final class Tokens {
       Long limit = parent.endSecond();
       end = limit == null || (end != null && end < limit) ? end : limit;
     }
-    Token token = new Token(grant, end, caller.name(), parent == null ? null : caller.identity());
+    Limits bounds =
+        rights.admin() == Rights.ALL ? caller.limits() : caller.limits().orElse(defaults);
+    Limits limits = order.limits().within(bounds).orElse(caller.limits());
+    Token token =
+        new Token(grant, end, caller.name(), parent == null ? null : caller.identity(), limits);
     for (Catalog known = catalog; ; known = Fiber.await(ledger.snapshot())) {
       makeRoom(grant.name(), known);
       String secret = TokenSecrets.create();
@@ -289,7 +297,10 @@ public final class Tokens {
     Grant heir = new Grant("admin", List.of(), List.of(), Grant.ROOT.admin());
     return Stream.concat(
             RootToken.ending(rootHashes.stream()),
-            Stream.of(storing(TokenSecrets.hash(newSecret), new Token(heir, null, REBUILD, null))))
+            Stream.of(
+                storing(
+                    TokenSecrets.hash(newSecret),
+                    new Token(heir, null, REBUILD, null, Limits.NONE))))
         .toList();
   }
 

@@ -2,10 +2,9 @@ package dev.hindsight.gateway.admission;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.wire.Fiber;
+import dev.hindsight.gateway.admission.Permits.Capacity;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
-import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,35 +12,53 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** A gateway's lanes. */
+/** A gateway's resources, each with its {@link Permits}. */
 public final class Admission {
-  /** A query that is predicted to need more processor time than this is heavy. */
-  public static final double HEAVY_MICROS = 100_000;
+  /**
+   * No request is refused once it is older than this, since that would be neither quick nor cheap.
+   * It counts from the request's arrival, over every gateway and replica that it meets. The rest of
+   * the second that clients are promised is for the way there and back.
+   */
+  public static final long REFUSABLE_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
   /** The share of its timeout that a light request may be expected to wait for. */
   public static final double WAIT_SHARE = 0.125;
+
+  /** A request with a shorter timeout is better refused than kept waiting for memory. */
+  public static final long PATIENT_MILLIS = TimeUnit.SECONDS.toMillis(10);
 
   /** How many long texts are parsed at once. */
   public static final int PARSERS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 4);
 
-  private static final Lane.Size QUICK = new Lane.Size(96, 192, 4096, WAIT_SHARE);
-  private static final Lane.Size CONGESTED = new Lane.Size(24, 72, 1024, WAIT_SHARE);
-  private static final Lane.Size LOADS = new Lane.Size(4, 0, 256, 0.5);
+  private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
+  private static final long LATELY_NANOS = 2 * SECOND;
+  private static final int RIVALRIES = 16;
 
-  /** Wider than one store's lane, so that a dead store cannot fill it. */
-  private static final Lane.Size ALL_LOADS = new Lane.Size(5, 0, 256, 0.5);
+  private static final Capacity PARSING =
+      Capacity.fixed(PARSERS, 0, 1024, Permits.NO_LEASE, WAIT_SHARE);
+
+  /** Those who wait may be no rivals. An update that takes longer relies on the right of way. */
+  private static final Capacity RIVALS = Capacity.fixed(1, 0, 1024, 5 * SECOND, WAIT_SHARE);
+
+  /** Together they would grow until they met again, and none might ever finish. */
+  private static final Capacity MEMORY = Capacity.fixed(1, 0, Integer.MAX_VALUE, 20 * SECOND, 1);
+
+  private static final Capacity STORE_LOADS = Capacity.fixed(4, 0, 256, Permits.NO_LEASE, 0.5);
+
+  /** More than one store's, so that a dead store cannot have them all. */
+  private static final Capacity ALL_LOADS = Capacity.fixed(5, 0, 256, Permits.NO_LEASE, 0.5);
 
   /** Each keeps its buffers, and half of the writer's 64 loads stay free for others. */
-  private static final Lane.Size STRANDED =
-      new Lane.Size(Math.clamp(Runtime.getRuntime().maxMemory() / (48 << 20), 4, 32), 0, 0, 0);
+  private static final Capacity STRANDED =
+      Capacity.fixed(
+          Math.clamp(Runtime.getRuntime().maxMemory() / (48 << 20), 4, 32),
+          0,
+          0,
+          Permits.NO_LEASE,
+          0);
 
-  private static final Lane.Size CONTENDED = new Lane.Size(1, 0, 1024, WAIT_SHARE);
-  private static final Lane.Size PARSING = new Lane.Size(PARSERS, 0, 1024, WAIT_SHARE);
-  private static final int HEAVY_ROOM = 32;
-  private static final int CONTENDED_LANES = 16;
-
-  /** The kinds of work that are admitted apart. */
+  /** The kinds of request that are counted apart. */
   public enum Kind {
     LIGHT,
     WRITE,
@@ -50,114 +67,108 @@ public final class Admission {
     FORWARDED
   }
 
-  private record StoreOnLoop(String store, EventExecutor loop) {}
+  final ShapeCosts costs = new ShapeCosts();
 
-  private final IdentityHashMap<EventExecutor, List<Lane>> lanes = new IdentityHashMap<>();
+  private final IdentityHashMap<EventExecutor, LoopResources> loops = new IdentityHashMap<>();
+  private final Clients clients = new Clients();
   private final WriteGate writes = new WriteGate(System.nanoTime());
-  private final MemoryTurn memoryTurn = new MemoryTurn();
   private final SnapshotDelay snapshots = new SnapshotDelay();
-  private final ShapeCosts costs = new ShapeCosts();
-  private final List<Lane> contended = new ArrayList<>();
-  private final Map<StoreOnLoop, Lane> congested = new ConcurrentHashMap<>();
-  private final Map<Integer, Lane> storeLoads = new ConcurrentHashMap<>();
-  private final Lane.Clock shared;
-  private final Lane parsers;
-  private final Lane stranded;
+  private final Map<Integer, Permits> storeLoads = new ConcurrentHashMap<>();
+  private final Permits.Clock clock;
+  private final Permits parsers;
+  private final Permits memory;
+  private final Permits allLoads;
+  private final Permits stranded;
+  private final List<Permits> rivals;
+  private volatile long strainedNanos = System.nanoTime() - LATELY_NANOS;
 
-  public Admission(EventExecutorGroup loops) {
-    shared = clockOf(loops.next());
-    parsers = new Lane("long texts", PARSING, shared);
-    stranded = new Lane("bulk loads", STRANDED, shared);
-    List<EventExecutor> all = new ArrayList<>();
-    loops.forEach(all::add);
-    Lane heavy =
-        new Lane(
-            "heavy queries", new Lane.Size(Math.max(2, all.size()), 0, HEAVY_ROOM, 0.5), shared);
-    Lane loads = new Lane("bulk loads", ALL_LOADS, shared);
-    for (EventExecutor loop : all) {
-      Lane.Clock own = clockOf(loop);
-      lanes.put(
-          loop,
-          List.of(
-              new Lane("requests", QUICK, own),
-              // A write mostly waits for its commit, and the writer bounds the bytes of those.
-              new Lane("writes", QUICK.stretching(), own),
-              heavy,
-              loads,
-              new Lane("forwarded queries", QUICK, own)));
-    }
-    for (int i = 0; i < CONTENDED_LANES; i++) {
-      contended.add(new Lane("updates of the same data", CONTENDED, shared));
-    }
+  public Admission(EventExecutorGroup group) {
+    group.forEach(loop -> loops.put(loop, new LoopResources(loop, clients)));
+    clock = clockOf(group.next());
+    parsers = new Permits("long texts", PARSING, clock);
+    memory = new Permits("large requests", MEMORY, clock);
+    allLoads = new Permits("bulk loads", ALL_LOADS, clock);
+    stranded = new Permits("bulk loads", STRANDED, clock);
+    rivals =
+        Stream.generate(() -> new Permits("updates of the same data", RIVALS, clock))
+            .limit(RIVALRIES)
+            .toList();
   }
 
-  public Lane lane(Kind kind, EventExecutor loop) {
-    return requireNonNull(lanes.get(loop)).get(kind.ordinal());
+  LoopResources on(EventExecutor loop) {
+    return requireNonNull(loops.get(loop));
   }
 
-  /** Whether any event loop has lately had to refuse requests. */
-  public boolean isStrained() {
-    return lanes.values().stream()
-        .anyMatch(
-            own ->
-                own.get(Kind.LIGHT.ordinal()).hasShedLately()
-                    || own.get(Kind.WRITE.ordinal()).hasShedLately());
+  /** For the heavy queries of one loop. */
+  public Permits heavy(EventExecutor loop) {
+    return on(loop).heavy;
   }
 
-  /** Where updates that have conflicted over the same key take turns. */
-  public Lane contended(int key) {
-    return contended.get(Math.floorMod(key, CONTENDED_LANES));
+  /** For the queries of one loop that ask a store. Only that loop may call. */
+  public Permits store(String name, EventExecutor loop) {
+    return on(loop).store(name);
   }
 
-  /** Where long texts wait to be parsed. */
-  public Lane parsers() {
+  /** Updates that have conflicted over the same key take turns. */
+  public Permits rivals(int key) {
+    return rivals.get(Math.floorMod(key, RIVALRIES));
+  }
+
+  public Permits parsers() {
     return parsers;
   }
 
-  public MemoryTurn memoryTurn() {
-    return memoryTurn;
+  /** Requests that have run short of memory begin again one at a time. */
+  public Permits memory() {
+    return memory;
+  }
+
+  /** For the uploads to one store. */
+  public Permits loads(int store) {
+    return storeLoads.computeIfAbsent(store, _ -> new Permits("bulk loads", STORE_LOADS, clock));
+  }
+
+  public Permits allLoads() {
+    return allLoads;
+  }
+
+  /** For uploads that only wait. It has no queue. */
+  public Permits stranded() {
+    return stranded;
   }
 
   public SnapshotDelay snapshots() {
     return snapshots;
   }
 
-  public ShapeCosts costs() {
-    return costs;
-  }
-
   public WriteGate writes() {
     return writes;
   }
 
-  /** Where light queries go that need an overloaded store, so that they hold up no others. */
-  public Lane congested(String store, EventExecutor loop) {
-    return congested.computeIfAbsent(
-        new StoreOnLoop(store, loop),
-        _ -> new Lane("queries for store " + store, CONGESTED, clockOf(loop)));
+  public Clients clients() {
+    return clients;
   }
 
-  /** Where uploads to one store wait, before they share the lane of all loads. */
-  public Lane loads(int store) {
-    return storeLoads.computeIfAbsent(store, _ -> new Lane("bulk loads", LOADS, shared));
+  /** How many requests of a kind are in hand that wait for a permit, or that do not. */
+  public int count(Kind kind, boolean waiting) {
+    return loops.values().stream().mapToInt(each -> each.counted(kind, waiting)).sum();
   }
 
-  /** Where uploads go that only wait. It has no queue. */
-  public Lane stranded() {
-    return stranded;
+  /** Whether light requests have lately been refused. */
+  public boolean isStrained() {
+    return System.nanoTime() - strainedNanos < LATELY_NANOS;
   }
 
-  public Stream<Lane> lanes(Kind kind) {
-    if (kind == Kind.LOAD) {
-      return Stream.concat(storeLoads.values().stream(), Stream.of(stranded));
+  void strained() {
+    long now = System.nanoTime();
+    // Seldom, since all loops read it.
+    if (now - strainedNanos > LATELY_NANOS / 20) {
+      strainedNanos = now;
     }
-    return Stream.concat(
-        lanes.values().stream().map(each -> each.get(kind.ordinal())).distinct(),
-        kind == Kind.LIGHT ? congested.values().stream() : Stream.empty());
   }
 
-  private static Lane.Clock clockOf(EventExecutor loop) {
-    return new Lane.Clock() {
+  static Permits.Clock clockOf(EventExecutor loop) {
+    return new Permits.Clock() {
       @Override
       public long nanos() {
         return System.nanoTime();
@@ -165,18 +176,6 @@ public final class Admission {
 
       @Override
       public void after(long nanos, Runnable task) {
-        // As a fiber, so that it is as late as the requests are.
-        Fiber.start(
-            loop,
-            () -> {
-              Fiber.sleepNanos(nanos);
-              task.run();
-              return task;
-            });
-      }
-
-      @Override
-      public void promptlyAfter(long nanos, Runnable task) {
         loop.schedule(task, nanos, TimeUnit.NANOSECONDS);
       }
     };

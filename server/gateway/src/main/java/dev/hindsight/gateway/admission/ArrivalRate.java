@@ -28,10 +28,6 @@ final class ArrivalRate {
     usualPerNano = usualPerNano * Math.exp(-gapNanos / USUAL_NANOS) + 1.0 / USUAL_NANOS;
   }
 
-  double perNano() {
-    return recentPerNano;
-  }
-
   /** Whether steady traffic has just doubled. A burst out of silence does not count. */
   boolean hasRisen() {
     return lastNanos - steadySinceNanos > USUAL_NANOS && recentPerNano > RISE * usualPerNano;

@@ -10,21 +10,39 @@ import java.util.concurrent.TimeUnit;
 final class RefusalSpacing {
   private static final int PER_SERVED = 7;
   private static final double LEAST_PER_NANO = 5_000 / 1e9;
+  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Refusals may run ahead of their rate by this much, so that a dip in the pace holds none. */
   private static final long CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private long freeNanos;
+  private long windowNanos;
+  private int inWindow;
+  private double lastPerNano;
+  private double earlierPerNano;
 
   RefusalSpacing(long now) {
     freeNanos = now;
+    windowNanos = now;
+  }
+
+  void served(long now) {
+    inWindow++;
+    if (now - windowNanos >= WINDOW_NANOS) {
+      earlierPerNano = lastPerNano;
+      lastPerNano = inWindow / (double) (now - windowNanos);
+      inWindow = 0;
+      windowNanos = now;
+    }
   }
 
   /** Counts a refusal, and says how long to hold it back. */
-  long holdNanos(double servedPerNano, long now) {
+  long holdNanos(long now) {
     long earliest = now - CREDIT_NANOS;
     long due = freeNanos - earliest > 0 ? freeNanos : earliest;
-    if (due - now < Lane.MOST_WAIT_NANOS) {
+    if (due - now < Admission.REFUSABLE_NANOS) {
+      // The better of two windows, since a pause spoils one.
+      double servedPerNano = Math.max(lastPerNano, earlierPerNano);
       freeNanos = due + (long) (1 / Math.max(LEAST_PER_NANO, PER_SERVED * servedPerNano));
     }
     return Math.max(0, due - now);

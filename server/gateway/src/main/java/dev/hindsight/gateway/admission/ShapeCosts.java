@@ -1,167 +1,155 @@
 package dev.hindsight.gateway.admission;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.hindsight.core.Tries;
-import dev.hindsight.operators.Deadline;
-import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.RunQueue;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Tells heavy queries from light ones. A prediction leaves out the time of functions, so runs are
- * timed too, here and on replicas.
+ * Foresees which queries are heavy, and how heavy, so that they can be refused as they come. A
+ * prediction leaves out the time of functions, so runs are timed too, here and on replicas.
  *
  * <p>A shape that has lately been slow is only suspect, since with other constants it may be quick.
- * Its query starts as a light one, and is heavy once it has taken that long. Only if such tries
- * keep failing is it heavy from the start.
+ * Its query is tried as a light one. Only if a client's tries keep failing is it heavy from the
+ * start.
  */
-public final class ShapeCosts {
-  private static final int MOST_KEPT = 10_000;
-
-  /** The weight of the newest run. */
-  private static final double STEP = 0.25;
-
-  /** No run counts for more, so that one alone never makes its shape suspect. */
-  private static final double MOST_MICROS = 3 * Admission.HEAVY_MICROS;
+final class ShapeCosts {
+  private static final int MOST_KEPT = 20_000;
+  private static final long HEAVY_NANOS = RunQueue.LONG_NANOS;
 
   /** A shape whose mean is below this is known to be quick. */
-  private static final double QUICK_MICROS = Admission.HEAVY_MICROS / 10;
+  private static final long QUICK_NANOS = HEAVY_NANOS / 10;
 
-  /** With so many heavy runs among the light, a client's shapes are suspect unless quick. */
-  private static final int MANY_STRAYS = 4;
+  /** No run counts for more in the mean, so that one alone never makes its shape suspect. */
+  private static final long MOST_NANOS = 3 * HEAVY_NANOS;
 
-  private static final int CLIENT_TRIES_PER_SECOND = 1;
-  private static final int ALL_TRIES_PER_SECOND = 3;
+  /** What a heavy query is taken to need if nothing says more. */
+  private static final long GUESSED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final Map<String, Double> meanMicros = bounded();
-  private final Map<Object, Tries> clientTries = bounded();
-  private final Tries allTries = new Tries(ALL_TRIES_PER_SECOND);
-  private final Map<Object, Integer> strays = new ConcurrentHashMap<>();
+  /** With so many in hand, a client's shapes are suspect unless they are known to be quick. */
+  private static final int MANY_SURPRISES = 4;
 
-  private static <K, V> Map<K, V> bounded() {
-    return Caffeine.newBuilder()
-        .executor(Runnable::run)
-        .maximumSize(MOST_KEPT)
-        .<K, V>build()
-        .asMap();
+  /** {@code heavyNanos} follows its heavy runs, and is 0 until one has ended. */
+  private record Cost(long meanNanos, long heavyNanos) {}
+
+  private static final Cost UNKNOWN = new Cost(0, 0);
+
+  private final Map<String, Cost> costs = new ConcurrentHashMap<>();
+
+  /** Judges a query that is about to run. */
+  Meter weigh(String shape, long predictedNanos, Client client) {
+    return new Meter(shape, predictedNanos, client);
   }
 
-  /** Judges a query that the calling fiber is about to run. */
-  public Meter weigh(String shape, double predictedMicros, Object client, Deadline deadline) {
-    return new Meter(shape, predictedMicros, client, deadline);
-  }
-
-  /** Follows the processor time of one run. For its event loop. */
-  public final class Meter {
+  /** Follows one run. For its event loop. */
+  final class Meter {
     private final String shape;
-    private final Object client;
-    private final Deadline deadline;
+    private final long predictedNanos;
+    private final Client client;
     private final boolean knownQuick;
-    private final long usedBeforeNanos = Fiber.usedNanos();
-    private long ownNanos;
-    private long remoteNanos;
-    private long reportedNanos;
-    private @Nullable Tries lent;
+    private boolean tried;
     private boolean heavy;
-    private boolean stray;
+    private boolean surprise;
     private boolean noted;
 
-    private Meter(String shape, double predictedMicros, Object client, Deadline deadline) {
+    private Meter(String shape, long predictedNanos, Client client) {
       this.shape = shape;
+      this.predictedNanos = predictedNanos;
       this.client = client;
-      this.deadline = deadline;
-      knownQuick = meanMicros.getOrDefault(shape, QUICK_MICROS) < QUICK_MICROS;
-      heavy = predictedMicros > Admission.HEAVY_MICROS || (!knownQuick && isSuspect() && !mayTry());
+      Cost cost = costs.get(shape);
+      knownQuick = cost != null && cost.meanNanos < QUICK_NANOS;
+      heavy = predictedNanos > HEAVY_NANOS || (!knownQuick && isSuspect() && !mayTry());
     }
 
-    public boolean isHeavy() {
+    boolean isHeavy() {
       return heavy;
+    }
+
+    private Cost cost() {
+      return costs.getOrDefault(shape, UNKNOWN);
     }
 
     private boolean isSuspect() {
-      return mean() > Admission.HEAVY_MICROS
-          || (!knownQuick && !stray && strays.getOrDefault(client, 0) >= MANY_STRAYS);
+      return cost().meanNanos > HEAVY_NANOS
+          || (!knownQuick && client.surprises.get() >= MANY_SURPRISES);
     }
 
     private boolean mayTry() {
-      if (lent == null) {
-        Tries own = clientTries.computeIfAbsent(client, _ -> new Tries(CLIENT_TRIES_PER_SECOND));
-        if (own.tryTake()) {
-          if (allTries.tryTake()) {
-            lent = own;
-          } else {
-            own.giveBack();
-          }
-        }
-      }
-      return lent != null;
+      tried = tried || client.tries.tryTake();
+      return tried;
     }
 
-    /** Hears that the run goes on, and says, once, that it belongs with the heavy ones. */
-    public boolean provesHeavy(long moreRemoteNanos) {
-      remoteNanos += moreRemoteNanos;
-      double micros = usedMicros();
-      if (micros >= MOST_MICROS) {
-        note(MOST_MICROS);
+    /**
+     * Whether it may be refused even if it need not wait. One that might not end in time alone may
+     * not, and on a mere guess only one that gets little of its loop.
+     */
+    boolean mayBeSlowedTooMuch(double speed, long usedNanos, long timeLeftNanos) {
+      return (isKnown() || speed < 0.5) && 2 * leftNanos(usedNanos) < timeLeftNanos;
+    }
+
+    private boolean isKnown() {
+      return cost().heavyNanos > 0;
+    }
+
+    /** The work that a heavy run still has before it. One that has outrun its guess will go on. */
+    long leftNanos(long usedNanos) {
+      long allNanos = isKnown() ? cost().heavyNanos : Math.max(predictedNanos, GUESSED_NANOS);
+      return Math.max(allNanos - usedNanos, usedNanos - allNanos) + QUICK_NANOS;
+    }
+
+    /** Hears that the run goes on, and says, once, that it has turned out heavy. */
+    boolean provesHeavy(long usedNanos) {
+      if (usedNanos >= MOST_NANOS) {
+        note(usedNanos);
       }
-      if (heavy || micros < QUICK_MICROS) {
+      if (heavy || usedNanos < QUICK_NANOS) {
         return false;
       }
-      boolean over = micros > Admission.HEAVY_MICROS;
-      heavy = isSuspect() && (over || !mayTry());
-      setStray(over && !heavy);
+      boolean suspect = isSuspect();
+      heavy = usedNanos > HEAVY_NANOS || (suspect && !mayTry());
+      surprise = heavy && !suspect;
+      if (surprise) {
+        client.surprises.incrementAndGet();
+      }
       return heavy;
     }
 
-    /** Tells the run's lane of the work that {@link #provesHeavy} has heard of meanwhile. */
-    public void reportTo(Lane.Ticket place) {
-      long usedNanos = ownNanos + remoteNanos;
-      if (usedNanos > reportedNanos) {
-        place.worked(usedNanos - reportedNanos);
-        reportedNanos = usedNanos;
+    /** A run that did not finish shows only the least that it needed. */
+    void end(long usedNanos, boolean finished, boolean timedOut) {
+      if (timedOut && usedNanos >= QUICK_NANOS) {
+        note(MOST_NANOS);
+      } else if (finished || usedNanos > Math.max(QUICK_NANOS, cost().meanNanos)) {
+        note(usedNanos);
+      }
+      if (heavy && (finished || (timedOut && usedNanos > cost().heavyNanos))) {
+        Cost before = cost();
+        long nanos = Math.max(1, usedNanos);
+        keep(new Cost(before.meanNanos, isKnown() ? (before.heavyNanos + nanos) / 2 : nanos));
+      }
+      if (surprise) {
+        client.surprises.decrementAndGet();
+      }
+      if (tried && finished && !heavy) {
+        client.tries.giveBack();
       }
     }
 
-    /** A run that was cut off shows only the least that it needed. */
-    public void end(boolean finished) {
-      double micros = usedMicros();
-      if (!finished && micros >= QUICK_MICROS && deadline.remainingMillis() <= 0) {
-        note(MOST_MICROS);
-      } else if (finished || micros > Math.max(QUICK_MICROS, mean())) {
-        note(micros);
-      }
-      setStray(false);
-      if (lent != null && finished && !heavy) {
-        lent.giveBack();
-        allTries.giveBack();
-      }
-    }
-
-    private void setStray(boolean now) {
-      if (stray != now) {
-        stray = now;
-        strays.merge(
-            client, now ? 1 : -1, (count, more) -> count + more == 0 ? null : count + more);
-      }
-    }
-
-    private double usedMicros() {
-      ownNanos = Math.max(ownNanos, Fiber.usedNanos() - usedBeforeNanos);
-      return (ownNanos + remoteNanos) / 1000.0;
-    }
-
-    private double mean() {
-      return meanMicros.getOrDefault(shape, 0.0);
-    }
-
-    private void note(double micros) {
+    private void note(long nanos) {
       // The usual run of a quick shape writes nothing that threads share.
-      if (!noted && (!knownQuick || micros >= QUICK_MICROS)) {
-        double before = mean();
-        meanMicros.put(shape, before + STEP * (Math.min(MOST_MICROS, micros) - before));
+      if (!noted && (!knownQuick || nanos >= QUICK_NANOS)) {
+        Cost before = cost();
+        long mean = before.meanNanos + (Math.min(MOST_NANOS, nanos) - before.meanNanos) / 4;
+        keep(new Cost(mean, before.heavyNanos));
       }
       noted = true;
+    }
+
+    private void keep(Cost cost) {
+      // Forgetting costs each shape one more run to be learnt, and reading stays free of writes.
+      if (costs.size() >= MOST_KEPT) {
+        costs.clear();
+      }
+      costs.put(shape, cost);
     }
   }
 }

@@ -2,13 +2,14 @@ package dev.hindsight.gateway.admission;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Refusal;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**
- * Refuses requests that would time out waiting for a ledger or relay that is behind. No lane can
+ * Refuses requests that would time out waiting for a ledger or relay that is behind. No queue can
  * tell that on a gateway with few requests in hand. For any thread.
  */
 public final class SnapshotDelay {
@@ -40,7 +41,7 @@ public final class SnapshotDelay {
     return lost && System.nanoTime() - lostNanos < LOST_NANOS;
   }
 
-  /** Lanes fill with requests that wait for a ledger which is away, and that is no overload. */
+  /** Queues fill with requests that wait for a ledger which is away, and that is no overload. */
   public HindsightException explain(HindsightException refusal) {
     return isLost()
         ? new HindsightException(ErrorCode.LEDGER_UNREACHABLE, "the ledger is unreachable")
@@ -78,8 +79,7 @@ public final class SnapshotDelay {
   public void check(long leftNanos) {
     long delay = delayNanos;
     if (delay > 0 && delay > leftNanos) {
-      throw new HindsightException(
-          ErrorCode.OVERLOADED, "the ledger is too far behind for this request's timeout");
+      throw new Refusal("the ledger is too far behind for this request's timeout");
     }
   }
 }

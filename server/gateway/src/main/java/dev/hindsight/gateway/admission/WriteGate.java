@@ -2,8 +2,7 @@ package dev.hindsight.gateway.admission;
 
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.ReadSet;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Refusal;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
@@ -81,14 +80,13 @@ public final class WriteGate {
    *
    * @param reads what it may read; nothing for a load
    * @param strained whether the gateway has lately refused requests
-   * @throws HindsightException {@code OVERLOADED} if it might not finish in time
+   * @throws Refusal if it might not finish in time
    */
   public void check(Set<ReadSet.Entry> reads, boolean strained, long timeoutNanos, long now) {
     long commitNanos = Math.max(1, delay.nanos(now));
     long spare = timeoutNanos / commitNanos - (strained ? COMMITS_UNDER_STRAIN : 0);
     if (spare < 0) {
-      throw new HindsightException(
-          ErrorCode.OVERLOADED, "commits are too slow for this write's timeout");
+      throw new Refusal("commits are too slow for this write's timeout");
     }
     if (reads.isEmpty()) {
       return;
@@ -103,8 +101,7 @@ public final class WriteGate {
         || (troubled
             && spare < COMMITS_FOR_A_CROWD
             && hasChanged(reads, now - COMMITS_PER_ROUND * commitNanos))) {
-      throw new HindsightException(
-          ErrorCode.OVERLOADED, "too many updates of the same data are under way");
+      throw new Refusal("too many updates of the same data are under way");
     }
   }
 

@@ -2,7 +2,6 @@ package dev.hindsight.gateway.call;
 
 import dev.hindsight.gateway.access.Callers;
 import dev.hindsight.gateway.admission.Admission;
-import dev.hindsight.gateway.admission.ShapeCosts;
 import dev.hindsight.gateway.outbound.Fetcher;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.Query;
@@ -16,7 +15,7 @@ import java.util.function.ToDoubleFunction;
 /**
  * The parts that requests work with.
  *
- * @param workers for blocking work; lanes bound how much of it there is
+ * @param workers for blocking work; permits bound how much of it there is
  * @param parsers a few threads with deep stacks, for long texts
  */
 public record Backend(
@@ -33,10 +32,4 @@ public record Backend(
     Fetcher fetcher,
     Executor workers,
     Executor parsers,
-    Path scratch) {
-  public ShapeCosts.Meter weigh(Query query, Object client) {
-    return admission
-        .costs()
-        .weigh(query.shape().id(), predictedMicros.applyAsDouble(query), client, query.deadline());
-  }
-}
+    Path scratch) {}

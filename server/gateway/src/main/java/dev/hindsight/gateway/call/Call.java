@@ -10,9 +10,9 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.access.Caller;
+import dev.hindsight.gateway.access.Limits;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.admission.Admission;
-import dev.hindsight.gateway.admission.Lane;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.gateway.http.Parameters;
@@ -61,7 +61,9 @@ public final class Call implements AutoCloseable {
   private ReadScope scope = ReadScope.WHOLE;
   private @Nullable Deadline deadline;
   private final long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
-  private final LanePosition position;
+  private final CallJob job;
+  private final Limits limits;
+  private boolean loggedIfSlow;
   private final List<MemoryAccount.Holding> parses = new ArrayList<>(1);
   private final AtomicLong neededStores = new AtomicLong();
   private final AtomicInteger fetches = new AtomicInteger();
@@ -81,8 +83,19 @@ public final class Call implements AutoCloseable {
         caller.isAnonymous() || caller.isRoot()
             ? new Anonymous(exchange.client(), exchange.header(HttpHeaderNames.USER_AGENT))
             : caller.identity();
-    position = new LanePosition(backend.admission(), exchange, client);
+    limits = backend.callers().limits(caller);
+    job = new CallJob(backend.admission(), exchange, client, this::clientName, limits.mostCores());
     exchange.spoolIn(backend.scratch());
+  }
+
+  private String clientName() {
+    return client instanceof Anonymous
+        ? caller.name() + "@" + exchange.client().getHostAddress()
+        : caller.name();
+  }
+
+  public CallJob job() {
+    return job;
   }
 
   public Backend backend() {
@@ -101,7 +114,7 @@ public final class Call implements AutoCloseable {
     return caller;
   }
 
-  /** Equal for callers that share a turn in a lane. */
+  /** Equal for callers that share their turns. */
   public Object client() {
     return client;
   }
@@ -159,17 +172,17 @@ public final class Call implements AutoCloseable {
     if (!hadSnapshot) {
       hadSnapshot = true;
       try {
-        return exchange.await(backend.ledger().snapshotUnlessBehind());
+        return exchange.await(Fiber.soon(backend.ledger().snapshotUnlessBehind()));
       } catch (HindsightException failure) {
         if (failure.code() != ErrorCode.OVERLOADED || mayRefuse()) {
           throw failure;
         }
       }
     }
-    return exchange.await(backend.ledger().snapshot());
+    return exchange.await(Fiber.soon(backend.ledger().snapshot()));
   }
 
-  /** Takes a place in a lane, starts the clock, lists the call as running, and waits its turn. */
+  /** Passes admission, starts the clock, lists the call as running, and waits its turn. */
   public void enter(Admission.Kind kind, String description, long usualTimeoutMillis) {
     enter(kind, description, usualTimeoutMillis, () -> {});
   }
@@ -177,8 +190,10 @@ public final class Call implements AutoCloseable {
   /** The same, with something that may still refuse the call before it waits. */
   public void enter(
       Admission.Kind kind, String description, long usualTimeoutMillis, Runnable check) {
-    long timeoutMillis = parameters().millis("timeout", usualTimeoutMillis);
-    position.enter(kind, timeoutMillis, () -> begin(description, check));
+    long timeoutMillis = limits.cut(parameters().millis("timeout", usualTimeoutMillis));
+    job.enter(kind, timeoutMillis, () -> begin(description, check));
+    // Transfers of whole graphs are slow by nature.
+    loggedIfSlow = usualTimeoutMillis == USUAL_TIMEOUT_MILLIS;
   }
 
   /**
@@ -192,14 +207,11 @@ public final class Call implements AutoCloseable {
       String description,
       long usualTimeoutMillis,
       Supplier<CompletableFuture<Long>> unwritable) {
-    position.enterLoad(
-        store,
-        parameters().millis("timeout", usualTimeoutMillis),
-        () -> begin(description, () -> checkWrite(Set.of())));
+    enter(Admission.Kind.LOAD, description, usualTimeoutMillis, () -> checkWrite(Set.of()));
     watch =
         new UploadWatch(
             exchange,
-            position,
+            job.upload(store),
             store < 0 ? 0 : 1L << store,
             neededStores::get,
             () -> fetches.get() > 0,
@@ -222,9 +234,9 @@ public final class Call implements AutoCloseable {
     check.run();
   }
 
-  /** See {@link LanePosition#screen}. */
+  /** See {@link CallJob#screen}. */
   public void screen(Admission.Kind kind) {
-    position.screen(kind);
+    job.screen(kind);
   }
 
   /** Refuses a write that might not finish in time, unless it is too late for that. */
@@ -235,9 +247,9 @@ public final class Call implements AutoCloseable {
     }
   }
 
-  /** See {@link Lane#MOST_WAIT_NANOS}. */
+  /** See {@link Admission#REFUSABLE_NANOS}. */
   public boolean mayRefuse() {
-    return position.mayRefuse();
+    return job.mayRefuse();
   }
 
   /**
@@ -246,7 +258,7 @@ public final class Call implements AutoCloseable {
    */
   public <T> T carryThrough(Supplier<T> work) {
     int before = parses.size();
-    return new FreshStarts(exchange, position, backend.admission().memoryTurn())
+    return new FreshStarts(exchange, job, backend.admission().memory())
         .run(
             work,
             () -> {
@@ -259,7 +271,7 @@ public final class Call implements AutoCloseable {
 
   /** See {@link OutsideWaits}. For the call's own fiber. */
   public <T> T awaitServer(String address, Supplier<T> wait) {
-    return position.awaitServer(address, wait);
+    return job.awaitServer(address, wait);
   }
 
   /** Fetches a document that a file refers to, on a thread that reads the file. */
@@ -272,17 +284,12 @@ public final class Call implements AutoCloseable {
     }
   }
 
-  /** See {@link LanePosition#takeTurn}. */
-  public boolean takeTurn(Lane lane, long mostNanos) {
-    return position.takeTurn(lane, mostNanos);
-  }
-
   public long ageNanos() {
-    return position.ageNanos();
+    return exchange.ageNanos();
   }
 
   public long timeoutNanos() {
-    return position.timeoutNanos();
+    return job.timeoutNanos();
   }
 
   public Deadline deadline() {
@@ -298,11 +305,11 @@ public final class Call implements AutoCloseable {
   public void asStep(Query query, Runnable work) {
     boolean finished = false;
     try {
-      position.weigh(backend.weigh(query, client));
+      job.weigh(query.shape().id(), backend.predictedMicros().applyAsDouble(query));
       work.run();
       finished = true;
     } finally {
-      position.ran(finished);
+      job.ran(finished);
     }
   }
 
@@ -313,7 +320,7 @@ public final class Call implements AutoCloseable {
   public Query admit(ParsedQuery parsed, Dataset dataset) {
     Query query = query(parsed, dataset, null);
     boolean waited = backend.runner().awaitOthers(query);
-    if (!position.weigh(backend.weigh(query, client)) && !waited) {
+    if (!job.weigh(query.shape().id(), backend.predictedMicros().applyAsDouble(query)) && !waited) {
       return query;
     }
     renewCatalog();
@@ -336,7 +343,8 @@ public final class Call implements AutoCloseable {
   private <T> T runParser(String source, Supplier<T> parser) {
     return source.length() < LONG_TEXT_CHARACTERS
         ? parser.get()
-        : position.withParser(
+        : job.with(
+            backend.admission().parsers(),
             () ->
                 Fiber.await(
                     CompletableFuture.supplyAsync(
@@ -374,7 +382,7 @@ public final class Call implements AutoCloseable {
         parameters().chooses("copies", "on", "off") || transaction != null
             ? ServingCopy.NONE
             : backend.copy(),
-        position);
+        job);
   }
 
   /** The snapshot of its latest query, if it has made one. Any thread may ask. */
@@ -423,9 +431,9 @@ public final class Call implements AutoCloseable {
         "id",
         id(),
         "seconds",
-        TimeUnit.NANOSECONDS.toMillis(position.ageNanos()) / 1000.0,
+        TimeUnit.NANOSECONDS.toMillis(exchange.ageNanos()) / 1000.0,
         "state",
-        cancelled ? "cancelled" : position.isWaiting() ? "waiting" : "running",
+        cancelled ? "cancelled" : job.isWaiting() ? "waiting" : "running",
         "caller",
         caller.name(),
         "client",
@@ -434,6 +442,14 @@ public final class Call implements AutoCloseable {
         shape,
         "text",
         text.substring(0, Math.min(text.length(), LISTED_CHARACTERS)));
+  }
+
+  /** Hears of the failure that ends it. */
+  public void failed(HindsightException failure) {
+    ErrorCode told = exchange.failure();
+    if ((told != null ? told : failure.code()) == ErrorCode.OVERLOADED) {
+      job.wasRefused();
+    }
   }
 
   @Override
@@ -445,6 +461,9 @@ public final class Call implements AutoCloseable {
     if (watch != null) {
       watch.close();
     }
-    position.leave();
+    if (loggedIfSlow && System.nanoTime() - exchange.arrivalNanos() > SlowCalls.SLOW_NANOS) {
+      backend.running().slow().add(this, text);
+    }
+    job.close();
   }
 }

@@ -1,8 +1,7 @@
 package dev.hindsight.gateway.call;
 
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Shortage;
 import dev.hindsight.gateway.http.ClientShares;
 import dev.hindsight.gateway.http.Exchange;
 import java.util.concurrent.Future;
@@ -12,8 +11,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One call's waits for servers outside the cluster, which may never answer. It gives its place in a
- * lane to another during a long one. What bounds such calls is each client's share of memory.
+ * One call's waits for servers outside the cluster, which may never answer. It gives its permits to
+ * others during a long one. What bounds such calls is each client's share of memory.
  */
 final class OutsideWaits implements AutoCloseable {
   /** The memory of the calls that have had to wait for long. */
@@ -32,15 +31,16 @@ final class OutsideWaits implements AutoCloseable {
   private static final long LASTING_MILLIS = 2000;
 
   /** The client has too many requests that wait for the server. */
-  static final class Crowded extends HindsightException {
+  static final class Crowded extends Shortage {
     private final transient Route route;
 
     private Crowded(Route route) {
-      super(ErrorCode.OVERLOADED, "too many requests are waiting for " + route.server);
+      super("too many requests are waiting for " + route.server);
       this.route = route;
     }
 
-    boolean isOver() {
+    @Override
+    public boolean isOver() {
       return WAITERS.hasRoom(route);
     }
   }
@@ -55,7 +55,7 @@ final class OutsideWaits implements AutoCloseable {
   private @Nullable Runnable giveBack;
   private Runnable stepBack = () -> {};
 
-  /** {@code stepAside} gives the call's place to another, and returns what takes it back. */
+  /** {@code stepAside} gives the call's permits to others, and returns what takes them back. */
   OutsideWaits(Exchange exchange, Object client, Supplier<Runnable> stepAside) {
     this.exchange = exchange;
     this.client = client;

@@ -20,6 +20,8 @@ public final class RunningCalls {
   @SuppressWarnings("ThreadLocalUsage") // One for each gateway, which lives as long as its loops.
   private final ThreadLocal<Entry> own = ThreadLocal.withInitial(this::newRing);
 
+  private final SlowCalls slow = new SlowCalls();
+
   /** A place in a ring. The first has no call, and is the lock of all. */
   static final class Entry {
     private final Entry first;
@@ -68,6 +70,11 @@ public final class RunningCalls {
       }
     }
     return calls;
+  }
+
+  /** Those that were slow, and have ended. */
+  public SlowCalls slow() {
+    return slow;
   }
 
   public int size() {

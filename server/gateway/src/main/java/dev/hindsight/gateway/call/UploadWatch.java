@@ -17,7 +17,7 @@ final class UploadWatch implements AutoCloseable {
   private static final long LOOK_MILLIS = 500;
 
   private final Exchange exchange;
-  private final LanePosition position;
+  private final UploadPermits permits;
   private final long ownStore;
   private final LongSupplier needed;
   private final BooleanSupplier fetching;
@@ -29,18 +29,18 @@ final class UploadWatch implements AutoCloseable {
   /**
    * Stores are given as masks.
    *
-   * @param ownStore the store whose lane it is in, if any
+   * @param ownStore the store whose permit it holds, if any
    * @param unwritable asks the replicas, so it is used only while others wait
    */
   UploadWatch(
       Exchange exchange,
-      LanePosition position,
+      UploadPermits permits,
       long ownStore,
       LongSupplier needed,
       BooleanSupplier fetching,
       Supplier<CompletableFuture<Long>> unwritable) {
     this.exchange = exchange;
-    this.position = position;
+    this.permits = permits;
     this.ownStore = ownStore;
     this.needed = needed;
     this.fetching = fetching;
@@ -53,9 +53,9 @@ final class UploadWatch implements AutoCloseable {
 
   private void look() {
     fetchingLooks = fetching.getAsBoolean() ? fetchingLooks + 1 : 0;
-    if (exchange.isInterrupted() || (fetchingLooks > 2 && position.holdsUpUploads(true))) {
-      position.strand();
-    } else if (!asking && position.holdsUpUploads(needed.getAsLong() != ownStore)) {
+    if (exchange.isInterrupted() || (fetchingLooks > 2 && permits.holdsUpOthers(true))) {
+      permits.strand();
+    } else if (!asking && permits.holdsUpOthers(needed.getAsLong() != ownStore)) {
       asking = true;
       unwritable.get().thenAcceptAsync(this::heard, exchange.loop());
     }
@@ -65,10 +65,10 @@ final class UploadWatch implements AutoCloseable {
     asking = false;
     long lacking = timer.isCancelled() ? 0 : stores & needed.getAsLong();
     if ((lacking & ownStore) != 0) {
-      // Those behind it in its own lane need the same store.
-      position.leaveOthers();
+      // Those behind it in its own queue need the same store.
+      permits.giveUpShared();
     } else if (lacking != 0) {
-      position.strand();
+      permits.strand();
     }
   }
 

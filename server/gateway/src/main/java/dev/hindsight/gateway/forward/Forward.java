@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param version as a {@code ReadScope} has it
  * @param stores the mask of those that it reads
  * @param stamp the {@link RightsStamp} of the catalog that said so
- * @param client tells callers apart, for fair turns
  */
 record Forward(
     QueryText text,
@@ -24,9 +23,17 @@ record Forward(
     long version,
     long stores,
     byte[] stamp,
-    int client,
+    Sender client,
     boolean baseline,
     boolean cache) {
+
+  /**
+   * The client, as the holder's admission needs it.
+   *
+   * @param key tells clients apart
+   * @param cores infinite if it has no limit
+   */
+  record Sender(int key, String name, double cores) {}
 
   /** What a holder is asked. */
   enum Kind {
@@ -68,7 +75,9 @@ record Forward(
     return out.signed(version)
         .signed(stores)
         .bytes(stamp)
-        .signed(client)
+        .signed(client.key)
+        .string(client.name)
+        .fixed(Double.doubleToLongBits(client.cores))
         .bool(baseline)
         .bool(cache);
   }
@@ -84,7 +93,7 @@ record Forward(
         in.signed(),
         in.signed(),
         in.bytes(),
-        (int) in.signed(),
+        new Sender((int) in.signed(), in.string(), Double.longBitsToDouble(in.fixed())),
         in.bool(),
         in.bool());
   }

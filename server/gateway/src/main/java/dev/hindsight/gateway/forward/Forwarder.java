@@ -13,6 +13,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Refusal;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.forward.Forward.Outcome;
@@ -206,7 +207,8 @@ public final class Forwarder {
               call.scope().version(),
               stores,
               stamp.of(known),
-              call.client().hashCode(),
+              new Forward.Sender(
+                  call.client().hashCode(), call.job().clientName(), call.job().cores()),
               call.parameters().chooses("planner", "learned", "baseline"),
               !call.parameters().chooses("cache", "on", "off")),
           groups,
@@ -248,8 +250,7 @@ public final class Forwarder {
         }
       }
       if (refused && call.mayRefuse() && !own.maySpill()) {
-        throw new HindsightException(
-            ErrorCode.OVERLOADED, "the gateways that hold this query's data have too many waiting");
+        throw new Refusal("the gateways that hold this query's data have too many waiting");
       }
       return null;
     }

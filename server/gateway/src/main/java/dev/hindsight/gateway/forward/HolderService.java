@@ -11,8 +11,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.RequestMemory;
 import dev.hindsight.gateway.admission.Admission;
-import dev.hindsight.gateway.admission.Lane;
-import dev.hindsight.gateway.admission.ShapeCosts;
+import dev.hindsight.gateway.admission.Job;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.OutageGate;
 import dev.hindsight.gateway.call.ReadScope;
@@ -20,14 +19,12 @@ import dev.hindsight.gateway.forward.Forward.Outcome;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.operators.Deadline;
-import dev.hindsight.query.Congestion;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
-import io.netty.util.concurrent.EventExecutor;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -35,11 +32,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs the queries that other gateways forward. They have a lane of their own: in the clients' lane
- * they could wait behind queries that are themselves waiting for the sender.
- */
+/** Runs the queries that other gateways forward. */
 public final class HolderService implements Network.Handler {
+  private static final long LOOK_MILLIS = 500;
+
   private final Backend backend;
   private final Learner learner;
   private final Demands demands;
@@ -67,7 +63,7 @@ public final class HolderService implements Network.Handler {
     Run run = new Run(kind, Deadline.afterMillis(in.number()), in.number(), Forward.decode(in));
     running.put(id, run.deadline);
     return Fiber.start(
-        run.loop,
+        requireNonNull(Fiber.currentLoop()),
         () -> {
           try {
             return run.answer();
@@ -80,7 +76,7 @@ public final class HolderService implements Network.Handler {
             return reply(Outcome.REFUSED).toBytes();
           } finally {
             running.remove(id, run.deadline);
-            run.leave();
+            run.close();
           }
         });
   }
@@ -89,20 +85,24 @@ public final class HolderService implements Network.Handler {
     return new Encoder().number(outcome.ordinal());
   }
 
-  private final class Run implements Congestion {
-    final EventExecutor loop = requireNonNull(Fiber.currentLoop());
+  private final class Run extends Job {
     final Deadline deadline;
     private final long arrivalNanos;
     private final Forward.Kind kind;
     private final Forward forward;
     private final RequestMemory memory = new RequestMemory(MemoryAccount.PROCESS);
-    private Lane.@Nullable Ticket ticket;
-    private ShapeCosts.@Nullable Meter meter;
+
     private boolean finished;
     private boolean refused;
     private boolean outdated;
 
     Run(Forward.Kind kind, Deadline deadline, long ageNanos, Forward forward) {
+      super(
+          backend.admission(),
+          requireNonNull(Fiber.currentLoop()),
+          forward.client().key(),
+          forward.client()::name,
+          forward.client().cores());
       arrivalNanos = System.nanoTime() - ageNanos;
       this.kind = kind;
       this.deadline = deadline;
@@ -110,16 +110,14 @@ public final class HolderService implements Network.Handler {
     }
 
     byte[] answer() {
-      enter(Admission.Kind.FORWARDED);
-      Fiber.queueUp();
+      enter(Admission.Kind.FORWARDED, () -> {});
+      deadline.check();
       ParsedQuery parsed = Queries.parse(forward.text());
       Query query = query(parsed);
       Outcome miss = miss(query);
-      if (miss == null && kind != Forward.Kind.EXPLAIN) {
-        meter = backend.weigh(query, forward.client());
-      }
-      if (meter != null && meter.isHeavy()) {
-        becomeHeavy();
+      if (miss == null
+          && kind != Forward.Kind.EXPLAIN
+          && weigh(query.shape().id(), backend.predictedMicros().applyAsDouble(query))) {
         query = query(parsed);
         miss = miss(query);
       }
@@ -141,21 +139,9 @@ public final class HolderService implements Network.Handler {
       return answer;
     }
 
-    private void enter(Admission.Kind lane) {
-      long leftNanos = TimeUnit.MILLISECONDS.toNanos(deadline.remainingMillis());
-      Lane.Ticket place =
-          backend
-              .admission()
-              .lane(lane, loop)
-              .enter(forward.client(), System.nanoTime() - arrivalNanos, leftNanos);
-      ticket = place;
-      Fiber.promptly(() -> Fiber.await(place.admitted()));
-      deadline.check();
-    }
-
     /** On a snapshot begun after the query arrived here, and so after it arrived anywhere. */
     private Query query(ParsedQuery parsed) {
-      Catalog catalog = Fiber.await(backend.ledger().snapshotUnlessBehind());
+      Catalog catalog = Fiber.await(Fiber.soon(backend.ledger().snapshotUnlessBehind()));
       outdated = !Arrays.equals(stamp.of(catalog), forward.stamp());
       return new Query(
           parsed.shape(),
@@ -173,7 +159,35 @@ public final class HolderService implements Network.Handler {
     }
 
     @Override
-    public boolean awaitTurn(String store) {
+    protected boolean isRefusable() {
+      return System.nanoTime() - arrivalNanos <= Admission.REFUSABLE_NANOS;
+    }
+
+    @Override
+    protected long leftNanos() {
+      return TimeUnit.MILLISECONDS.toNanos(deadline.remainingMillis());
+    }
+
+    /** Nothing tells it of its end, so it looks now and then. */
+    @Override
+    protected void await(CompletableFuture<?> permit) {
+      while (!permit.isDone()) {
+        Fiber.await(
+            permit
+                .thenApply(_ -> true)
+                .completeOnTimeout(false, LOOK_MILLIS, TimeUnit.MILLISECONDS));
+        deadline.check();
+      }
+    }
+
+    @Override
+    protected void stop(HindsightException cause) {
+      refused = cause.code() == ErrorCode.OVERLOADED;
+      deadline.cancel();
+    }
+
+    @Override
+    protected boolean isAnswering() {
       return false;
     }
 
@@ -185,32 +199,6 @@ public final class HolderService implements Network.Handler {
     @Override
     public MemoryAccount memory(MemoryAccount otherwise) {
       return memory;
-    }
-
-    @Override
-    public boolean worked(long remoteNanos) {
-      if (meter == null) {
-        return false;
-      }
-      boolean heavy = meter.provesHeavy(remoteNanos);
-      meter.reportTo(requireNonNull(ticket));
-      if (heavy) {
-        try {
-          becomeHeavy();
-        } catch (Lane.Refusal refusal) {
-          // An operator could take it for a lack of memory, and go on in no lane.
-          refused = true;
-          deadline.cancel();
-          throw refusal;
-        }
-      }
-      return heavy;
-    }
-
-    private void becomeHeavy() {
-      requireNonNull(ticket).moveOn();
-      enter(Admission.Kind.HEAVY);
-      Fiber.becomeLong();
     }
 
     private @Nullable Outcome miss(Query query) {
@@ -225,14 +213,11 @@ public final class HolderService implements Network.Handler {
       return forward.version() == ReadScope.NEWEST ? Outcome.UNCOVERED : Outcome.TOO_OLD;
     }
 
-    void leave() {
+    @Override
+    public void close() {
       memory.close();
-      if (meter != null) {
-        meter.end(finished);
-      }
-      if (ticket != null) {
-        ticket.leave();
-      }
+      endRuns(finished);
+      super.close();
     }
   }
 }

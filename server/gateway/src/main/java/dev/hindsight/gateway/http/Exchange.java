@@ -6,7 +6,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.RequestMemory;
-import dev.hindsight.gateway.admission.Lane;
+import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.wire.Fiber;
 import io.netty.channel.EventLoop;
@@ -246,9 +246,9 @@ public final class Exchange {
     return System.nanoTime() - arrivalNanos + unseenNanos;
   }
 
-  /** See {@link Lane#MOST_WAIT_NANOS}. */
+  /** See {@link Admission#REFUSABLE_NANOS}. */
   public boolean mayRefuse() {
-    return ageNanos() <= Lane.MOST_WAIT_NANOS && !response.isCommitted();
+    return ageNanos() <= Admission.REFUSABLE_NANOS && !response.isCommitted();
   }
 
   /** How long ago this connection was last told to retry later. */
@@ -476,6 +476,7 @@ public final class Exchange {
       connection.timer.disarmIfClear();
     }
     answerWith(() -> {});
+    recipient.release();
     memory.close();
     text.makeWay();
     body.discard();

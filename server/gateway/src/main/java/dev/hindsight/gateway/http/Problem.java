@@ -22,7 +22,7 @@ final class Problem {
 
   private record Written(HindsightException failure, byte[] body) {}
 
-  /** A lane refuses with one exception over and over, so a surge's bodies are written once. */
+  /** A gate refuses with one exception over and over, so a surge's bodies are written once. */
   private static final FastThreadLocal<Written> LAST_REFUSAL = new FastThreadLocal<>();
 
   private Problem() {}

@@ -1,7 +1,9 @@
 package dev.hindsight.gateway.http;
 
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Shortage;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /** Whoever reads one request's answer. Its other answers decide whether there is room for this. */
 public final class Recipient {
@@ -11,16 +13,31 @@ public final class Recipient {
   /** A client may need several at once, as to merge them. Large ones move to disk of themselves. */
   private static final int LEAST_DOWNLOADS = 12;
 
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** The clients with a download beyond their share. Each may have one, which has waited for it. */
+  private static final Set<Object> OVERDRAWN = ConcurrentHashMap.newKeySet();
+
   /** The client has yet to read what it asked for before. */
-  public static final class Behind extends HindsightException {
+  public final class Behind extends Shortage {
+    private final long sinceNanos = System.nanoTime();
+
     private Behind() {
-      super(
-          ErrorCode.OVERLOADED,
-          "this client has too many answers that it has not finished reading");
+      super("this client has too many answers that it has not finished reading");
+    }
+
+    /** The client may be waiting for this answer before it reads the others. */
+    @Override
+    public boolean isOver() {
+      if (!hasRoom() && System.nanoTime() - sinceNanos > PATIENCE_NANOS && !overdraws) {
+        overdraws = OVERDRAWN.add(client);
+      }
+      return hasRoom();
     }
   }
 
   private Object client;
+  private boolean overdraws;
   private Runnable endDownload = () -> {};
 
   Recipient(Object connection) {
@@ -38,7 +55,8 @@ public final class Recipient {
 
   /** Whether the client may have another answer, however long. */
   public boolean hasRoom() {
-    return ClientShares.UNREAD.hasRoom(client) && ClientShares.DOWNLOADS.hasRoom(client);
+    return ClientShares.UNREAD.hasRoom(client)
+        && (overdraws || ClientShares.DOWNLOADS.hasRoom(client));
   }
 
   /** Refuses a client that leaves too much unread. */
@@ -63,6 +81,14 @@ public final class Recipient {
   void endDownload() {
     endDownload.run();
     endDownload = () -> {};
+  }
+
+  /** Hears that the request has ended. */
+  void release() {
+    if (overdraws) {
+      overdraws = false;
+      OVERDRAWN.remove(client);
+    }
   }
 
   /** Counts the rest of an answer that has ended, and returns what to run once that has left. */

@@ -3,7 +3,7 @@ package dev.hindsight.gateway.http;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
-import dev.hindsight.gateway.admission.MemoryTurn;
+import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.rdf.Compression;
 import dev.hindsight.wire.Fiber;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -147,7 +147,7 @@ final class RequestText {
     stopWatching();
     own.approach(likelyBytes);
     if (!own.tryBegin()) {
-      if (exchange.mayRefuse() && timeoutMillis() < MemoryTurn.PATIENT_MILLIS) {
+      if (exchange.mayRefuse() && timeoutMillis() < Admission.PATIENT_MILLIS) {
         throw MemoryAccount.spent();
       }
       await(own::tryBegin);

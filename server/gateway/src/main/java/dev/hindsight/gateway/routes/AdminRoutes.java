@@ -130,7 +130,13 @@ record AdminRoutes(Learner learner, Runnable tellGateways) {
     if (exchange.method().equals("POST")) {
       TokenOrder order = TokenOrder.read(exchange.bytes());
       Catalog catalog = call.renewCatalog();
-      Tokens.Made made = tokens.create(call.caller(), call.rights(), catalog, order);
+      Tokens.Made made =
+          tokens.create(
+              call.caller(),
+              call.rights(),
+              catalog,
+              order,
+              call.backend().callers().defaultLimits());
       exchange.notes().put("made", made.description());
       Map<String, Object> answer = new LinkedHashMap<>(made.description());
       answer.put("token", made.secret());

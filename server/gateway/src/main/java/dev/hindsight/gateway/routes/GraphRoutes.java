@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The Graph Store Protocol, the export of every graph, and bulk loads. */
 final class GraphRoutes {
-  /** The lane of uploads whose own graphs decide where they go. */
+  /** The queue of uploads whose own graphs decide where they go. */
   private static final int ANY_STORE = -1;
 
   /** Any label that a store may hold. No IRI begins so. */

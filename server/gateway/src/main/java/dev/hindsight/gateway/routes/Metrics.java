@@ -7,7 +7,6 @@ import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.admission.Admission;
-import dev.hindsight.gateway.admission.Lane;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
@@ -30,11 +29,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /**
- * Prometheus metrics. Labels are routes, statuses, lanes and stores, so their number is bounded.
+ * Prometheus metrics. Labels are routes, statuses, stores and the busiest clients, so their number
+ * is bounded.
  */
 public final class Metrics {
   private static final double[] SECONDS = {
@@ -124,8 +123,8 @@ public final class Metrics {
     registry.register(failures);
     registry.register(durations);
     addNodes(registry, Fiber.await(members));
-    addLanes(registry, "running", Lane::running);
-    addLanes(registry, "waiting", Lane::waiting);
+    addRequests(registry, false);
+    addRequests(registry, true);
     gauge(registry, "heap_used_bytes", "Heap in use, garbage included.")
         .set((double) (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()));
     return textOf(registry) + described(others.get());
@@ -212,12 +211,11 @@ public final class Metrics {
     return registry;
   }
 
-  private void addLanes(PrometheusRegistry registry, String state, ToDoubleFunction<Lane> count) {
+  private void addRequests(PrometheusRegistry registry, boolean waiting) {
+    String state = waiting ? "waiting" : "running";
     Gauge gauge = gauge(registry, "requests_" + state, "Requests that are " + state + ".", "lane");
     for (Admission.Kind kind : Admission.Kind.values()) {
-      gauge
-          .labelValues(kind.name().toLowerCase(Locale.ROOT))
-          .set(admission.lanes(kind).mapToDouble(count).sum());
+      gauge.labelValues(kind.name().toLowerCase(Locale.ROOT)).set(admission.count(kind, waiting));
     }
   }
 

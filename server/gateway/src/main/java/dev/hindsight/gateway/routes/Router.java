@@ -122,7 +122,12 @@ public final class Router implements Consumer<Exchange> {
         }
         exchange.response().beforeSuccess(() -> auditSuccess(route, exchange));
         try (Call call = new Call(backend, exchange)) {
-          dispatch(route, call);
+          try {
+            dispatch(route, call);
+          } catch (HindsightException failure) {
+            call.failed(failure);
+            throw failure;
+          }
         }
       }
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.gateway.admission.Clients;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.RunningCalls;
 import dev.hindsight.gateway.http.Exchange;
@@ -11,6 +12,7 @@ import dev.hindsight.gateway.http.Json;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -33,16 +35,25 @@ public final class RunningRoutes {
    * @param owner the identity whose requests are meant, or null for everyone's
    * @param cancel the id of the request to cancel, or null to list them
    */
-  record Question(@Nullable String owner, @Nullable String cancel) {}
+  record Question(Topic topic, @Nullable String owner, @Nullable String cancel) {}
 
-  record Found(List<Map<String, Object>> queries, int total) {}
+  enum Topic {
+    RUNNING,
+    SLOW,
+    CLIENTS
+  }
+
+  record Found(List<Map<String, Object>> queries, int total, List<Clients.Use> clients) {}
 
   private final Network network;
   private final List<String> gateways;
   private final RunningCalls running;
+  private final Clients clients;
 
   /** Begins to answer the other gateways. */
-  public RunningRoutes(Network network, List<String> gateways, RunningCalls running) {
+  public RunningRoutes(
+      Network network, List<String> gateways, RunningCalls running, Clients clients) {
+    this.clients = clients;
     this.network = network;
     this.gateways = gateways;
     this.running = running;
@@ -63,17 +74,25 @@ public final class RunningRoutes {
     } else if (path.getFirst().equals("all")) {
       exchange.allow("GET", "HEAD");
       exchange.response().json(200, listAll(owner));
+    } else if (path.getFirst().equals("slow")) {
+      exchange.allow("GET", "HEAD");
+      exchange.response().json(200, listSlow(owner));
+    } else if (path.getFirst().equals("clients")) {
+      exchange.allow("GET", "HEAD");
+      call.rights().requireAdmin();
+      exchange.response().json(200, listClients());
     } else {
       exchange.allow("DELETE");
       Map<String, Object> victim =
-          cancel(new Question(owner, path.getFirst())).orElseThrow(() -> Route.notFound(exchange));
+          cancel(new Question(Topic.RUNNING, owner, path.getFirst()))
+              .orElseThrow(() -> Route.notFound(exchange));
       exchange.notes().put("cancelled", requireNonNull(victim.get("caller")));
       exchange.response().json(200, Map.of("cancelled", path.getFirst()));
     }
   }
 
   private Map<String, Object> listAll(@Nullable String owner) {
-    Map<String, Found> answers = askAll(new Question(owner, null));
+    Map<String, Found> answers = askAll(new Question(Topic.RUNNING, owner, null));
     List<?> oldest =
         answers.values().stream()
             .flatMap(found -> found.queries().stream())
@@ -87,7 +106,32 @@ public final class RunningRoutes {
         "unlisted",
         answers.values().stream().mapToInt(Found::total).sum() - oldest.size(),
         "silent",
-        gateways.stream().filter(name -> !answers.containsKey(name)).toList());
+        silent(answers));
+  }
+
+  private List<String> silent(Map<String, Found> answers) {
+    return gateways.stream().filter(name -> !answers.containsKey(name)).toList();
+  }
+
+  private Map<String, Object> listSlow(@Nullable String owner) {
+    Map<String, Found> answers = askAll(new Question(Topic.SLOW, owner, null));
+    List<?> newest =
+        answers.values().stream()
+            .flatMap(found -> found.queries().stream())
+            .sorted(
+                Comparator.comparing(
+                    each -> Instant.parse(String.valueOf(each.get("ended"))),
+                    Comparator.reverseOrder()))
+            .limit(MAX_LISTED)
+            .toList();
+    return Json.object("queries", newest, "silent", silent(answers));
+  }
+
+  private Map<String, Object> listClients() {
+    Map<String, Found> answers = askAll(new Question(Topic.CLIENTS, null, null));
+    List<Clients.Use> all =
+        answers.values().stream().flatMap(found -> found.clients().stream()).toList();
+    return Json.object("clients", Clients.busiest(all), "silent", silent(answers));
   }
 
   private Optional<Map<String, Object>> cancel(Question order) {
@@ -122,6 +166,18 @@ public final class RunningRoutes {
   }
 
   private Found answer(Question question) {
+    return switch (question.topic()) {
+      case RUNNING -> answerOfRunning(question);
+      case SLOW -> {
+        List<Map<String, Object>> slow = running.slow().of(question.owner());
+        slow.forEach(entry -> entry.put("gateway", network.self()));
+        yield new Found(slow, slow.size(), List.of());
+      }
+      case CLIENTS -> new Found(List.of(), 0, clients.busiest());
+    };
+  }
+
+  private Found answerOfRunning(Question question) {
     Map<String, Call> visible = running.of(question.owner());
     Collection<Call> meant = visible.values();
     if (question.cancel() != null) {
@@ -129,7 +185,8 @@ public final class RunningRoutes {
       meant = victim == null ? List.of() : List.of(victim);
       meant.forEach(Call::cancel);
     }
-    return new Found(meant.stream().limit(MAX_LISTED).map(this::describe).toList(), meant.size());
+    return new Found(
+        meant.stream().limit(MAX_LISTED).map(this::describe).toList(), meant.size(), List.of());
   }
 
   private Map<String, Object> describe(Call call) {

@@ -30,11 +30,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The SPARQL 1.1 Protocol, and {@code /explain}, which takes its texts in the same ways. */
 record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
@@ -42,9 +38,6 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
   static final String UPDATE_TYPE = "application/sparql-update";
   private static final byte[] QUERY_FIELD = "query=".getBytes(UTF_8);
   private static final AsciiString SHAPE = AsciiString.cached("Hindsight-Shape");
-  private static final Logger SLOW_LOG = LoggerFactory.getLogger("slow-queries");
-  private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final AtomicLong LAST_LOGGED_NANOS = new AtomicLong(System.nanoTime());
 
   void handle(Route route, Call call) {
     Exchange exchange = call.exchange();
@@ -166,13 +159,9 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
       exchange.response().json(200, call.carryThrough(() -> explain(call, text)));
       return;
     }
-    try {
-      Answer answer = call.carryThrough(() -> answer(call, text));
-      answer.finish();
-      call.backend().served().add(answer.served());
-    } finally {
-      logIfSlow(call);
-    }
+    Answer answer = call.carryThrough(() -> answer(call, text));
+    answer.finish();
+    call.backend().served().add(answer.served());
   }
 
   private static ParsedQuery parse(Call call, QueryText text) {
@@ -256,22 +245,5 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
       call.backend().runner().run(query, answer);
     }
     return answer;
-  }
-
-  /** At most ten lines a second, and no text, since constants may be confidential. */
-  private static void logIfSlow(Call call) {
-    long now = System.nanoTime();
-    long nanos = now - call.exchange().arrivalNanos();
-    if (nanos > SLOW_NANOS) {
-      long last = LAST_LOGGED_NANOS.get();
-      if (now - last > SLOW_NANOS / 20 && LAST_LOGGED_NANOS.compareAndSet(last, now)) {
-        SLOW_LOG.info(
-            "{} ms, shape {}, client {}, caller {}",
-            TimeUnit.NANOSECONDS.toMillis(nanos),
-            call.shape(),
-            call.exchange().client().getHostAddress(),
-            call.caller().name());
-      }
-    }
   }
 }

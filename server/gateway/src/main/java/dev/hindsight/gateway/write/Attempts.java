@@ -21,9 +21,6 @@ final class Attempts {
 
   private static final long PATIENT_NANOS = 500_000_000;
 
-  /** Those who wait for a turn may be no rivals. A longer write relies on the right of way. */
-  private static final long TURN_NANOS = 5_000_000_000L;
-
   private Attempts() {}
 
   /**
@@ -59,7 +56,7 @@ final class Attempts {
       call.backend().admission().writes().lost(System.nanoTime());
       // Rivals on this gateway take turns. Those on others are avoided by chance.
       if (attempt == 1) {
-        call.takeTurn(call.backend().admission().contended(contentionKey), TURN_NANOS);
+        call.job().takeTurn(call.backend().admission().rivals(contentionKey));
       } else {
         long limit = Math.min(MAX_BACK_OFF_MICROS, 2000L * attempt);
         Fiber.sleepNanos(1000 * ThreadLocalRandom.current().nextLong(limit));

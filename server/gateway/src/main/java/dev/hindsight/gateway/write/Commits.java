@@ -331,6 +331,10 @@ public final class Commits {
       return decide(
           () -> call.backend().writer().writeAsLoad(whole, call.deadline().remainingMillis()));
     }
+    return call.job().committing(() -> timedCommit(whole));
+  }
+
+  private long timedCommit(Write whole) {
     CommitDelay delay = call.backend().admission().writes().delay();
     delay.began(call, System.nanoTime());
     try {

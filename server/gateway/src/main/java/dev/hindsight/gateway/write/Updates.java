@@ -42,7 +42,7 @@ public final class Updates {
     gate = call.backend().admission().writes();
   }
 
-  /** Takes the call through its lanes, and returns its answer. */
+  /** Takes the call through admission, and returns its answer. */
   public static Map<String, Object> run(Call call, String text) {
     Updates update = new Updates(call, text);
     Map<String, Object> answer = Json.object("version", update.run());
@@ -63,7 +63,7 @@ public final class Updates {
     }
   }
 
-  /** After a wait in the lanes it may be too late to refuse it. A long text is parsed in turn. */
+  /** After a wait for the loop it may be too late to refuse it. A long text is parsed in turn. */
   private void judgeEarly() {
     if (text.length() < Call.LONG_TEXT_CHARACTERS) {
       early = judge();

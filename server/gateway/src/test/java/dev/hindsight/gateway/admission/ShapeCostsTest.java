@@ -3,62 +3,53 @@ package dev.hindsight.gateway.admission;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.operators.Deadline;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ShapeCostsTest {
+  private static final long MILLI = 1_000_000;
+
   private final ShapeCosts costs = new ShapeCosts();
-
-  private ShapeCosts.Meter begin(String shape, String client) {
-    return costs.weigh(shape, 0, client, Deadline.afterMillis(300_000));
-  }
-
-  private static boolean provesHeavy(ShapeCosts.Meter run, long millis) {
-    return run.provesHeavy(TimeUnit.MILLISECONDS.toNanos(millis));
-  }
+  private final Client analyst = new Client("analyst");
+  private final Client dashboard = new Client("dashboard");
 
   /** Whether it was ever judged heavy. */
-  private boolean run(String shape, String client, long millis) {
-    ShapeCosts.Meter run = begin(shape, client);
-    provesHeavy(run, millis);
-    run.end(true);
+  private boolean run(String shape, Client client, long millis) {
+    ShapeCosts.Meter run = costs.weigh(shape, 0, client);
+    run.provesHeavy(millis * MILLI);
+    run.end(millis * MILLI, true, false);
     return run.isHeavy();
   }
 
+  private boolean isSoonHeavyFromTheStart(String shape, Client client) {
+    return IntStream.range(0, 20).anyMatch(_ -> costs.weigh(shape, 0, client).isHeavy());
+  }
+
   @Test
-  void oneSlowRunStaysLightAndTheNextDoesNot() {
-    assertFalse(run("a", "analyst", 2000));
-    assertTrue(run("a", "analyst", 2000));
+  void oneSlowRunIsHeavyAndLeavesItsShapeLight() {
+    assertTrue(run("a", analyst, 2000));
+    assertFalse(isSoonHeavyFromTheStart("a", analyst));
   }
 
   @Test
   void aClientWhoseTriesFailIsHeavyFromTheStartAndOthersAreStillTried() {
-    IntStream.range(0, 100).forEach(_ -> run("a", "analyst", 2000));
-
-    assertTrue(IntStream.range(0, 5).anyMatch(_ -> begin("a", "analyst").isHeavy()));
-    assertTrue(IntStream.range(0, 100).noneMatch(_ -> run("a", "dashboard", 8)));
+    IntStream.range(0, 100).forEach(_ -> run("a", analyst, 2000));
+    assertTrue(isSoonHeavyFromTheStart("a", analyst));
+    assertTrue(IntStream.range(0, 100).noneMatch(_ -> run("a", dashboard, 8)));
   }
 
   @Test
   void aShapeWhoseRunsAllTimeOutBeforeTheyHaveComputedMuchIsSuspect() {
-    for (int i = 0; i < 3; i++) {
-      ShapeCosts.Meter starved = costs.weigh("a", 0, "analyst", Deadline.afterMillis(0));
-      provesHeavy(starved, 20);
-      starved.end(false);
-    }
-
-    assertTrue(run("a", "analyst", 101));
+    IntStream.range(0, 3).forEach(_ -> costs.weigh("a", 0, analyst).end(20 * MILLI, false, true));
+    assertTrue(isSoonHeavyFromTheStart("a", analyst));
   }
 
   @Test
   void aClientsEverNewShapesAreSuspectWhileManyOfThemRunLong() {
-    run("quick", "analyst", 1);
-    IntStream.range(0, 4).forEach(i -> assertFalse(provesHeavy(begin("s" + i, "analyst"), 150)));
-
-    assertTrue(run("new", "analyst", 150));
-    assertFalse(run("quick", "analyst", 150));
-    assertFalse(run("other", "dashboard", 150));
+    run("quick", analyst, 1);
+    IntStream.range(0, 4).forEach(i -> costs.weigh("s" + i, 0, analyst).provesHeavy(150 * MILLI));
+    assertTrue(isSoonHeavyFromTheStart("new", analyst));
+    assertFalse(isSoonHeavyFromTheStart("quick", analyst));
+    assertFalse(isSoonHeavyFromTheStart("new", dashboard));
   }
 }

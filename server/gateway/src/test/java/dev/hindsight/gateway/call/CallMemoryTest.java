@@ -2,7 +2,6 @@ package dev.hindsight.gateway.call;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Clock;
@@ -11,8 +10,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.RequestMemory;
 import dev.hindsight.gateway.admission.Admission;
-import dev.hindsight.gateway.admission.Lane;
-import dev.hindsight.gateway.admission.MemoryTurn;
+import dev.hindsight.gateway.admission.Permits;
 import dev.hindsight.gateway.http.Recipient;
 import dev.hindsight.gateway.http.UnreadAnswers;
 import dev.hindsight.sparql.Queries;
@@ -25,12 +23,10 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call that finds no room. */
 class CallMemoryTest extends OnOneCall {
@@ -61,7 +57,6 @@ class CallMemoryTest extends OnOneCall {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void anOldAnswerWhoseClientReadsNoOtherIsNotRefusedLate() throws Exception {
     List<Runnable> reads = new CopyOnWriteArrayList<>();
     try {
@@ -71,7 +66,7 @@ class CallMemoryTest extends OnOneCall {
               call -> {
                 Recipient recipient = call.exchange().recipient();
                 reads.add(UnreadAnswers.fillShareOf(recipient));
-                Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+                Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
                 return call.carryThrough(
                     () -> {
                       recipient.beginDownload(1);
@@ -90,7 +85,7 @@ class CallMemoryTest extends OnOneCall {
     String answer =
         ask(
             call -> {
-              Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+              Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
               long[] parsedBytes = {0};
               return call.carryThrough(
                   () -> {
@@ -111,7 +106,7 @@ class CallMemoryTest extends OnOneCall {
   @Test
   void workThatFindsNoRoomIsRefusedWhileYoungAndBeginsAgainOnceOld() throws Exception {
     assertTrue(ask(call -> triesAfter(0, call)).contains("no room"));
-    assertEquals("3", ask(call -> triesAfter(Lane.MOST_WAIT_NANOS, call)));
+    assertEquals("3", ask(call -> triesAfter(Admission.REFUSABLE_NANOS, call)));
   }
 
   @Test
@@ -121,7 +116,7 @@ class CallMemoryTest extends OnOneCall {
           ask(
               call -> {
                 call.exchange().memory().hold().insist(MemoryAccount.PROCESS.limitBytes() / 16);
-                Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+                Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
                 int[] tries = {0};
                 return call.carryThrough(
                     () -> {
@@ -155,20 +150,14 @@ class CallMemoryTest extends OnOneCall {
           admit(call).congestion().worked(0);
           return call.mayRefuse() ? "gathered" : "old";
         };
-    MemoryTurn turn = admission.memoryTurn();
-    try (RequestMemory holder = new RequestMemory(MemoryAccount.PROCESS);
-        RequestMemory starved = new RequestMemory(MemoryAccount.PROCESS)) {
-      long now = System.nanoTime();
-      turn.tryTake(holder, now);
-      turn.tryJoin(starved, false, now - TimeUnit.SECONDS.toNanos(10));
-      assertEquals("gathered", askYoung(gather));
-
-      assertFalse(turn.tryTake(starved, now));
-      assertTrue(askYoung(gather).contains("hold this node's memory"));
-
-      turn.leave(starved);
-      assertEquals("gathered", askYoung(gather));
-    }
+    Permits.Permit holder = admission.memory().ask("holder", PATIENT_NANOS, false);
+    assertEquals("gathered", askYoung(gather));
+    Permits.Permit starved = admission.memory().ask("starved", PATIENT_NANOS, false);
+    Thread.sleep(3100);
+    assertTrue(askYoung(gather).contains("hold this node's memory"));
+    starved.abandon();
+    assertEquals("gathered", askYoung(gather));
+    holder.release();
   }
 
   @Test
@@ -178,7 +167,7 @@ class CallMemoryTest extends OnOneCall {
         "old",
         ask(
             call -> {
-              Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+              Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
               return gatherBesideOthers(8 << 20, call);
             }));
   }
@@ -193,23 +182,28 @@ class CallMemoryTest extends OnOneCall {
   }
 
   @Test
-  void anOldQueryHoldsNoHeavyPlaceWhileItWaitsForMemory() throws Exception {
-    predictedMicros = 2 * Admission.HEAVY_MICROS;
+  void anOldQueryHoldsNoHeavyPermitWhileItWaitsForMemory() throws Exception {
+    predictedMicros = HEAVY_MICROS;
 
     String answer =
         ask(
             call -> {
               admit(call);
-              Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+              Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
               CompletableFuture<Integer> meanwhile = new CompletableFuture<>();
               return call.carryThrough(
                   () -> {
                     if (meanwhile.isDone()) {
                       return meanwhile.join();
                     }
+                    Permits.Permit other = admission.memory().ask("other", PATIENT_NANOS, false);
                     call.exchange()
                         .loop()
-                        .execute(() -> meanwhile.complete(lane(Admission.Kind.HEAVY).running()));
+                        .execute(
+                            () -> {
+                              meanwhile.complete(heavy().held());
+                              other.release();
+                            });
                     throw MemoryAccount.spent();
                   });
             });
@@ -222,7 +216,7 @@ class CallMemoryTest extends OnOneCall {
     AtomicInteger atWork = new AtomicInteger();
     steps =
         call -> {
-          Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+          Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
           int[] tries = {0};
           return call.carryThrough(
               () -> {

@@ -10,24 +10,29 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.admission.Admission;
-import dev.hindsight.gateway.admission.Lane;
+import dev.hindsight.gateway.admission.Permits;
 import dev.hindsight.gateway.admission.WriteGate;
+import dev.hindsight.query.Congestion;
 import dev.hindsight.query.Query;
 import dev.hindsight.wire.Fiber;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A call's way through the lanes. */
+/** A call's way through admission. */
 class CallTest extends OnOneCall {
   CallTest(@TempDir Path scratch) {
     super(scratch);
@@ -35,10 +40,10 @@ class CallTest extends OnOneCall {
 
   @Test
   void aHeavyQueryThatHadToWaitReadsTheSnapshotOfWhenItStarts() throws Exception {
-    predictedMicros = 2 * Admission.HEAVY_MICROS;
-    Lane heavy = lane(Admission.Kind.HEAVY);
-    List<Lane.Ticket> ahead =
-        Stream.generate(() -> heavy.enter("other", 0, PATIENT_NANOS)).limit(2).toList();
+    predictedMicros = HEAVY_MICROS;
+    Permits heavy = heavy();
+    List<Permits.Permit> ahead =
+        IntStream.range(0, 8).mapToObj(other -> heavy.overdraw(other, 1)).toList();
     Fiber.start(
         server.loops().next(),
         () -> {
@@ -46,7 +51,7 @@ class CallTest extends OnOneCall {
             Fiber.sleepNanos(1_000_000);
           }
           version = 2;
-          ahead.forEach(Lane.Ticket::leave);
+          ahead.forEach(Permits.Permit::release);
           return ahead;
         });
 
@@ -82,7 +87,7 @@ class CallTest extends OnOneCall {
             () -> {
               stalled.complete(null);
               sent.join();
-              Fiber.sleepNanos(2 * Lane.MOST_WAIT_NANOS);
+              Fiber.sleepNanos(2 * Admission.REFUSABLE_NANOS);
             });
     stalled.join();
     try (Socket socket =
@@ -94,17 +99,8 @@ class CallTest extends OnOneCall {
   }
 
   @Test
-  void aLongTextTakesNoLookUpsPlaceWhileItIsParsed() throws Exception {
-    String text = " ".repeat(Call.LONG_TEXT_CHARACTERS);
-
-    assertEquals("0", ask(call -> call.parse(text, () -> lane(Admission.Kind.LIGHT).running())));
-  }
-
-  @Test
   void onlyLongTextsAreRefusedWhenTooManyWaitForAParser() throws Exception {
-    for (int client = 0; client < 2000; client++) {
-      admission.parsers().enter(client, 2 * Lane.MOST_WAIT_NANOS, PATIENT_NANOS);
-    }
+    fill(admission.parsers());
     String text = " ".repeat(Call.LONG_TEXT_CHARACTERS);
 
     assertEquals("parsed", ask(call -> call.parse("", () -> "parsed")));
@@ -113,10 +109,9 @@ class CallTest extends OnOneCall {
   }
 
   @Test
-  void aFullLaneGivesA503WhileTheLedgerIsAway() throws Exception {
-    fill(lane(Admission.Kind.HEAVY));
-    Function<Call, Object> moves =
-        call -> call.takeTurn(lane(Admission.Kind.HEAVY), Long.MAX_VALUE);
+  void aFullQueueGivesA503WhileTheLedgerIsAway() throws Exception {
+    fill(heavy());
+    Function<Call, Object> moves = call -> call.job().take(heavy());
     ledgerAway = true;
     assertTrue(ask(Call::catalog).contains("LEDGER_UNREACHABLE"));
 
@@ -129,7 +124,7 @@ class CallTest extends OnOneCall {
   }
 
   @Test
-  void aCancelledUploadLeavesItsLaneBeforeItsCommitHasEnded() throws Exception {
+  void aCancelledUploadGivesUpItsPermitBeforeItsCommitHasEnded() throws Exception {
     kind = Admission.Kind.LOAD;
 
     String answer =
@@ -137,10 +132,10 @@ class CallTest extends OnOneCall {
             call -> {
               call.exchange().outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
               call.cancel();
-              for (int look = 0; look < 200 && admission.loads(0).running() > 0; look++) {
+              for (int look = 0; look < 200 && admission.loads(0).held() > 0; look++) {
                 Fiber.sleepNanos(100_000_000);
               }
-              return admission.loads(0).running();
+              return admission.loads(0).held();
             });
 
     assertEquals("0", answer);
@@ -148,17 +143,17 @@ class CallTest extends OnOneCall {
 
   @Test
   void anUpdateKeepsItsTurnAmongRivalsWhileItWaitsForAnotherServer() throws Exception {
-    Lane rivals = admission.contended(0);
+    Permits rivals = admission.rivals(0);
 
     String answer =
         ask(
             call -> {
-              call.takeTurn(rivals, PATIENT_NANOS);
+              call.job().takeTurn(rivals);
               return call.awaitServer(
                   "http://127.0.0.1/",
                   () -> {
                     Fiber.sleepNanos(500_000_000);
-                    return rivals.running();
+                    return rivals.held();
                   });
             });
 
@@ -166,12 +161,40 @@ class CallTest extends OnOneCall {
   }
 
   @Test
-  void aWriteDoesNotQueueWithQueries() throws Exception {
-    fill(lane(Admission.Kind.LIGHT));
-    kind = Admission.Kind.WRITE;
-    steps = _ -> "written";
+  void aClientsBacklogOfQueriesRefusesMoreOfThemButNotItsWrites() throws Exception {
+    CompletableFuture<Boolean> snapshot = new CompletableFuture<>();
+    steps = _ -> Fiber.await(Fiber.soon(snapshot));
+    List<Socket> open = new ArrayList<>();
+    try {
+      String request = "GET /?timeout=%s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+      while (open.size() < 200) {
+        open.add(server.open(request.formatted("300")));
+      }
+      while (admission.count(Admission.Kind.LIGHT, false) < 32) {
+        Thread.sleep(10);
+      }
+      steps = _ -> "served";
+      assertTrue(awaitAnswer(request.formatted("0.002"), "too many requests"));
+      kind = Admission.Kind.WRITE;
+      assertTrue(awaitAnswer(request.formatted("20"), "served"));
+    } finally {
+      snapshot.complete(true);
+      for (Socket socket : open) {
+        socket.close();
+      }
+    }
+  }
 
-    assertEquals("written", new String(server.send(server.request("/?timeout=20")).body(), UTF_8));
+  /** A stalled machine may make a request too old to refuse. */
+  private boolean awaitAnswer(String request, String wanted) throws IOException {
+    for (int sent = 0; sent < 5; sent++) {
+      try (Socket socket = server.open(request)) {
+        if (new String(socket.getInputStream().readAllBytes(), UTF_8).contains(wanted)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   @Test
@@ -184,7 +207,7 @@ class CallTest extends OnOneCall {
   @Test
   void aQuickRunOfSuchAShapeDoesNotWaitForHeavyQueries() throws Exception {
     runSlowly(3);
-    fill(lane(Admission.Kind.HEAVY));
+    fill(heavy());
 
     assertEquals("false", ask(call -> admit(call) == null || Fiber.isLong()));
   }
@@ -192,7 +215,7 @@ class CallTest extends OnOneCall {
   @Test
   void aRefusalInTheMiddleOfARunStandsThoughAnOperatorSwallowsIt() throws Exception {
     runSlowly(3);
-    fill(lane(Admission.Kind.HEAVY));
+    fill(heavy());
 
     String answer =
         ask(
@@ -221,7 +244,7 @@ class CallTest extends OnOneCall {
       Fiber.breathe();
       query.congestion().worked(0);
     }
-    return lane(Admission.Kind.HEAVY).running();
+    return heavy().held();
   }
 
   private static void compute(long nanos) {
@@ -236,22 +259,39 @@ class CallTest extends OnOneCall {
   void aYoungQueryIsRefusedForACongestedStore() throws Exception {
     congest("drugs");
 
-    String answer = ask(call -> admit(call).congestion().awaitTurn("drugs"));
+    String answer = ask(call -> admit(call).congestion().asks("drugs", () -> {}));
 
     assertTrue(answer.contains("too many queries for store drugs"), answer);
   }
 
   @Test
-  void anOldQueryGoesOnToACongestedStoreWithoutWaiting() throws Exception {
-    congest("drugs");
-
-    assertEquals(
-        "false",
+  void aQueryThatWaitsForOneStoreHoldsNoPermitOfAnotherThatHasAnswered() throws Exception {
+    EventExecutor loop = server.loops().next();
+    String answer =
         ask(
             call -> {
-              Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
-              return admit(call).congestion().awaitTurn("drugs");
-            }));
+              Congestion job = admit(call).congestion();
+              job.asks("genes", () -> {});
+              job.asks("genes", () -> {});
+              List<Permits.Permit> others =
+                  Stream.generate(() -> admission.store("drugs", loop).overdraw("other", 1))
+                      .limit(96)
+                      .toList();
+              List<Integer> held = new ArrayList<>();
+              job.asks(
+                  "drugs",
+                  () ->
+                      loop.execute(
+                          () -> {
+                            for (int reply = 0; reply < 2; reply++) {
+                              job.heardFrom("genes");
+                              held.add(admission.store("genes", loop).held());
+                            }
+                            others.forEach(Permits.Permit::release);
+                          }));
+              return held;
+            });
+    assertEquals("[1, 0]", answer);
   }
 
   @Test
@@ -267,38 +307,33 @@ class CallTest extends OnOneCall {
         "spared",
         ask(
             call -> {
-              Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+              Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
               call.checkWrite(reads);
               return "spared";
             }));
   }
 
   @Test
-  void onlyARequestTooOldToRefuseKeepsItsLastPlace() throws Exception {
-    assertEquals("0", ask(call -> placesKeptAfter(0, call)));
-    assertEquals("1", ask(call -> placesKeptAfter(Lane.MOST_WAIT_NANOS, call)));
-    assertEquals("1", ask(_ -> lane(Admission.Kind.LIGHT).running()));
-  }
-
-  @Test
-  void anOldRequestWaitsForNoNarrowLaneWhileItHoldsAnother() throws Exception {
-    predictedMicros = 2 * Admission.HEAVY_MICROS;
-
+  void anUpdateHoldsNoHeavyPermitOnceItsQueryHasRun() throws Exception {
+    predictedMicros = HEAVY_MICROS;
     assertEquals(
-        "0",
+        "[1, 0]",
         ask(
             call -> {
-              admit(call);
-              placesKeptAfter(Lane.MOST_WAIT_NANOS, call);
-              return lane(Admission.Kind.HEAVY).running();
+              List<Integer> held = new ArrayList<>();
+              call.asStep(call.query(ASK, ASK.dataset(), null), () -> held.add(heavy().held()));
+              held.add(heavy().held());
+              return held;
             }));
   }
 
   @Test
-  void aLightQueryHoldsNoPlaceWhileItWaitsForItsClient() throws Exception {
+  void aHeavyQueryHoldsNoPermitWhileItWaitsForItsClient() throws Exception {
+    predictedMicros = HEAVY_MICROS;
     CompletableFuture<Void> begun = new CompletableFuture<>();
     steps =
         call -> {
+          admit(call);
           begun.complete(null);
           while (true) {
             call.exchange().check();
@@ -307,27 +342,20 @@ class CallTest extends OnOneCall {
         };
     try (Socket _ = server.open("GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")) {
       begun.join();
-      for (int look = 0; lane(Admission.Kind.LIGHT).running() > 0; look++) {
-        assertTrue(look < 1000, "it keeps its place");
+      for (int look = 0; heavy().held() > 0; look++) {
+        assertTrue(look < 1000, "it keeps its permit");
         Thread.sleep(20);
       }
     }
   }
 
-  private int placesKeptAfter(long nanos, Call call) {
-    Fiber.sleepNanos(nanos);
-    call.takeTurn(admission.contended(0), Long.MAX_VALUE);
-    return lane(Admission.Kind.LIGHT).running();
-  }
-
   private void congest(String store) {
-    fill(admission.congested(store, server.loops().next()));
+    fill(admission.store(store, server.loops().next()));
   }
 
-  /** With requests that are too old to expire. */
-  private static void fill(Lane lane) {
-    for (int client = 0; client < 500; client++) {
-      lane.enter(client, 2 * Lane.MOST_WAIT_NANOS, PATIENT_NANOS);
+  private static void fill(Permits permits) {
+    for (int client = 0; client < 2000; client++) {
+      permits.ask(client, PATIENT_NANOS, false);
     }
   }
 }

@@ -11,7 +11,7 @@ import dev.hindsight.gateway.access.Callers;
 import dev.hindsight.gateway.access.Policies;
 import dev.hindsight.gateway.access.Policy;
 import dev.hindsight.gateway.admission.Admission;
-import dev.hindsight.gateway.admission.Lane;
+import dev.hindsight.gateway.admission.Permits;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.outbound.AllowedAddresses;
 import dev.hindsight.gateway.outbound.Fetcher;
@@ -34,7 +34,8 @@ import org.junit.jupiter.api.AfterEach;
 
 /** Runs a test's steps in the fiber of one real request. */
 abstract class OnOneCall {
-  private static final ParsedQuery ASK = Queries.parse("ASK { ?s ?p ?o }", null);
+  static final ParsedQuery ASK = Queries.parse("ASK { ?s ?p ?o }", null);
+  static final double HEAVY_MICROS = 200_000;
   static final long PATIENT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   private final LocalNetworks networks = new LocalNetworks();
@@ -117,8 +118,8 @@ abstract class OnOneCall {
     return new String(server.send(server.request("/")).body(), UTF_8);
   }
 
-  Lane lane(Admission.Kind of) {
-    return admission.lane(of, server.loops().next());
+  Permits heavy() {
+    return admission.heavy(server.loops().next());
   }
 
   static Query admit(Call call) {
@@ -129,7 +130,8 @@ abstract class OnOneCall {
   String askYoung(Function<Call, Object> next) throws Exception {
     String answer;
     do {
-      answer = ask(call -> call.ageNanos() > Lane.MOST_WAIT_NANOS / 4 ? "old" : next.apply(call));
+      answer =
+          ask(call -> call.ageNanos() > Admission.REFUSABLE_NANOS / 4 ? "old" : next.apply(call));
     } while (answer.equals("old"));
     return answer;
   }

@@ -1,6 +1,7 @@
 package dev.hindsight.node.config;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.hindsight.gateway.access.Limits;
 import dev.hindsight.gateway.access.Policy;
 import dev.hindsight.gateway.access.SignOn;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param copyMemory the bytes that a gateway's serving copy may take; null for what its machine can
  *     spare
  * @param noCopy the stores whose data is never copied out of them
+ * @param limits of clients whose tokens have none of their own
  */
 public record Settings(
     List<String> allowedOrigins,
@@ -31,11 +33,12 @@ public record Settings(
     Map<Role, Integer> loops,
     Map<Role, List<String>> javaOptions,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long copyMemory,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> noCopy) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> noCopy,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Limits limits) {
   public static final Settings DEFAULT =
       new Settings(
           List.of(), List.of(), List.of(), null, List.of(), null, Map.of(), Map.of(), null,
-          List.of());
+          List.of(), null);
 
   public Settings {
     Usage.require(
@@ -52,7 +55,7 @@ public record Settings(
 
   /** The part that can change while gateways serve. It refuses one that they could not follow. */
   public Policy policy() {
-    return new Policy(allowedOrigins, allowedAddresses, trustedProxies, signOn);
+    return new Policy(allowedOrigins, allowedAddresses, trustedProxies, signOn, limits);
   }
 
   Settings withGraphBase(String base) {
@@ -66,6 +69,7 @@ public record Settings(
         loops,
         javaOptions,
         copyMemory,
-        noCopy);
+        noCopy,
+        limits);
   }
 }

@@ -1,0 +1,25 @@
+package dev.hindsight.gateway.admission;
+
+import dev.hindsight.core.Tries;
+import dev.hindsight.wire.CpuAccount;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+
+/** What a gateway knows of one client. For any thread. */
+public final class Client extends CpuAccount {
+  /** For people. Several clients may have the same. */
+  final String name;
+
+  final LongAdder requests = new LongAdder();
+  final LongAdder refusals = new LongAdder();
+
+  /** How often it may run a query as a light one, though the shape has lately been slow. */
+  final Tries tries = new Tries(1);
+
+  /** Its queries in hand that turned out heavy with no warning. */
+  final AtomicInteger surprises = new AtomicInteger();
+
+  Client(String name) {
+    this.name = name;
+  }
+}

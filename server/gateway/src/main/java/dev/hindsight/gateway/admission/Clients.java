@@ -1,0 +1,69 @@
+package dev.hindsight.gateway.admission;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The clients that any event loop remembers, and what they have used. For any thread. */
+public final class Clients {
+  /** Bounds the labels of the metrics. */
+  private static final int MOST_SHOWN = 50;
+
+  /** What the clients of one name have used. */
+  public record Use(String client, double cpuSeconds, long requests, long refusals) {
+    public Use plus(Use other) {
+      return new Use(
+          client,
+          cpuSeconds + other.cpuSeconds,
+          requests + other.requests,
+          refusals + other.refusals);
+    }
+  }
+
+  private final Cache<Object, Client> known =
+      Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
+
+  Client of(Object key, String name) {
+    return known.get(key, _ -> new Client(name));
+  }
+
+  /** Those that have used the most processor time, in that order. */
+  public List<Use> busiest() {
+    return busiest(
+        known.asMap().values().stream()
+            .map(
+                each ->
+                    new Use(
+                        each.name,
+                        each.usedNanos() / 1e9,
+                        each.requests.sum(),
+                        each.refusals.sum()))
+            .toList());
+  }
+
+  /** The same, having added up those of one name. */
+  public static List<Use> busiest(List<Use> uses) {
+    Map<String, Use> byName = new HashMap<>();
+    uses.forEach(use -> byName.merge(use.client, use, Use::plus));
+    return byName.values().stream()
+        .sorted(Comparator.comparingDouble(Use::cpuSeconds).reversed())
+        .limit(MOST_SHOWN)
+        .toList();
+  }
+
+  /** By their names in the Prometheus text format. */
+  public Map<String, Number> metrics() {
+    Map<String, Number> all = new TreeMap<>();
+    for (Use use : busiest()) {
+      String label = "{client=\"" + use.client.replaceAll("[\\\\\"\\p{Cntrl}]", "_") + "\"}";
+      all.put("hindsight_client_cpu_seconds_total" + label, use.cpuSeconds);
+      all.put("hindsight_client_requests_total" + label, use.requests);
+      all.put("hindsight_client_refusals_total" + label, use.refusals);
+    }
+    return all;
+  }
+}

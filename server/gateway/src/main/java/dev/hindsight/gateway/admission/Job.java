@@ -1,0 +1,363 @@
+package dev.hindsight.gateway.admission;
+
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Refusal;
+import dev.hindsight.gateway.admission.Admission.Kind;
+import dev.hindsight.gateway.admission.Permits.Permit;
+import dev.hindsight.query.Congestion;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.RunQueue;
+import dev.hindsight.wire.Share;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One request's permits, from its arrival to its end. For its own fiber. */
+public abstract class Job implements Congestion, AutoCloseable {
+  /** The timing of one query, inside that of the query that it is a step of. */
+  private record Timing(ShapeCosts.Meter meter, long beforeNanos, @Nullable Timing outer) {
+    long usedNanos() {
+      return Fiber.chargedNanos() - beforeNanos;
+    }
+  }
+
+  protected final Admission admission;
+  private final LoopResources resources;
+  private final LoopResources.Seat seat;
+
+  /** Null until it has entered, and once it has ended. */
+  private @Nullable Kind kind;
+
+  private @Nullable Timing timing;
+  private @Nullable Permit heavy;
+  private @Nullable StorePermits stores;
+  private long reportedNanos;
+  private long waitedNanos;
+  private volatile boolean waiting;
+
+  /**
+   * Finds its client.
+   *
+   * @param key equal for requests that share their turns
+   * @param cores the most that the client may use
+   */
+  protected Job(
+      Admission admission, EventExecutor loop, Object key, Supplier<String> name, double cores) {
+    this.admission = admission;
+    resources = admission.on(loop);
+    seat = resources.seat(key, name);
+    seat.client().limitTo(cores);
+  }
+
+  /** Whether admission may still turn it away. */
+  protected abstract boolean isRefusable();
+
+  /** The time until its deadline. */
+  protected abstract long leftNanos();
+
+  /** Waits, unless the request ends first. */
+  protected abstract void await(CompletableFuture<?> permit);
+
+  /** Ends the request in the middle of a run, whatever the run makes of the exception. */
+  protected abstract void stop(HindsightException refusal);
+
+  /** Whether its answer has begun, after which it waits for no permit. */
+  protected abstract boolean isAnswering();
+
+  /** Hears of a refusal at the door, and may hold it back for at most so long. */
+  protected void refusedAtOnce(Supplier<Long> holdNanos) {}
+
+  /** Refuses a request now if it is sure to be refused, so that it need not be read or decoded. */
+  public final void screen(Kind of) {
+    judge(of, Long.MAX_VALUE);
+  }
+
+  /** Lets the request in or refuses it, runs {@code placed}, and waits for the loop. */
+  public final void enter(Kind as, Runnable placed) {
+    judge(as, leftNanos());
+    Fiber.join(shareOf(as));
+    seat.client().requests.increment();
+    kind = as;
+    resources.count(as, false, 1);
+    placed.run();
+    setWaiting(true);
+    Fiber.queueUp();
+    setWaiting(false);
+  }
+
+  private Share shareOf(Kind of) {
+    return of == Kind.WRITE || of == Kind.LOAD ? seat.writes() : seat.queries();
+  }
+
+  private void judge(Kind of, long leftNanos) {
+    if (!isRefusable()) {
+      return;
+    }
+    try {
+      resources.judge(shareOf(of), leftNanos);
+      if (of == Kind.WRITE) {
+        resources.commits.screen(seat.client(), leftNanos);
+      }
+    } catch (Refusal refusal) {
+      // A client that has met its own limit says nothing of the gateway.
+      if (cores() == Double.POSITIVE_INFINITY) {
+        admission.strained();
+      }
+      refusedAtOnce(() -> resources.spacing.holdNanos(System.nanoTime()));
+      throw admission.snapshots().explain(refusal);
+    }
+  }
+
+  /** Waits for a permit, or is refused. The caller gives it back. */
+  public final Permit take(Permits of) {
+    try {
+      return awaited(of.ask(seat.client(), leftNanos(), isRefusable()));
+    } catch (Refusal refusal) {
+      throw admission.snapshots().explain(refusal);
+    }
+  }
+
+  /** The same, however long the queue. */
+  public final Permit takePatiently(Permits of) {
+    return awaited(of.ask(seat.client(), leftNanos(), false));
+  }
+
+  /** Does some work with a permit. */
+  public final <T> T with(Permits of, Supplier<T> work) {
+    Permit permit = take(of);
+    try {
+      return work.get();
+    } finally {
+      permit.release();
+    }
+  }
+
+  /** Commits a write in its turn. */
+  public final long committing(Supplier<Long> commit) {
+    return with(resources.commits, commit);
+  }
+
+  private Permit awaited(Permit permit) {
+    if (permit.granted().isDone()) {
+      return permit;
+    }
+    long sinceNanos = System.nanoTime() - Fiber.queuedNanos();
+    setWaiting(true);
+    try {
+      await(permit.granted());
+      return permit;
+    } catch (RuntimeException ended) {
+      permit.abandon();
+      throw ended;
+    } finally {
+      setWaiting(false);
+      waitedNanos += System.nanoTime() - Fiber.queuedNanos() - sinceNanos;
+    }
+  }
+
+  /**
+   * Times a query until {@link #ran}, and takes a heavy one's permit if it seems to be that. Says
+   * whether it had to wait.
+   */
+  public final boolean weigh(String shape, double predictedMicros) {
+    Timing own =
+        new Timing(
+            admission.costs.weigh(shape, (long) (1000 * predictedMicros), seat.client()),
+            Fiber.chargedNanos(),
+            timing);
+    timing = own;
+    return own.meter.isHeavy() && heavy == null && becomeHeavy(own);
+  }
+
+  /** Ends the timing of the latest query. One that it ran inside of is timed on. */
+  public final void ran(boolean finished) {
+    Timing own = timing;
+    if (own != null) {
+      own.meter.end(own.usedNanos(), finished, !finished && leftNanos() < RunQueue.LONG_NANOS);
+      timing = own.outer;
+    }
+    if (timing == null && heavy != null) {
+      heavy.release();
+      heavy = null;
+    }
+  }
+
+  /** Ends the timing of all its queries. */
+  public final void endRuns(boolean finished) {
+    while (timing != null) {
+      ran(finished);
+    }
+  }
+
+  @Override
+  public boolean worked(long remoteNanos) {
+    Fiber.charge(remoteNanos);
+    Timing own = timing;
+    if (own == null) {
+      return false;
+    }
+    long usedNanos = own.usedNanos();
+    if (own.meter.provesHeavy(usedNanos) && heavy == null) {
+      try {
+        becomeHeavy(own);
+      } catch (HindsightException refusal) {
+        stop(refusal);
+        throw refusal;
+      }
+      return true;
+    }
+    if (heavy != null && usedNanos - reportedNanos > RunQueue.LONG_NANOS / 10) {
+      reportedNanos = usedNanos;
+      heavy.expect(own.meter.leftNanos(usedNanos));
+    }
+    return false;
+  }
+
+  private boolean becomeHeavy(Timing own) {
+    long workNanos = own.meter.leftNanos(own.usedNanos());
+    long leftNanos = leftNanos();
+    double speed = Math.min(cores(), RunQueue.of(resources.loop).longShare(System.nanoTime()));
+    Permit permit;
+    try {
+      permit =
+          isAnswering()
+              ? resources.heavy.overdraw(seat.client(), workNanos)
+              : resources.heavy.ask(
+                  seat.client(),
+                  workNanos,
+                  speed,
+                  own.meter.mayBeSlowedTooMuch(speed, own.usedNanos(), leftNanos),
+                  leftNanos,
+                  isRefusable());
+    } catch (Refusal refusal) {
+      throw admission.snapshots().explain(refusal);
+    }
+    if (kind == Kind.LIGHT || kind == Kind.FORWARDED) {
+      resources.count(kind, false, -1);
+      kind = Kind.HEAVY;
+      resources.count(kind, false, 1);
+    }
+    boolean waits = !permit.granted().isDone();
+    heavy = awaited(permit);
+    reportedNanos = 0;
+    Fiber.becomeLong();
+    return waits;
+  }
+
+  @Override
+  public final boolean asks(String store, Runnable beforeWaiting) {
+    if (stores == null) {
+      stores = new StorePermits();
+    }
+    if (stores.shares(store)) {
+      return false;
+    }
+    Permits all = resources.store(store);
+    Permit permit;
+    try {
+      permit =
+          stores.hasAsked(store) || isAnswering()
+              ? all.overdraw(seat.client(), 1)
+              : all.ask(seat.client(), leftNanos(), isRefusable());
+    } catch (Refusal refusal) {
+      stop(refusal);
+      throw refusal;
+    }
+    boolean waits = !permit.granted().isDone();
+    if (waits) {
+      try {
+        beforeWaiting.run();
+      } catch (RuntimeException failure) {
+        permit.abandon();
+        throw failure;
+      }
+    }
+    stores.keep(store, awaited(permit));
+    return waits;
+  }
+
+  @Override
+  public final void heardFrom(String store) {
+    if (!resources.loop.inEventLoop()) {
+      resources.loop.execute(() -> heardFrom(store));
+    } else if (stores != null) {
+      stores.giveBack(store);
+    }
+  }
+
+  /**
+   * Gives its permits to others for a wait that uses none of them, and returns what takes them
+   * back. It does not queue again, since replicas would give up its cursors. Any code on its loop
+   * may call.
+   */
+  public Runnable stepAside() {
+    Permit given = heavy;
+    if (given == null) {
+      return () -> {};
+    }
+    given.abandon();
+    return () -> {
+      if (heavy == given) {
+        heavy = resources.heavy.overdraw(seat.client(), RunQueue.LONG_NANOS);
+      }
+    };
+  }
+
+  /** The same around a wait. */
+  public final void standAside(Runnable wait) {
+    Runnable stepBack = stepAside();
+    try {
+      wait.run();
+    } finally {
+      stepBack.run();
+    }
+  }
+
+  private void setWaiting(boolean now) {
+    if (kind != null) {
+      resources.count(kind, !now, -1);
+      resources.count(kind, now, 1);
+    }
+    waiting = now;
+  }
+
+  /** Any thread may ask. */
+  public final boolean isWaiting() {
+    return waiting;
+  }
+
+  /** For how long it has waited for its loop and for permits. */
+  public final long waitedNanos() {
+    return waitedNanos + Fiber.queuedNanos();
+  }
+
+  /** Infinite if its client has no limit. */
+  public final double cores() {
+    return seat.client().cores();
+  }
+
+  public final String clientName() {
+    return seat.client().name;
+  }
+
+  /** Counts it among its client's refusals. */
+  public final void wasRefused() {
+    seat.client().refusals.increment();
+  }
+
+  @Override
+  public void close() {
+    endRuns(false);
+    if (stores != null) {
+      stores.close();
+    }
+    if (kind != null) {
+      long now = System.nanoTime();
+      resources.count(kind, false, -1);
+      resources.cpu.served(now);
+      resources.spacing.served(now);
+      kind = null;
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package dev.hindsight.gateway.admission;
+
+import dev.hindsight.gateway.admission.Permits.Capacity;
+import dev.hindsight.wire.RunQueue;
+import dev.hindsight.wire.Share;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Supplier;
+
+/**
+ * What one event loop admits by itself, so that a light request touches nothing that loops share.
+ * For that loop's thread, but for the counts.
+ */
+final class LoopResources {
+  private static final int MOST_CLIENTS = 4096;
+  private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * Each heavy query may hold much memory, and more at once would end none sooner. The spare ones
+   * keep a client from waiting for another's.
+   */
+  static final Capacity HEAVY = Capacity.fixed(3, 5, 32, Permits.NO_LEASE, 0.75);
+
+  static final Capacity STORE = new Capacity(8, 96, 96, 0, 1024, 5 * SECOND, Admission.WAIT_SHARE);
+
+  /** The writer bounds their bytes. One that takes a second may be waiting for a single store. */
+  static final Capacity COMMITS = new Capacity(8, 96, 4096, 0, 4096, SECOND, Admission.WAIT_SHARE);
+
+  /** A client's queries and its other requests take their turns apart. */
+  record Seat(Client client, Share queries, Share writes) {}
+
+  final EventExecutor loop;
+  final Gate cpu = new Gate("requests", Admission.WAIT_SHARE, true);
+  final RefusalSpacing spacing = new RefusalSpacing(System.nanoTime());
+  final Permits heavy;
+  final Permits commits;
+
+  /** Requests in hand by kind: those that run, and then those that wait. */
+  private final AtomicIntegerArray counts =
+      new AtomicIntegerArray(Math.max(32, 2 * Admission.Kind.values().length));
+
+  private final Clients clients;
+  private final Permits.Clock clock;
+  private final Map<String, Permits> stores = new HashMap<>();
+  private final LinkedHashMap<Object, Seat> seats = new LinkedHashMap<>(16, 0.75f, true);
+
+  LoopResources(EventExecutor loop, Clients clients) {
+    this.loop = loop;
+    this.clients = clients;
+    clock = Admission.clockOf(loop);
+    heavy = new Permits("heavy queries", HEAVY, clock);
+    commits = new Permits("writes", COMMITS, clock);
+  }
+
+  Seat seat(Object key, Supplier<String> name) {
+    Seat seat = seats.get(key);
+    if (seat == null) {
+      Client client = clients.of(key, name.get());
+      seat = new Seat(client, new Share(client), new Share(client));
+      seats.put(key, seat);
+      if (seats.size() > MOST_CLIENTS) {
+        seats.pollFirstEntry();
+      }
+    }
+    return seat;
+  }
+
+  Permits store(String name) {
+    return stores.computeIfAbsent(
+        name, _ -> new Permits("queries for store " + name, STORE, clock));
+  }
+
+  /** Refuses a request that would wait too long for the loop. */
+  void judge(Share share, long leftNanos) {
+    long now = System.nanoTime();
+    RunQueue queue = RunQueue.of(loop);
+    cpu.judge(
+        new Gate.Outlook(
+            queue.backlog(),
+            queue.backlogNanos(),
+            queue.aheadOf(share),
+            queue.waitNanos(share, now)),
+        false,
+        leftNanos,
+        now);
+  }
+
+  void count(Admission.Kind kind, boolean waiting, int more) {
+    int at = 2 * kind.ordinal() + (waiting ? 1 : 0);
+    counts.setRelease(at, counts.getPlain(at) + more);
+  }
+
+  int counted(Admission.Kind kind, boolean waiting) {
+    return counts.getAcquire(2 * kind.ordinal() + (waiting ? 1 : 0));
+  }
+}

@@ -1,0 +1,388 @@
+package dev.hindsight.gateway.admission;
+
+import dev.hindsight.core.Refusal;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The permits to use one resource, and the fair queue of those who wait for one. Clients take
+ * turns. A request is judged by the {@link Gate} as it comes, and never afterwards. For any thread.
+ */
+public final class Permits {
+  /** Time, so that a simulation can stand in for it. */
+  public interface Clock {
+    long nanos();
+
+    void after(long nanos, Runnable task);
+  }
+
+  /**
+   * What a resource can take.
+   *
+   * @param least the permits that there are at first, and while the resource is very slow
+   * @param usual the permits that there are otherwise
+   * @param most the permits that there may be while all come back briskly
+   * @param spare further permits, each for a client that holds none
+   * @param room how many may wait. Clients share that equally
+   * @param leaseNanos after this a permit no longer counts, since its holder may be stuck elsewhere
+   * @param waitShare the most of its time that a request should be expected to need here
+   */
+  public record Capacity(
+      int least, int usual, int most, int spare, int room, long leaseNanos, double waitShare) {
+    public static Capacity fixed(int permits, int spare, int room, long lease, double waitShare) {
+      return new Capacity(permits, permits, permits, spare, room, lease, waitShare);
+    }
+
+    /** Work that is brief comes in such numbers that the resource's capacity can be felt for. */
+    boolean isBrief() {
+      return least < most;
+    }
+  }
+
+  public static final long NO_LEASE = Long.MAX_VALUE;
+
+  private static final long BRISK_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+  private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** The usual time for which a permit is held follows about so many. */
+  private static final int REMEMBERED = 8;
+
+  private static final int GAPS_REMEMBERED = 256;
+
+  private enum State {
+    WAITING,
+    HELD,
+    GONE
+  }
+
+  /** What one client holds and waits for. */
+  private static final class Line {
+    final Object client;
+    final ArrayDeque<Permit> waiting = new ArrayDeque<>(0);
+    int held;
+    long work;
+
+    Line(Object client) {
+      this.client = client;
+    }
+
+    int size() {
+      return held + waiting.size();
+    }
+  }
+
+  /** A permit, or the place in the queue for one. */
+  public final class Permit {
+    private final Line line;
+    private final CompletableFuture<Permit> granted = new CompletableFuture<>();
+    private final long slowNanos;
+    private State state = State.WAITING;
+    private long work;
+    private long sinceNanos;
+
+    private Permit(Line line, long work, long leftNanos, long now) {
+      this.line = line;
+      this.work = work;
+      slowNanos = Math.max(SLOW_NANOS, (long) (capacity.waitShare * (double) leftNanos));
+      sinceNanos = now;
+    }
+
+    public CompletableFuture<Permit> granted() {
+      return granted;
+    }
+
+    /** Whether anyone waits for such a permit. */
+    public boolean isWaitedFor() {
+      return waiting() > 0;
+    }
+
+    /** Says how much of its work is left. */
+    void expect(long left) {
+      synchronized (Permits.this) {
+        if (state != State.GONE) {
+          count(line, left - work);
+          work = left;
+        }
+      }
+    }
+
+    /** Gives it back, its work done. Doing so again does nothing. */
+    public void release() {
+      end(this, true);
+      grantWaiting();
+    }
+
+    /** Gives it back, or leaves the queue, so that nothing is learnt from its time. */
+    public void abandon() {
+      end(this, false);
+      grantWaiting();
+    }
+  }
+
+  private final Capacity capacity;
+  private final Clock clock;
+  private final Gate gate;
+  private final Map<Object, Line> lines = new HashMap<>();
+  private final ArrayDeque<Line> turns = new ArrayDeque<>();
+  private final LinkedHashSet<Permit> held = new LinkedHashSet<>();
+
+  private double permits;
+  private int waiting;
+  private long work;
+  private long usualNanos;
+  private int timed;
+
+  /** The time between two permits' return. More permits need not shorten it. */
+  private double gapNanos;
+
+  private long endedNanos;
+  private boolean watchingLeases;
+
+  public Permits(String what, Capacity capacity, Clock clock) {
+    this.capacity = capacity;
+    this.clock = clock;
+    gate = new Gate(what, capacity.waitShare, capacity.isBrief());
+    permits = capacity.least;
+  }
+
+  /**
+   * Asks for a permit, for work like any other's.
+   *
+   * @param leftNanos the time until the request's deadline
+   * @throws Refusal only if {@code refusable}
+   */
+  public synchronized Permit ask(Object client, long leftNanos, boolean refusable) {
+    long now = clock.nanos();
+    if (refusable) {
+      screen(client, leftNanos, now);
+    }
+    return join(client, 1, leftNanos, now);
+  }
+
+  /**
+   * The same for a resource whose holders share its speed, and whose work is known in time.
+   *
+   * @param speed the time of work that is done in a unit of time
+   * @param always whether to judge it even if it need not wait
+   */
+  synchronized Permit ask(
+      Object client,
+      long workNanos,
+      double speed,
+      boolean always,
+      long leftNanos,
+      boolean refusable) {
+    long now = clock.nanos();
+    Line line = lines.get(client);
+    if (refusable && (always || !isFreeFor(line))) {
+      judge(line, workNanos, 1 / speed, leftNanos, now);
+    }
+    return join(client, workNanos, leftNanos, now);
+  }
+
+  /** Takes a permit at once, for work that has begun and cannot wait. Newcomers wait instead. */
+  public synchronized Permit overdraw(Object client, long itsWork) {
+    long now = clock.nanos();
+    Permit permit = list(client, itsWork, Long.MAX_VALUE, now);
+    hold(permit, now);
+    permit.granted.complete(permit);
+    return permit;
+  }
+
+  /** Refuses a request that would be refused if it asked now. */
+  public synchronized void screen(Object client, long leftNanos) {
+    screen(client, leftNanos, clock.nanos());
+  }
+
+  private void screen(Object client, long leftNanos, long now) {
+    Line line = lines.get(client);
+    if (isFreeFor(line)) {
+      gate.judge(new Gate.Outlook(0, 0, 0, 0), false, Long.MAX_VALUE, now);
+    } else {
+      // Holders that have all outlasted the last few say more than those.
+      long youngestNanos = held.isEmpty() ? 0 : now - held.getLast().sinceNanos;
+      double byHolders = (double) Math.max(usualNanos, youngestNanos) / permits;
+      judge(line, 1, Math.max(byHolders, gapNanos), leftNanos, now);
+    }
+  }
+
+  /** Clients take turns, so of each other's work no more goes first than the newcomer's own has. */
+  private void judge(
+      @Nullable Line line, long itsWork, double nanosPerWork, long leftNanos, long now) {
+    int clients = lines.size() + (line == null ? 1 : 0);
+    int ownWaiting = line == null ? 0 : line.waiting.size();
+    long ownWork = itsWork + (line == null ? 0 : line.work);
+    long inHand = capacity.isBrief() ? held.size() : 0;
+    double fairWork = Math.min((double) (work + itsWork), (double) ownWork * clients);
+    gate.judge(
+        new Gate.Outlook(
+            waiting + held.size(),
+            (long) ((double) (work - inHand) * nanosPerWork),
+            (int) Math.min(waiting, (ownWaiting + 1L) * turns.size()),
+            (long) (fairWork * nanosPerWork)),
+        ownWaiting == 0
+            ? turns.size() >= capacity.room
+            : ownWaiting >= capacity.room / turns.size(),
+        leftNanos,
+        now);
+  }
+
+  private Permit join(Object client, long itsWork, long leftNanos, long now) {
+    Permit permit = list(client, itsWork, leftNanos, now);
+    Line line = permit.line;
+    if (isFreeFor(line)) {
+      hold(permit, now);
+      permit.granted.complete(permit);
+    } else {
+      if (line.waiting.isEmpty()) {
+        turns.add(line);
+      }
+      line.waiting.add(permit);
+      waiting++;
+      watchLeases(now);
+    }
+    return permit;
+  }
+
+  private Permit list(Object client, long itsWork, long leftNanos, long now) {
+    Line line = lines.computeIfAbsent(client, Line::new);
+    count(line, itsWork);
+    return new Permit(line, itsWork, leftNanos, now);
+  }
+
+  private void count(Line line, long more) {
+    line.work += more;
+    work += more;
+  }
+
+  private boolean isFreeFor(@Nullable Line line) {
+    return (waiting == 0 && held.size() < (int) permits)
+        || ((line == null || line.size() == 0) && hasSpare());
+  }
+
+  private boolean hasSpare() {
+    return capacity.spare > 0 && held.size() < (int) permits + capacity.spare;
+  }
+
+  private void hold(Permit permit, long now) {
+    permit.state = State.HELD;
+    permit.sinceNanos = now;
+    permit.line.held++;
+    held.add(permit);
+  }
+
+  private synchronized void end(Permit permit, boolean done) {
+    Line line = permit.line;
+    switch (permit.state) {
+      case WAITING -> {
+        line.waiting.remove(permit);
+        waiting--;
+        if (line.waiting.isEmpty()) {
+          turns.remove(line);
+        }
+      }
+      case HELD -> {
+        if (done) {
+          learn(permit, clock.nanos());
+        }
+        held.remove(permit);
+        line.held--;
+      }
+      case GONE -> {
+        return;
+      }
+    }
+    permit.state = State.GONE;
+    count(line, -permit.work);
+    if (line.size() == 0) {
+      lines.remove(line.client);
+    }
+  }
+
+  /** More at once than a resource keeps up with ends none sooner, and makes all of them late. */
+  private void learn(Permit permit, long now) {
+    long nanos = now - permit.sinceNanos;
+    timed = Math.min(GAPS_REMEMBERED, timed + 1);
+    usualNanos += (nanos - usualNanos) / Math.min(REMEMBERED, timed);
+    if (capacity.isBrief()) {
+      // The rate shows only while some wait.
+      long gap = waiting == 0 ? 0 : timed == 1 ? nanos : Math.min(nanos, now - endedNanos);
+      gapNanos += ((double) gap - gapNanos) / timed;
+      endedNanos = now;
+    }
+    gate.served(now);
+    if (nanos > permit.slowNanos) {
+      permits = Math.max(capacity.least, permits - 1);
+    } else if (nanos > BRISK_NANOS && permits > capacity.usual) {
+      // Gently, since all in hand turn slow together.
+      permits -= 0.5;
+    } else if (permits < capacity.usual || (nanos <= BRISK_NANOS && 2 * held.size() > permits)) {
+      permits = Math.min(capacity.most, permits + 1);
+    }
+  }
+
+  /** Outside the lock, since whoever is granted one may run at once. */
+  private void grantWaiting() {
+    for (Permit next = takeNext(); next != null; next = takeNext()) {
+      next.granted.complete(next);
+    }
+  }
+
+  private synchronized @Nullable Permit takeNext() {
+    Line line = turns.peek();
+    if (line != null && held.size() >= (int) permits) {
+      line = hasSpare() ? turns.stream().filter(it -> it.held == 0).findFirst().orElse(null) : null;
+    }
+    if (line == null) {
+      return null;
+    }
+    turns.remove(line);
+    Permit next = line.waiting.remove();
+    waiting--;
+    if (!line.waiting.isEmpty()) {
+      turns.add(line);
+    }
+    hold(next, clock.nanos());
+    return next;
+  }
+
+  private void watchLeases(long now) {
+    if (!watchingLeases && waiting > 0 && capacity.leaseNanos != NO_LEASE) {
+      watchingLeases = true;
+      long heldNanos = held.isEmpty() ? 0 : now - held.getFirst().sinceNanos;
+      clock.after(
+          Math.max(0, capacity.leaseNanos - heldNanos),
+          () -> {
+            endLeases();
+            grantWaiting();
+          });
+    }
+  }
+
+  private synchronized void endLeases() {
+    long now = clock.nanos();
+    while (!held.isEmpty() && now - held.getFirst().sinceNanos >= capacity.leaseNanos) {
+      end(held.getFirst(), false);
+    }
+    watchingLeases = false;
+    watchLeases(now);
+  }
+
+  public synchronized int waiting() {
+    return waiting;
+  }
+
+  public synchronized int held() {
+    return held.size();
+  }
+
+  /** For how long the next to be served has waited. */
+  public synchronized long longestWaitNanos() {
+    return turns.isEmpty() ? 0 : clock.nanos() - turns.element().waiting.element().sinceNanos;
+  }
+}

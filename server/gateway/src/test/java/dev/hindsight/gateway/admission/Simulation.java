@@ -1,0 +1,34 @@
+package dev.hindsight.gateway.admission;
+
+import java.util.Comparator;
+import java.util.PriorityQueue;
+
+/** Made-up time, and the tasks that are due in it. */
+class Simulation implements Permits.Clock {
+  static final long MILLI = 1_000_000;
+  static final long SECOND = 1000 * MILLI;
+
+  private record Event(long nanos, long number, Runnable task) {}
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::number));
+  private long added;
+  long now;
+
+  @Override
+  public long nanos() {
+    return now;
+  }
+
+  @Override
+  public void after(long nanos, Runnable task) {
+    events.add(new Event(now + nanos, added++, task));
+  }
+
+  void run() {
+    for (Event next = events.poll(); next != null; next = events.poll()) {
+      now = next.nanos();
+      next.task().run();
+    }
+  }
+}
