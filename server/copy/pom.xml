@@ -20,5 +20,10 @@
       <artifactId>hindsight-query</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.hindsight</groupId>
+      <artifactId>hindsight-compact</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -11,7 +11,7 @@ public enum Service {
   NODE,
   RELAY,
   RELAYED_COMMAND,
-  EXTRACT,
+  SEGMENTS,
   COPY,
   PLACEMENT,
   FORWARD,

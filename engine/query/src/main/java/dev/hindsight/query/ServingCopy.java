@@ -1,10 +1,8 @@
 package dev.hindsight.query;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.core.Term;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.storage.ShardView;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's own merged copy of some of the stores' data. */
@@ -21,7 +19,7 @@ public interface ServingCopy {
           }
 
           @Override
-          public @Nullable ShardView open(@Nullable Predicate<Term> graphs) {
+          public @Nullable ShardView open(long stores) {
             return null;
           }
         };
@@ -29,10 +27,10 @@ public interface ServingCopy {
     Coverage coverage();
 
     /**
-     * Its rows in some graphs, or in all. They are exact only where {@link #coverage} says so. Null
+     * Its rows of the stores in a mask. They are exact only where {@link #coverage} says so. Null
      * if the copy has moved on or failed meanwhile.
      */
-    @Nullable ShardView open(@Nullable Predicate<Term> graphs);
+    @Nullable ShardView open(long stores);
   }
 
   /** It never waits. */

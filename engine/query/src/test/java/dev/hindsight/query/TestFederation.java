@@ -10,6 +10,8 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Namespaces;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.WriteId;
+import dev.hindsight.compact.CompactStore;
+import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
@@ -46,14 +48,15 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -73,7 +76,12 @@ public final class TestFederation implements Network, AutoCloseable {
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
   private final List<BiConsumer<CommitRecord, Catalog>> listeners = new ArrayList<>();
   private final FragmentService fragments;
-  private final ShardStore merged;
+  private final CompactStore merged = CompactStore.build(List.of(), Workers.CALLER);
+
+  /** By the catalog's version. */
+  private final NavigableMap<Long, Long> mergedVersions =
+      new ConcurrentSkipListMap<>(Map.of(-1L, 0L));
+
   private volatile Catalog catalog;
 
   /** Stores "s0", "s1"... with the given shard counts. Store s0 is on nodes "s0-a" and "s0-b". */
@@ -96,7 +104,7 @@ public final class TestFederation implements Network, AutoCloseable {
     layout
         .shards()
         .forEach(shard -> shards.add(ShardStore.open(folder.resolve("shard-" + shard.id()))));
-    merged = ShardStore.openResident(folder.resolve("merged"));
+
     AtomicInteger opened = new AtomicInteger();
     ShardViews views =
         (shard, _, version, _) -> {
@@ -182,14 +190,20 @@ public final class TestFederation implements Network, AutoCloseable {
             apply(twins.get(shard.id()), own.reversed(), insert);
           }
         });
-    apply(merged, List.copyOf(quads), insert);
+    mergedVersions.put(
+        catalog.version(), merged.apply(store, change(List.copyOf(quads), insert), null));
+    if (!twins.isEmpty() && quads.size() % 2 == 0) {
+      merged.settle();
+    }
     listeners.forEach(listener -> listener.accept(record, catalog));
   }
 
   private void apply(ShardStore store, List<Quad> quads, boolean insert) {
-    store.apply(
-        catalog.version(),
-        ShardChange.of(List.of(), insert ? List.of() : quads, insert ? quads : List.of()));
+    store.apply(catalog.version(), change(quads, insert));
+  }
+
+  private static ShardChange change(List<Quad> quads, boolean insert) {
+    return ShardChange.of(List.of(), insert ? List.of() : quads, insert ? quads : List.of());
   }
 
   /** Puts the shards' quads into files now, which a large write otherwise does a moment later. */
@@ -222,8 +236,8 @@ public final class TestFederation implements Network, AutoCloseable {
           }
 
           @Override
-          public ShardView open(Predicate<Term> graphs) {
-            return merged.view(at.version(), graphs);
+          public ShardView open(long stores) {
+            return merged.view(mergedVersions.floorEntry(at.version()).getValue(), stores);
           }
         };
   }

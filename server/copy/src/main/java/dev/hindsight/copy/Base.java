@@ -3,84 +3,73 @@ package dev.hindsight.copy;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.Folders;
+import dev.hindsight.compact.CompactStore;
+import dev.hindsight.compact.Part;
+import dev.hindsight.compact.memory.Workers;
+import dev.hindsight.compact.table.Load;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.storage.Extract;
-import dev.hindsight.storage.ShardChange;
-import dev.hindsight.storage.ShardStore;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
 import dev.hindsight.writer.protocol.ShardBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
-import java.util.stream.Stream;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives a copy the content that its stores had when it began. Methods block. */
+/** Gives a copy its rows in bulk: from its disk, a peer or the replicas. Methods block. */
 final class Base {
   private static final Logger LOG = LoggerFactory.getLogger(Base.class);
 
-  /** Where in a copy's folder its store is. */
-  static final String DATA = "data";
-
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-  private static final long ALWAYS_FETCHED_BYTES = 4 << 20;
 
-  /** An older copy serves on through such a merge, whose result may not fit. */
-  private static final long SMALL_MERGE_BYTES = 32 << 20;
+  /** Adding a store later costs more, so a failure is first tried again. */
+  private static final int ATTEMPTS = 3;
 
-  /** A store that is added later lies in a layer of its own, so a failure is first tried again. */
-  private static final int EXTRACT_ATTEMPTS = 3;
+  /** Besides those that keep the cores busy, since a thread waits for what it reads. */
+  private static final int WAITING_THREADS = 2;
 
-  /** The stores' files and their merged form lie side by side for a while. */
-  private static final int DISK_PER_COPY_BYTE = 3;
+  /** Work beside a copy in service leaves most of the cores to queries. */
+  private static final int CORES_PER_BACKGROUND_THREAD = 4;
 
-  /** One store's files, which hold it as of a position. */
-  private record Extracted(int store, Position position, List<Path> files) {}
+  /** Four times what one takes. */
+  private static final long HEAP_BYTES_PER_THREAD = 80 << 20;
+
+  private static final long CACHE_BYTES_PER_THREAD = 4 << 20;
+  private static final long LEAST_CACHE_BYTES = 32 << 20;
+
+  /** A build takes up to a fifth more than its result. */
+  static final double BUILDING_OVERHEAD = 1.2;
+
+  /** One store's segments, which hold it as of a position. */
+  private record Lent(int store, Position position, List<Part> parts) {}
 
   private final Copy copy;
+  private final Network network;
   private final LedgerClient ledger;
-  private final ReplicaClient replicas;
   private final Room room;
   private final Executor threads;
+  private final ReentrantLock staging = new ReentrantLock(true);
 
-  /** The gateway's memory for copies. */
-  interface Room {
-    long limitBytes();
-
-    /** Hears how large the parts of a copy turn out. */
-    Sizes sizes();
-
-    /** Frees memory, if need be by ending an older copy, before a copy grows by so much. */
-    void makeFor(Copy copy, long bytes);
-
-    /**
-     * Whether another copy of the same scope serves a store, and would go if this one were built.
-     */
-    boolean isServedByAnother(Copy copy, int store);
-
-    /** Hears that the limit kept a copy from being built, or from following its stores. */
-    void ranOutFor(CopyScope scope);
-  }
-
-  Base(Copy copy, LedgerClient ledger, ReplicaClient replicas, Room room, Executor threads) {
+  Base(Copy copy, Network network, LedgerClient ledger, Room room, Executor threads) {
     this.copy = copy;
+    this.network = network;
     this.ledger = ledger;
-    this.replicas = replicas;
     this.room = room;
     this.threads = threads;
   }
@@ -88,42 +77,48 @@ final class Base {
   /**
    * Takes it from another holder if one has it or will, and else from the replicas.
    *
-   * @param urgent false if nothing waits for it, so that one store at a time is asked
+   * @param urgent false if nothing waits for it
    */
   void build(PeerCopies peers, List<String> holders, long expectedBytes, boolean urgent)
       throws IOException {
     requireDisk(copy.folder, expectedBytes);
     LOG.info("A serving copy of about {} MiB is begun", expectedBytes >> 20);
-    Path data = copy.folder.resolve(DATA);
     Position borrowed = peers.borrow(holders, expectedBytes);
     if (borrowed == null) {
-      copy.open(ShardStore.openResident(data));
-      extract(lagging(), urgent ? threads : Runnable::run);
-      return;
+      room.makeFor(copy, (long) (BUILDING_OVERHEAD * expectedBytes));
+      merge(threadCount(urgent));
+    } else {
+      open(borrowed);
     }
-    room.makeFor(copy, bytesOf(Folders.list(data)));
-    copy.open(ShardStore.openResident(data));
-    resumeFrom(borrowed);
   }
 
   /** A replica may share the disk, and would refuse writes if a copy filled it. */
   static void requireDisk(Path folder, long copyBytes) throws IOException {
     long free = Files.getFileStore(folder).getUsableSpace();
-    if (free / DISK_PER_COPY_BYTE < copyBytes) {
+    if (free / 2 < copyBytes) {
       throw new IOException(
-          "building takes up to %,d MiB of disk, and %,d MiB are free"
-              .formatted((copyBytes >> 20) * DISK_PER_COPY_BYTE, free >> 20));
+          "a copy of %,d MiB would take over half of the %,d MiB of disk that are free"
+              .formatted(copyBytes >> 20, free >> 20));
     }
   }
 
   /** Takes it from the folder that an earlier process left. */
-  void reopen(Bookmark bookmark) {
-    ShardStore store = ShardStore.openResident(copy.folder.resolve(DATA));
-    copy.open(store);
-    if (store.appliedVersion() < bookmark.ownVersion() || !bookmark.leadsTo(snapshot())) {
+  void reopen(Bookmark bookmark) throws IOException {
+    if (!bookmark.leadsTo(snapshot())) {
       copy.end("the one on disk is of another history");
     }
-    resumeFrom(bookmark.position());
+    open(bookmark.position());
+  }
+
+  private void open(Position position) throws IOException {
+    copy.checkOpen();
+    long bytes = CopyFiles.bytesIn(copy.folder);
+    if (bytes > room.limitBytes()) {
+      throw outOfRoom(copy.scope());
+    }
+    room.makeFor(copy, bytes);
+    copy.open(CompactStore.open(copy.folder.resolve(CopyFiles.DATA)));
+    resumeFrom(position);
   }
 
   /**
@@ -132,7 +127,7 @@ final class Base {
    */
   void resumeFrom(Position position) {
     if (!position.leadsTo(snapshot())) {
-      copy.end("the ledger was rebuilt, or a store dropped or emptied");
+      copy.end("the ledger was rebuilt, or a store dropped");
     }
     lagging().forEach(store -> copy.reached(store, position));
   }
@@ -141,125 +136,162 @@ final class Base {
     return BitSet.valueOf(new long[] {copy.lagging()}).stream().boxed().toList();
   }
 
-  /** Adds stores that it has no row of yet, as one segment. Those that do not answer are left. */
-  void extract(List<Integer> stores) throws IOException {
-    extract(stores, threads);
+  private static int threadCount(boolean urgent) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    return Math.clamp(
+        Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD,
+        1,
+        urgent ? cores + WAITING_THREADS : 1 + cores / CORES_PER_BACKGROUND_THREAD);
   }
 
-  private void extract(List<Integer> stores, Executor asking) throws IOException {
-    Path folder = Files.createDirectory(copy.folder.resolve("extracts-" + UUID.randomUUID()));
-    try {
-      long start = System.nanoTime();
-      AtomicLong total = new AtomicLong(copy.bytes());
-      List<Extracted> answered =
-          stores.stream()
-              .map(
-                  store ->
-                      CompletableFuture.supplyAsync(() -> insist(store, folder, total), asking))
-              .toList()
-              .stream()
-              .flatMap(answer -> Fiber.await(answer).stream())
+  private BorrowedSegments borrowing(int threadCount) {
+    return new BorrowedSegments(
+        network, LEAST_CACHE_BYTES + threadCount * CACHE_BYTES_PER_THREAD, copy::checkOpen);
+  }
+
+  /** Builds the tables from all stores that answer. The others are left lagging. */
+  private void merge(int threadCount) {
+    try (BorrowedSegments segments = borrowing(threadCount)) {
+      List<Lent> answered =
+          all(lagging(), store -> insist(segments, store)).stream()
+              .flatMap(Optional::stream)
               .toList();
-      List<Path> files = answered.stream().flatMap(store -> store.files.stream()).toList();
-      long extractBytes = bytesOf(files);
-      copy.checkOpen();
-      LOG.info(
-          "Extracts of {} MiB came in {} ms",
-          extractBytes >> 20,
-          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start));
-      // A merge's tables and pages take about as much memory as its inputs.
-      if (extractBytes > SMALL_MERGE_BYTES) {
-        room.makeFor(copy, extractBytes);
-      }
-      List<Path> merged =
-          files.size() <= 1
-              ? files
-              : new Extract(_ -> true, _ -> true, copy::checkOpen)
-                  .combine(files, folder).stream().toList();
-      if (copy.bytes() == 0) {
-        room.sizes().merged(extractBytes, bytesOf(merged));
-      }
-      if (copy.bytes() + bytesOf(merged) > room.limitBytes()) {
-        endAsTooLarge();
-      }
-      add(merged);
+      List<Part> parts = answered.stream().flatMap(store -> store.parts.stream()).toList();
+      copy.open(
+          CompactStore.build(parts, new Workers(threadCount, copy::checkOpen), this::requireRoom));
+      requireRoom(copy.bytes());
+      LOG.info("{} MiB were read of {} segments", segments.fetchedBytes() >> 20, parts.size());
       answered.forEach(each -> copy.reached(each.store, each.position));
-    } finally {
-      Folders.delete(folder);
+    } catch (NoRoom _) {
+      throw outOfRoom(copy.scope());
     }
   }
 
-  private void endAsTooLarge() {
-    room.ranOutFor(copy.scope);
-    copy.end("it does not fit");
+  /** A copy that turns out larger than was expected takes the room of an older one. */
+  private void requireRoom(long bytes) {
+    if (bytes > room.limitBytes()) {
+      throw new NoRoom();
+    }
+    if (room.usedBytes() - copy.bytes() + bytes > room.limitBytes()) {
+      room.makeFor(copy, bytes);
+    }
   }
 
-  private Optional<Extracted> insist(int store, Path folder, AtomicLong total) {
-    for (int attempt = 0; attempt < EXTRACT_ATTEMPTS && !copy.hasEnded(); attempt++) {
-      AtomicLong own = new AtomicLong();
+  private NoRoom outOfRoom(CopyScope scope) {
+    room.sizes().exceeded(copy.heard(), scope, room.limitBytes());
+    room.ranOutFor(scope);
+    copy.end("it does not fit");
+    return new NoRoom();
+  }
+
+  private Workers workers(int threadCount) {
+    return new Workers(
+        threadCount,
+        () -> {
+          copy.checkOpen();
+          if (room.usedBytes() > room.peakBytes()) {
+            throw new NoRoom();
+          }
+        });
+  }
+
+  /** Runs them side by side. It waits for all, even if some fail. */
+  private <T, R> List<R> all(List<T> items, Function<T, R> work) {
+    List<CompletableFuture<R>> started =
+        items.stream()
+            .map(it -> CompletableFuture.supplyAsync(() -> work.apply(it), threads))
+            .toList();
+    Fiber.await(CompletableFuture.allOf(started.toArray(CompletableFuture[]::new)));
+    return started.stream().map(CompletableFuture::resultNow).toList();
+  }
+
+  private Optional<Lent> insist(BorrowedSegments segments, int store) {
+    for (int attempt = 0; attempt < ATTEMPTS && !copy.hasEnded(); attempt++) {
       try {
         Fiber.sleepNanos(attempt * RETRY_NANOS);
-        Catalog catalog = snapshot();
-        return Optional.of(
-            new Extracted(
-                store,
-                Position.of(catalog),
-                Fiber.await(extract(catalog, store, folder, own, total))));
+        return Optional.of(borrow(segments, store, lacking(store, null)));
       } catch (HindsightException failure) {
-        LOG.debug("Store {} gave no extract: {}", store, failure.getMessage());
-        total.addAndGet(-own.get());
+        LOG.debug("Store {} lent no segments: {}", store, failure.getMessage());
       }
     }
     if (room.isServedByAnother(copy, store)) {
       copy.end("a store that the copy in service holds does not answer");
     }
+    copy.checkOpen();
     return Optional.empty();
   }
 
-  private CompletableFuture<List<Path>> extract(
-      Catalog catalog, int store, Path folder, AtomicLong own, AtomicLong total) {
+  private Lent borrow(BorrowedSegments segments, int store, Predicate<Term> wanted) {
+    Catalog catalog = snapshot();
     List<Shard> shards =
         catalog.layout().shardsOf(store).stream()
             .filter(shard -> catalog.lastCommit(shard.id()) > 0)
             .toList();
-    AtomicLong offers = new AtomicLong();
-    LongConsumer checkSize =
-        bytes -> {
-          room.sizes()
-              .measured(
-                  catalog,
-                  copy.scope,
-                  store,
-                  own.addAndGet(bytes) * shards.size() / offers.incrementAndGet());
-          if (!room.sizes().mayFit(total.addAndGet(bytes), room.limitBytes())) {
-            endAsTooLarge();
-          }
-        };
-    CompletableFuture<List<Path>> all = CompletableFuture.completedFuture(List.of());
-    for (Shard shard : shards) {
-      all =
-          all.thenCombine(
-              BlockingWork.call(threads, () -> extractWhenFree(catalog, shard, folder, checkSize)),
-              (some, more) -> Stream.concat(some.stream(), more.stream()).toList());
-    }
-    return all;
+    return new Lent(
+        store,
+        Position.of(catalog),
+        flat(all(shards, shard -> segments.shard(catalog, shard, wanted))));
   }
 
-  /** A later version does as well as the store's position, since commits can be applied twice. */
-  private List<Path> extractWhenFree(
-      Catalog least, Shard shard, Path folder, LongConsumer checkSize) throws IOException {
-    Catalog catalog = least;
-    for (long pauseNanos = RETRY_NANOS; ; pauseNanos = Math.min(2 * pauseNanos, 16 * RETRY_NANOS)) {
-      try {
-        return replicas.extract(catalog, shard, copy.scope, folder, checkSize, copy::checkOpen);
-      } catch (HindsightException failure) {
-        Fiber.sleepNanos(ThreadLocalRandom.current().nextLong(pauseNanos));
-        catalog = snapshot();
-        if (failure.code() != ErrorCode.OVERLOADED
-            || catalog.layout().shard(shard.id()).retired()) {
-          throw failure;
-        }
+  private static List<Part> flat(List<List<Part>> parts) {
+    return parts.stream().flatMap(List::stream).toList();
+  }
+
+  /** The predicates of a store that the copy should hold, but for those of a scope. */
+  Predicate<Term> lacking(int store, @Nullable CopyScope current) {
+    CopyScope scope = copy.scope();
+    return it -> scope.holds(store, it) && (current == null || !current.holds(store, it));
+  }
+
+  /** Fetches what the copy lacks of a lagging store, in place of any such rows that it has. */
+  void fetch(int store) {
+    CopyScope current = copy.current(store);
+    List<Lent> lent = new ArrayList<>();
+    Load load;
+    try {
+      load =
+          stage(
+              segments -> {
+                lent.add(borrow(segments, store, lacking(store, current)));
+                return lent.getFirst().parts;
+              });
+    } catch (NoRoom full) {
+      if (current == null) {
+        copy.files.outdate(() -> copy.forsake(store));
       }
+      throw full;
+    }
+    if (!copy.fetched(store, current, load, lent.getFirst().position)) {
+      requireNonNull(copy.tables()).discard(load);
+      fetch(store);
+    }
+  }
+
+  /** Brings some predicates of one store's part of a load into the tables, unseen. */
+  Load stage(List<ShardBatch> batches, Predicate<Term> wanted) {
+    Layout layout = copy.heard().layout();
+    List<ShardBatch> filed = batches.stream().filter(part -> part.batch().hasFiles()).toList();
+    return stage(segments -> flat(all(filed, part -> segments.load(layout, part, wanted))));
+  }
+
+  boolean isStaging() {
+    return staging.isLocked();
+  }
+
+  /** One at a time, since each takes threads and memory. A silent store holds up no other. */
+  private Load stage(Function<BorrowedSegments, List<Part>> borrower) {
+    int threadCount = threadCount(false);
+    try (BorrowedSegments segments = borrowing(threadCount)) {
+      List<Part> parts = borrower.apply(segments);
+      staging.lock();
+      try {
+        return requireNonNull(copy.tables()).stage(parts, workers(threadCount));
+      } finally {
+        staging.unlock();
+      }
+    } catch (NoRoom full) {
+      room.ranOutFor(copy.scope());
+      throw full;
     }
   }
 
@@ -273,35 +305,5 @@ final class Base {
         Fiber.sleepNanos(RETRY_NANOS);
       }
     }
-  }
-
-  private void add(List<Path> files) throws IOException {
-    ShardChange change = ShardChange.NONE.withSegments(List.of(), files);
-    copy.checkOpen();
-    room.makeFor(copy, bytesOf(files));
-    requireNonNull(copy.store()).prepare(change);
-    copy.applyLate(change);
-  }
-
-  /** Whether there is room for a load's files, even if the copy holds all of their rows. */
-  boolean mayFollow(List<ShardBatch> batches) {
-    return copy.bytes() + LoadFiles.bytes(batches) <= room.limitBytes();
-  }
-
-  /** Whether adding a load that has already committed beats building the copy anew. */
-  boolean isWorthFetching(List<ShardBatch> batches) {
-    if (!mayFollow(batches)) {
-      room.ranOutFor(copy.scope);
-      return false;
-    }
-    return LoadFiles.bytes(batches) <= Math.max(ALWAYS_FETCHED_BYTES, copy.bytes() / 4);
-  }
-
-  static long bytesOf(List<Path> files) throws IOException {
-    long bytes = 0;
-    for (Path file : files) {
-      bytes += Files.size(file);
-    }
-    return bytes;
   }
 }

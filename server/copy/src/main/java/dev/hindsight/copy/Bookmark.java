@@ -5,6 +5,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.SealedFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param origin see {@link Catalog#origin}
  * @param position the copy's files hold every commit up to here, and perhaps later ones
- * @param ownVersion the least durable version of the copy's store for which that is true
  */
-record Bookmark(CopyScope scope, String origin, Position position, long ownVersion) {
-  /** Its format rises with that of the copy's segments, which it guards. */
-  private static final SealedFile KIND = new SealedFile("hindsight-bookmark", 2);
+record Bookmark(CopyScope scope, String origin, Position position) {
+  /** Its format rises with that of the copy's tables, which it guards. */
+  private static final SealedFile KIND = new SealedFile("hindsight-bookmark", 3);
 
   private static final String NAME = "bookmark";
 
@@ -25,7 +25,7 @@ record Bookmark(CopyScope scope, String origin, Position position, long ownVersi
   static @Nullable Bookmark read(Path folder) {
     try {
       Decoder in = KIND.read(folder.resolve(NAME));
-      return new Bookmark(CopyScope.decode(in), in.string(), Position.decode(in), in.number());
+      return new Bookmark(CopyScope.decode(in), in.string(), Position.decode(in));
     } catch (IOException _) {
       return null;
     }
@@ -38,9 +38,13 @@ record Bookmark(CopyScope scope, String origin, Position position, long ownVersi
 
   /** It is synced, since a power cut would otherwise have every copy built anew at once. */
   void write(Path folder) throws IOException {
-    KIND.write(
-        folder.resolve(NAME),
-        out -> position.encode(scope.encode(out).string(origin)).number(ownVersion));
+    KIND.write(folder.resolve(NAME), out -> position.encode(scope.encode(out).string(origin)));
+  }
+
+  static void erase(Path folder) throws IOException {
+    if (Files.deleteIfExists(folder.resolve(NAME))) {
+      Folders.sync(folder);
+    }
   }
 
   /** Deletes all in a folder of copies but the data of one that has a bookmark, and names that. */
@@ -53,7 +57,7 @@ record Bookmark(CopyScope scope, String origin, Position position, long ownVersi
       }
       kept = folder;
       for (Path part : Folders.list(folder)) {
-        if (!part.endsWith(NAME) && !part.endsWith(Base.DATA)) {
+        if (!part.endsWith(NAME) && !part.endsWith(CopyFiles.DATA)) {
           Folders.delete(part);
         }
       }

@@ -6,6 +6,8 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.compact.CompactStore;
+import dev.hindsight.compact.table.Load;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -14,36 +16,29 @@ import dev.hindsight.core.Term;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.storage.ShardChange;
-import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.writer.protocol.ShardBatch;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One merged store, and what it is exact for at each recent version.
+ * One set of compact tables, and what it is exact for at each recent version.
  *
  * <pre>
- * every store in scope:   no base --extract or borrow--> lagging <--> current --emptied--> abandoned
+ * every store in scope:   to be fetched <--> lagging <--> current
  * </pre>
  *
- * <p>The store counts versions of its own, since a lagging store's commits are applied late.
+ * <p>The tables count versions of their own, since a lagging store's commits are applied late.
  * Queries take no lock. Nothing that blocks is done under this object's.
  */
 final class Copy {
@@ -54,69 +49,72 @@ final class Copy {
 
   private static final int STUCK_FAILURES = 6;
 
+  /** Queries that were given a state have opened it by then. */
+  static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  static final ShardChange EMPTYING =
+      ShardChange.of(List.of(ShardChange.EVERY_GRAPH), List.of(), List.of());
+
   /**
-   * @param shown null for all graphs
+   * @param shown the mask of the stores that are exact in anything. The catalog may know another to
+   *     lack rows that are still here, and so leave it out of a pattern's sources
    */
   private record State(
-      long version,
-      ShardStore store,
-      long ownVersion,
-      Coverage coverage,
-      @Nullable Predicate<Term> shown)
+      long version, CompactStore tables, long ownVersion, Coverage coverage, long shown)
       implements ServingCopy.State {
     @Override
-    public @Nullable ShardView open(@Nullable Predicate<Term> graphs) {
-      try {
-        return store.view(
-            ownVersion, shown == null ? graphs : graphs == null ? shown : shown.and(graphs));
-      } catch (HindsightException _) {
-        return null;
-      }
+    public @Nullable ShardView open(long stores) {
+      return tables.view(ownVersion, stores & shown);
     }
   }
 
-  final CopyScope scope;
   final Path folder;
-  final LoadFiles loads;
+  final StagedLoads loads = new StagedLoads(this);
+  final CopyFiles files = new CopyFiles(this);
 
-  private final long stores;
   private final Runnable onLag;
   private final AtomicReferenceArray<@Nullable State> states =
       new AtomicReferenceArray<>(VERSIONS_KEPT);
   private final Map<Integer, Lag> lags = new HashMap<>();
-  private final Abandoned abandoned = new Abandoned();
+  private volatile CopyScope scope;
+  private volatile CopyScope served;
+  private long stores;
   private Catalog heard;
   private Coverage coverage;
-  private volatile @Nullable ShardStore store;
+  private long shown;
+  private volatile @Nullable CompactStore tables;
+  private long ownVersion;
 
-  /** Why some store can no longer catch up, so that a new copy is needed. */
-  private volatile @Nullable String stranded;
+  /** Why it follows nothing any more. */
+  private volatile @Nullable String ending;
 
-  private boolean inService;
-  private volatile boolean ended;
-  private final Object saving = new Object();
-  private long savedVersion = -1;
-
-  /** A copy with no base yet. The callback runs under its lock. */
-  Copy(CopyScope scope, Path folder, LoadFiles loads, Catalog heard, Runnable onLag) {
+  /** A copy with no tables yet. The callback runs under its lock. */
+  Copy(CopyScope scope, Path folder, Catalog heard, Runnable onLag) {
     this.scope = scope;
     this.folder = folder;
-    this.loads = loads;
     this.heard = heard;
     this.onLag = onLag;
+    served = scope;
+    coverage = Coverage.NONE;
     stores = scope.anyStores();
     for (Store each : heard.layout().stores()) {
       if ((stores & each.mask()) != 0) {
-        lackBase(each.id());
+        lack(each.id()).touchesAll = true;
       }
     }
-    coverage = Holdings.of(scope, lags);
+    reviewCoverage();
   }
 
-  private void lackBase(int id) {
+  private Lag lack(int id) {
     Lag lag = new Lag(null);
     lag.add(new Lag.Missing(heard), heard);
     lags.put(id, lag);
+    return lag;
+  }
+
+  private void reviewCoverage() {
+    coverage = Holdings.of(scope, lags);
+    shown = coverage instanceof Holdings holdings ? ~holdings.wholly() : -1L;
   }
 
   ServingCopy.State at(long version) {
@@ -124,8 +122,22 @@ final class Copy {
     return state != null && state.version == version ? state : ServingCopy.State.NONE;
   }
 
+  /** What it holds, or is fetching. */
+  CopyScope scope() {
+    return scope;
+  }
+
+  /** The same, but while it is widened, the scope that it had. */
+  CopyScope served() {
+    return served;
+  }
+
+  synchronized boolean isSettledOn(CopyScope wanted) {
+    return scope.equals(wanted) && served.equals(wanted);
+  }
+
   synchronized void changed(dev.hindsight.catalog.Change change, Catalog after) {
-    if (ended) {
+    if (hasEnded()) {
       return;
     }
     try {
@@ -140,36 +152,35 @@ final class Copy {
   }
 
   synchronized void jumped(Catalog to) {
-    if (!Position.of(heard).sharesHistoryWith(to) || !Abandoned.canFollow(heard, to)) {
-      end("a start was forced, or a store dropped or emptied");
+    if (!Position.of(heard).leadsTo(to)) {
+      end("a start was forced, or a store dropped");
     }
-    if (ended) {
+    if (hasEnded()) {
       return;
     }
-    followHomes(to, () -> to.homes().listed().keySet().stream());
     for (Store each : to.layout().stores()) {
-      if ((stores & ~abandoned.stores() & each.mask()) != 0
+      if ((stores & each.mask()) != 0
           && to.layout().shardsOf(each.id()).stream()
               .anyMatch(shard -> to.lastCommit(shard.id()) > heard.version())) {
         Lag lag = lagOf(each.id());
+        lag.stall();
         lag.touchesAll = true;
         lag.add(new Lag.Missing(to), to);
       }
     }
-    coverage = Holdings.of(scope, lags);
+    reviewCoverage();
     heard = to;
     publish();
   }
 
   private void take(CommitRecord record, Catalog after) {
-    followHomes(after, () -> record.graphs().stream().map(CommitRecord.GraphHome::graph));
     Layout layout = after.layout();
     long written = 0;
     for (int shard : record.shards()) {
       written |= 1L << layout.shard(shard).store();
     }
     List<ShardBatch> carried = null;
-    for (long rest = written & stores & ~abandoned.stores(); rest != 0; rest &= rest - 1) {
+    for (long rest = written & stores; rest != 0; rest &= rest - 1) {
       int id = Long.numberOfTrailingZeros(rest);
       List<ShardBatch> batches = List.of();
       boolean touched = scope.isTouched(record, id);
@@ -177,73 +188,26 @@ final class Copy {
         carried = carried == null ? ShardBatch.decode(record.carried()) : carried;
         batches = batchesOf(carried, layout, id);
       }
+      Lag lag = lags.isEmpty() ? null : lags.get(id);
+      CopyScope current = lag == null ? scope : lag.current;
+      boolean followed =
+          current != null
+              && (!(lag == null ? touched : current.isTouched(record, id))
+                  || applyAtOnce(id, batches, current));
+      if (lag == null && followed) {
+        continue;
+      }
+      lag = lagOf(id);
       // A store's batches are carried all together, or not at all.
-      boolean missing = touched && batches.isEmpty();
-      if (lags.containsKey(id) || missing || (touched && !applyAtOnce(id, batches))) {
-        Lag lag = lagOf(id);
-        lag.add(
-            missing
-                ? new Lag.Missing(after)
-                : new Lag.Known(after.version(), record.shards(), batches),
-            after);
-        if (touched && lag.touch(record, id)) {
-          coverage = Holdings.of(scope, lags);
-        }
+      lag.add(
+          touched && batches.isEmpty()
+              ? new Lag.Missing(after)
+              : new Lag.Known(after.version(), record.shards(), batches),
+          after);
+      if (!followed && (lag.stall() || (touched && lag.touch(record, id)))) {
+        reviewCoverage();
       }
     }
-  }
-
-  /** An abandoned store lags in everything, for good. */
-  private void followHomes(Catalog after, Supplier<Stream<Term>> names) {
-    if (after.homes() == heard.homes()) {
-      return;
-    }
-    long before = abandoned.stores();
-    abandoned.hear(heard, after, names.get(), stores);
-    for (long rest = abandoned.stores() & stores & ~before; rest != 0; rest &= rest - 1) {
-      lagOf(Long.numberOfTrailingZeros(rest)).touchesAll = true;
-      coverage = Holdings.of(scope, lags);
-      strand("a store was emptied");
-    }
-    if (abandoned.stores() != 0 && !inService) {
-      end("a store was emptied");
-    }
-  }
-
-  /**
-   * Deletes the hidden rows, so that the abandoned stores are extracted again. It does nothing
-   * while one of them is still being worked on. It blocks; one thread at a time.
-   */
-  void purge(Consumer<List<Term>> clearer) {
-    long hidden;
-    ShardView view;
-    synchronized (this) {
-      hidden = abandoned.stores();
-      Predicate<Term> shown = abandoned.shown(heard);
-      if (shown == null
-          || ended
-          || lags.entrySet().stream()
-              .anyMatch(lag -> abandoned.has(lag.getKey()) && lag.getValue().claimed)) {
-        return;
-      }
-      ShardStore open = requireNonNull(store);
-      view = open.view(open.appliedVersion(), shown.negate());
-    }
-    clearer.accept(Abandoned.graphsIn(view));
-    synchronized (this) {
-      // A store that was abandoned meanwhile still has its rows.
-      if (abandoned.stores() == hidden) {
-        abandoned.clear();
-        BitSet.valueOf(new long[] {hidden & stores}).stream().forEach(this::lackBase);
-        coverage = Holdings.of(scope, lags);
-        publish();
-      }
-    }
-  }
-
-  /** From now on it is worth keeping, even if it can follow only some of its stores. */
-  synchronized void enterService() {
-    inService = true;
   }
 
   static List<ShardBatch> batchesOf(List<ShardBatch> carried, Layout layout, int store) {
@@ -256,45 +220,37 @@ final class Copy {
     return batches;
   }
 
-  private boolean applyAtOnce(int id, List<ShardBatch> batches) {
-    ShardStore open = store;
-    if (open == null || !open.isKeepingUp()) {
+  private boolean applyAtOnce(int id, List<ShardBatch> batches, CopyScope held) {
+    CompactStore open = tables;
+    if (open == null || batches.isEmpty() || !open.isKeepingUp()) {
       return false;
     }
-    ShardChange change = quadsOf(id, batches);
-    ShardChange files = loads.fetched(batches);
-    if (files == null || !open.isPrepared(files)) {
+    Load load = null;
+    if (StagedLoads.hasFiles(batches) && (load = loads.take(batches, held)) == null) {
       return false;
     }
-    open.apply(
-        open.appliedVersion() + 1,
-        change.withSegments(files.subtractedSegments(), files.addedSegments()));
-    loads.applied(batches);
+    ownVersion = open.apply(id, quadsOf(batches, predicate -> held.holds(id, predicate)), load);
     return true;
   }
 
-  /** What one commit's batches do to the copy, apart from their files. */
-  ShardChange quadsOf(int id, List<ShardBatch> batches) {
-    Set<Term> cleared = new LinkedHashSet<>();
-    List<Quad> deletes = new ArrayList<>();
+  /** What one commit's batches do to some predicates, apart from their files. */
+  static ShardChange quadsOf(List<ShardBatch> batches, Predicate<Term> wanted) {
+    List<Term> cleared = new ArrayList<>(0);
+    List<Quad> deletes = new ArrayList<>(0);
     List<Quad> inserts = new ArrayList<>();
     for (ShardBatch part : batches) {
       ShardChange change = ShardChange.decode(new Decoder(part.batch().change()));
-      if (change.clearedGraphs().contains(ShardChange.EVERY_GRAPH)) {
-        // That would clear the other stores too.
-        end("a store was emptied");
-        checkOpen();
-      }
       cleared.addAll(change.clearedGraphs());
-      keepHeld(id, change.deletes(), deletes);
-      keepHeld(id, change.inserts(), inserts);
+      keep(wanted, change.deletes(), deletes);
+      keep(wanted, change.inserts(), inserts);
     }
-    return ShardChange.of(List.copyOf(cleared), deletes, inserts);
+    return ShardChange.of(
+        cleared.size() > 1 ? cleared.stream().distinct().toList() : cleared, deletes, inserts);
   }
 
-  private void keepHeld(int id, List<Quad> quads, List<Quad> into) {
+  private static void keep(Predicate<Term> wanted, List<Quad> quads, List<Quad> into) {
     for (Quad quad : quads) {
-      if (scope.holds(id, quad.predicate())) {
+      if (wanted.test(quad.predicate())) {
         into.add(quad);
       }
     }
@@ -312,30 +268,117 @@ final class Copy {
   }
 
   private void publish() {
-    ShardStore open = store;
-    if (open != null && !ended) {
+    CompactStore open = tables;
+    if (open != null && !hasEnded()) {
       states.set(
           (int) (heard.version() % VERSIONS_KEPT),
-          new State(
-              heard.version(), open, open.appliedVersion(), coverage, abandoned.shown(heard)));
+          new State(heard.version(), open, ownVersion, coverage, shown));
     }
   }
 
-  /** Takes over the store that holds, or will hold, the base. */
-  void open(ShardStore opened) {
-    store = opened;
-    opened.failure().thenAccept(this::fail);
+  /** Takes over the tables. */
+  synchronized void open(CompactStore opened) {
+    tables = opened;
+    ownVersion = opened.appliedVersion();
   }
 
-  @Nullable ShardStore store() {
-    return store;
+  @Nullable CompactStore tables() {
+    return tables;
   }
 
-  /** Applies a small or prepared part of what a lagging store lacks. */
-  synchronized void applyLate(ShardChange change) {
+  /**
+   * Follows another scope, which lies within its own or contains it. It does nothing while a store
+   * is being worked on, or a load is about to commit.
+   *
+   * @return the tables' version from which on no query reads what the scope has lost
+   */
+  synchronized OptionalLong rescope(CopyScope next) {
+    if (hasEnded() || lags.values().stream().anyMatch(lag -> lag.claimed) || !loads.giveWay()) {
+      return OptionalLong.empty();
+    }
+    CopyScope former = scope;
+    long gaining = next.storesBeyond(former);
+    scope = next;
+    stores = next.anyStores();
+    lags.keySet().removeIf(id -> (stores >>> id & 1) == 0);
+    lags.values()
+        .forEach(lag -> lag.current = lag.current == null ? null : lag.current.common(next));
+    for (Store each : heard.layout().stores()) {
+      if ((gaining & each.mask()) != 0) {
+        widen(each.id(), former);
+      }
+    }
+    served = gaining == 0 ? next : served;
+    ownVersion = requireNonNull(tables).apply(0, ShardChange.NONE, null);
+    reviewCoverage();
+    publish();
+    onLag.run();
+    return OptionalLong.of(ownVersion);
+  }
+
+  private void widen(int id, CopyScope former) {
+    Lag lag = lags.get(id);
+    if (lag == null) {
+      lack(id).current = former;
+    } else if (lag.current == null || lag.position != null) {
+      lag.stall();
+      lag.touchesAll = true;
+      lag.position = null;
+    }
+  }
+
+  /** Whether some store is yet to give what was added to the scope, and may soon. */
+  synchronized boolean isWidening() {
+    return lags.values().stream()
+        .anyMatch(lag -> lag.current != null && lag.failures < STUCK_FAILURES);
+  }
+
+  /** What follows the feed at once of a store, or null if nothing does. */
+  synchronized @Nullable CopyScope current(int id) {
+    Lag lag = lags.get(id);
+    return lag == null ? scope : lag.current;
+  }
+
+  /** Stops following the feed at once with any of a lagging store. */
+  synchronized void stall(int id) {
+    if (requireNonNull(lags.get(id)).stall()) {
+      reviewCoverage();
+      publish();
+    }
+  }
+
+  /** Has a lagging store fetched again. It stays exact for what it was, unless it was widening. */
+  synchronized void refetch(int id) {
+    stall(id);
+    requireNonNull(lags.get(id)).position = null;
+  }
+
+  /** Drops all rows of a store that must be fetched again, to make room for that. */
+  synchronized void forsake(int id) {
+    refetch(id);
+    requireNonNull(lags.get(id)).touchesAll = true;
+    reviewCoverage();
+    applyLate(id, EMPTYING, null);
+  }
+
+  /**
+   * Takes in a store as it was fetched. False if that was too little, since it has stalled.
+   *
+   * @param current what was not fetched, because it follows the feed; null if all was
+   */
+  synchronized boolean fetched(int id, @Nullable CopyScope current, Load load, Position position) {
+    if (requireNonNull(lags.get(id)).current != current) {
+      return false;
+    }
+    applyLate(id, current == null ? EMPTYING : ShardChange.NONE, load);
+    reached(id, position);
+    return true;
+  }
+
+  /** Applies a small or staged part of what a lagging store lacks. */
+  synchronized void applyLate(int id, ShardChange change, @Nullable Load load) {
     checkOpen();
-    ShardStore open = requireNonNull(store);
-    open.apply(open.appliedVersion() + 1, change);
+    ownVersion = requireNonNull(tables).apply(id, change, load);
     publish();
   }
 
@@ -352,13 +395,10 @@ final class Copy {
 
   /** What a lagging store needs next. If nothing, it is current from now on. */
   synchronized Lag.@Nullable Entry nextOrCurrent(int id) {
-    if (abandoned.has(id)) {
-      throw new HindsightException(ErrorCode.CANCELLED, "the store was emptied");
-    }
     Lag.Entry next = requireNonNull(lags.get(id)).next();
     if (next == null) {
       lags.remove(id);
-      coverage = Holdings.of(scope, lags);
+      reviewCoverage();
       publish();
     }
     return next;
@@ -370,7 +410,7 @@ final class Copy {
     long now = System.nanoTime();
     lags.forEach(
         (id, lag) -> {
-          if (!ended && !abandoned.has(id) && !lag.claimed && now - lag.retryAtNanos >= 0) {
+          if (!hasEnded() && !lag.claimed && now - lag.retryAtNanos >= 0) {
             lag.claimed = true;
             claimed.add(id);
           }
@@ -378,12 +418,16 @@ final class Copy {
     return claimed;
   }
 
-  /** Ends a claim that did not succeed. Each failure in a row puts the next try off for longer. */
-  synchronized void retryLater(int id) {
+  /**
+   * Ends a claim that did not succeed. Each failure in a row puts the next try off for longer.
+   *
+   * @param leastNanos how long at least
+   */
+  synchronized void retryLater(int id, long leastNanos) {
     Lag lag = requireNonNull(lags.get(id));
     lag.claimed = false;
-    lag.retryAtNanos =
-        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(50L << Math.min(7, lag.failures++));
+    long pauseNanos = TimeUnit.MILLISECONDS.toNanos(50L << Math.min(7, lag.failures++));
+    lag.retryAtNanos = System.nanoTime() + Math.max(leastNanos, pauseNanos);
   }
 
   /** The mask of the stores that lag. */
@@ -398,20 +442,7 @@ final class Copy {
 
   /** Where the copy stands if no store lags, and otherwise null. */
   synchronized @Nullable Position positionIfCurrent() {
-    return lags.isEmpty() && !ended ? Position.of(heard) : null;
-  }
-
-  /** Makes what it holds durable and notes how far that goes, unless some store lags. It blocks. */
-  void save() throws IOException {
-    Position position = positionIfCurrent();
-    ShardStore open = store;
-    String origin = heard().origin();
-    synchronized (saving) {
-      if (position != null && open != null && origin != null && position.version() > savedVersion) {
-        new Bookmark(scope, origin, position, open.flush()).write(folder);
-        savedVersion = position.version();
-      }
-    }
+    return lags.isEmpty() && !hasEnded() ? Position.of(heard) : null;
   }
 
   synchronized Catalog heard() {
@@ -419,28 +450,12 @@ final class Copy {
   }
 
   long bytes() {
-    ShardStore open = store;
-    return open == null ? 0 : open.diskBytes();
-  }
-
-  void strand(String why) {
-    stranded = why;
-  }
-
-  boolean isStranded() {
-    return stranded != null;
-  }
-
-  /** Why it should be replaced, if it should. Until then it serves what it can. */
-  @Nullable String wear() {
-    ShardStore open = store;
-    return stranded != null || open == null || open.unmergedBytes() <= open.diskBytes() / 4
-        ? stranded
-        : "a quarter of it has changed since it was built";
+    CompactStore open = tables;
+    return open == null ? 0 : open.bytes();
   }
 
   void fail(Throwable cause) {
-    if (!ended) {
+    if (!hasEnded()) {
       LOG.warn("The serving copy is given up: {}", cause.toString());
       end("it failed");
     }
@@ -448,16 +463,22 @@ final class Copy {
 
   /** From now on it follows nothing. What it has published stays true. */
   void end(String why) {
-    stranded = why;
-    ended = true;
+    if (!hasEnded()) {
+      ending = why;
+    }
   }
 
   boolean hasEnded() {
-    return ended;
+    return ending != null;
+  }
+
+  /** Why it has ended, or null. */
+  @Nullable String ending() {
+    return ending;
   }
 
   void checkOpen() {
-    if (ended) {
+    if (hasEnded()) {
       throw new HindsightException(ErrorCode.CANCELLED, "the copy is no longer wanted");
     }
   }

@@ -4,13 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.compact.table.Load;
+import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.replica.Commit;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.protocol.ShardBatch;
-import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -21,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +34,7 @@ final class CopyCatchUp {
   /** The feed waits while this many quads are applied. */
   private static final int QUADS_AT_A_TIME = 128;
 
-  private static final long FLUSH_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long FOLD_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** After a failure of these many in a row, a load's files are taken to be gone for good. */
   private static final int MOST_FETCHES = 3;
@@ -40,6 +43,9 @@ final class CopyCatchUp {
   private static final int PULLS = 5;
 
   private static final long PULL_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** By then the rows that were cleared have been freed. */
+  private static final Duration REST_WITH_NO_ROOM = Duration.ofSeconds(15);
 
   private final Copy copy;
   private final Base base;
@@ -61,35 +67,28 @@ final class CopyCatchUp {
             .toArray(CompletableFuture[]::new));
   }
 
-  /** See {@link Copy#purge}. */
-  synchronized void purge() {
-    try {
-      copy.purge(graphs -> inParts(graphs, some -> ShardChange.of(some, List.of(), List.of())));
-    } catch (HindsightException failure) {
-      LOG.debug("The copy keeps the rows of emptied stores for now: {}", failure.getMessage());
-    }
-  }
-
   private void attempt(int store) {
+    long restNanos = 0;
     try {
       if (copy.position(store) == null) {
-        base.extract(List.of(store));
+        base.fetch(store);
       }
-      if (copy.position(store) != null) {
-        drain(store);
-        return;
-      }
-    } catch (IOException | RuntimeException thrown) {
+      drain(store);
+      return;
+    } catch (NoRoom _) {
+      restNanos = Clock.realNanos(REST_WITH_NO_ROOM);
+    } catch (RuntimeException thrown) {
       HindsightException failure = HindsightException.of(thrown);
       LOG.debug("The copy of store {} stays behind for now: {}", store, failure.getMessage());
-      if (failure.code() == ErrorCode.VERSION_GONE) {
-        copy.strand(failure.getMessage());
+      if (failure.code() == ErrorCode.VERSION_GONE && copy.position(store) != null) {
+        LOG.info("Store {} is copied again: {}", store, failure.getMessage());
+        copy.refetch(store);
       }
     }
-    copy.retryLater(store);
+    copy.retryLater(store, restNanos);
   }
 
-  private void drain(int store) throws IOException {
+  private void drain(int store) {
     for (Lag.Entry next; (next = copy.nextOrCurrent(store)) != null; ) {
       switch (next) {
         case Lag.Known known -> apply(store, known);
@@ -99,7 +98,7 @@ final class CopyCatchUp {
   }
 
   /** A clear acts on the rows of all shards here, so their commits are applied in one order. */
-  private void pull(int store, Catalog through) throws IOException {
+  private void pull(int store, Catalog through) {
     Position start = requireNonNull(copy.position(store));
     Map<Shard, Deque<Commit>> fetched = new HashMap<>();
     for (Shard shard : through.layout().shardsOf(store)) {
@@ -137,7 +136,7 @@ final class CopyCatchUp {
     }
   }
 
-  private List<Commit> commitsAfter(Shard shard, long history, long commit) throws IOException {
+  private List<Commit> commitsAfter(Shard shard, long history, long commit) {
     for (int pull = 1; ; pull++) {
       try {
         return replicas.commitsAfter(current(shard), history, commit);
@@ -162,30 +161,48 @@ final class CopyCatchUp {
    * In parts, since no query reads what it touches yet. Repeating it after a failure is harmless.
    */
   private void apply(int store, Lag.Known commit) {
-    ShardChange files = files(store, commit.batches());
-    ShardChange quads = copy.quadsOf(store, commit.batches());
-    inParts(quads.clearedGraphs(), some -> ShardChange.of(some, List.of(), List.of()));
-    inParts(quads.deletes(), some -> ShardChange.of(List.of(), some, List.of()));
-    if (files.hasSegments()) {
-      requireNonNull(copy.store()).prepare(files);
-      applyLate(files);
+    CopyScope current = copy.current(store);
+    ShardChange quads = Copy.quadsOf(commit.batches(), base.lacking(store, current));
+    if (!quads.clearedGraphs().isEmpty() && current != null) {
+      // A clear acts on all predicates, so all must take the commits after it again.
+      copy.stall(store);
+      apply(store, commit);
+      return;
     }
-    inParts(quads.inserts(), some -> ShardChange.of(List.of(), List.of(), some));
-    copy.loads.applied(commit.batches());
+    Load load;
+    try {
+      load = stage(store, commit.batches(), current);
+    } catch (NoRoom full) {
+      clear(store, quads);
+      throw full;
+    }
+    clear(store, quads);
+    inParts(store, quads.deletes(), some -> ShardChange.of(List.of(), some, List.of()));
+    if (load != null) {
+      copy.applyLate(store, ShardChange.NONE, load);
+    }
+    inParts(store, quads.inserts(), some -> ShardChange.of(List.of(), List.of(), some));
     copy.reached(
         store, requireNonNull(copy.position(store)).after(commit.version(), commit.shards()));
   }
 
-  private ShardChange files(int store, List<ShardBatch> batches) {
-    if (!copy.loads.has(batches) && !base.isWorthFetching(batches)) {
-      throw new HindsightException(
-          ErrorCode.VERSION_GONE, "a load is too large to add to the copy");
+  private void clear(int store, ShardChange quads) {
+    inParts(store, quads.clearedGraphs(), some -> ShardChange.of(some, List.of(), List.of()));
+  }
+
+  private @Nullable Load stage(int store, List<ShardBatch> batches, @Nullable CopyScope current) {
+    if (!StagedLoads.hasFiles(batches)) {
+      return null;
+    }
+    Load announced = current == null ? copy.loads.await(batches, copy.scope()) : null;
+    if (announced != null) {
+      return announced;
     }
     for (int fetch = 1; ; fetch++) {
       try {
-        return Fiber.await(
-            copy.loads.fetch(copy.heard().layout(), store, batches, copy::checkOpen));
+        return base.stage(batches, base.lacking(store, current));
       } catch (HindsightException failure) {
+        copy.checkOpen();
         if (fetch == MOST_FETCHES) {
           throw new HindsightException(
               ErrorCode.VERSION_GONE, "a load's files are gone: " + failure.getMessage());
@@ -194,17 +211,14 @@ final class CopyCatchUp {
     }
   }
 
-  private <T> void inParts(List<T> items, Function<List<T>, ShardChange> change) {
+  private <T> void inParts(int store, List<T> items, Function<List<T>, ShardChange> change) {
     for (int from = 0; from < items.size(); from += QUADS_AT_A_TIME) {
-      applyLate(change.apply(items.subList(from, Math.min(items.size(), from + QUADS_AT_A_TIME))));
+      List<T> part = items.subList(from, Math.min(items.size(), from + QUADS_AT_A_TIME));
+      while (!requireNonNull(copy.tables()).isKeepingUp()) {
+        copy.checkOpen();
+        Fiber.sleepNanos(FOLD_WAIT_NANOS);
+      }
+      copy.applyLate(store, change.apply(part), null);
     }
-  }
-
-  private void applyLate(ShardChange change) {
-    while (!requireNonNull(copy.store()).isKeepingUp()) {
-      copy.checkOpen();
-      Fiber.sleepNanos(FLUSH_WAIT_NANOS);
-    }
-    copy.applyLate(change);
   }
 }

@@ -1,13 +1,10 @@
 package dev.hindsight.copy;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.copy.HeldCopies.Kept;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.storage.ShardChange;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.writer.protocol.ShardBatch;
@@ -62,7 +59,7 @@ final class CopyRequests implements Network.Handler {
     }
     Catalog catalog = Fiber.await(ledger.snapshot());
     Kept serving = held.current();
-    if (serving != null && serving.copy().scope.equals(scope) && serving.copy().wear() == null) {
+    if (serving != null && serving.copy().scope().equals(scope) && !serving.copy().hasEnded()) {
       return lending.lend(serving.copy());
     }
     // The borrower may have heard of a new placement before this gateway's next review.
@@ -70,25 +67,30 @@ final class CopyRequests implements Network.Handler {
     return (coming ? Lending.Answer.LATER : Lending.Answer.NO).encode().toBytes();
   }
 
-  /** Fetches and prepares a load's files, so that its commit can be applied at once. */
+  /** Stages a load, so that its commit can be applied at once. */
   private CompletableFuture<?> expect(List<ShardBatch> load) {
     Catalog catalog = ledger.latest();
-    if (!upkeep.isWanted() || catalog == null) {
+    Kept serving = held.current();
+    if (!upkeep.isWanted() || catalog == null || serving == null) {
       return CompletableFuture.completedFuture(null);
     }
     List<CompletableFuture<?>> waits = new ArrayList<>();
-    for (Kept kept : held.all()) {
-      for (Store store : catalog.layout().stores()) {
-        List<ShardBatch> own = Copy.batchesOf(load, catalog.layout(), store.id());
-        if (!own.isEmpty()
-            && (kept.copy().scope.anyStores() & store.mask()) != 0
-            && kept.base().mayFollow(load)) {
-          CompletableFuture<ShardChange> files =
-              kept.copy().loads.fetch(catalog.layout(), store.id(), own, kept.copy()::checkOpen);
-          if (kept == held.current()) {
-            waits.add(files.thenAcceptAsync(requireNonNull(kept.copy().store())::prepare, threads));
-          }
-        }
+    for (Store store : catalog.layout().stores()) {
+      List<ShardBatch> own = Copy.batchesOf(load, catalog.layout(), store.id());
+      CopyScope current = serving.copy().current(store.id());
+      CopyScope scope = current == null ? serving.copy().scope() : current;
+      if (StagedLoads.hasFiles(own) && (scope.anyStores() & store.mask()) != 0) {
+        waits.add(
+            serving
+                .copy()
+                .loads
+                .expect(
+                    own,
+                    scope,
+                    () ->
+                        BlockingWork.call(
+                            threads,
+                            () -> serving.base().stage(own, it -> scope.holds(store.id(), it)))));
       }
     }
     return CompletableFuture.allOf(waits.toArray(CompletableFuture[]::new));

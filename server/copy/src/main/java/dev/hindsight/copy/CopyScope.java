@@ -6,8 +6,10 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
 import dev.hindsight.query.plan.Coverage;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,41 @@ public record CopyScope(long wholeStores, Map<Term, Long> predicates) implements
 
   public boolean holds(int store, @Nullable Term predicate) {
     return (stores(predicate) >>> store & 1) != 0;
+  }
+
+  public CopyScope union(CopyScope other) {
+    return combine(other, (a, b) -> a | b);
+  }
+
+  CopyScope common(CopyScope other) {
+    return combine(other, (a, b) -> a & b);
+  }
+
+  private CopyScope combine(CopyScope other, LongBinaryOperator masks) {
+    long whole = masks.applyAsLong(wholeStores, other.wholeStores);
+    Map<Term, Long> named = new HashMap<>();
+    for (CopyScope each : List.of(this, other)) {
+      for (Term predicate : each.predicates.keySet()) {
+        long mask = masks.applyAsLong(stores(predicate), other.stores(predicate)) & ~whole;
+        if (mask != 0) {
+          named.put(predicate, mask);
+        }
+      }
+    }
+    return new CopyScope(whole, Map.copyOf(named));
+  }
+
+  boolean contains(CopyScope other) {
+    return other.storesBeyond(this) == 0;
+  }
+
+  /** The mask of the stores of which it holds something that another scope does not. */
+  long storesBeyond(CopyScope other) {
+    long beyond = wholeStores & ~other.wholeStores;
+    for (Term predicate : predicates.keySet()) {
+      beyond |= stores(predicate) & ~other.stores(predicate);
+    }
+    return beyond;
   }
 
   /** Whether a commit may change what it holds of a store. */

@@ -12,6 +12,9 @@ import java.util.Set;
  * @param uncopied the names of stores whose data is never copied out of them
  */
 public record CopySettings(long limitBytes, Set<String> uncopied) {
+  /** While it takes in a load, a copy may pass its limit by one such part. */
+  public static final int LIMIT_PER_SLACK = 10;
+
   public static final CopySettings NONE = new CopySettings(0, Set.of());
 
   public boolean mayCopy(Store store) {

@@ -3,8 +3,8 @@ package dev.hindsight.copy;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.compact.CompactStore;
 import dev.hindsight.ledger.CommitListener;
-import dev.hindsight.storage.ShardStore;
 import dev.hindsight.wire.Fiber;
 import java.util.List;
 import java.util.Set;
@@ -14,17 +14,17 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The copy that is in service, its successor, and the memory that they share. For any thread. */
-final class HeldCopies implements CommitListener, Base.Room {
+final class HeldCopies implements CommitListener, Room {
   private static final long RELEASE_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** A copy, and what works on it. */
-  record Kept(Copy copy, Base base, CopyCatchUp catchUp) {}
+  record Kept(Copy copy, Base base, CopyCatchUp catchUp, Rescoping rescoping) {}
 
   private final long limitBytes;
   private final Sizes sizes = new Sizes();
 
   /** Copies that have ended, and that queries may still be reading. */
-  private final Set<ShardStore> draining = ConcurrentHashMap.newKeySet();
+  private final Set<CompactStore> draining = ConcurrentHashMap.newKeySet();
 
   private volatile @Nullable Kept current;
   private volatile @Nullable Kept next;
@@ -84,7 +84,7 @@ final class HeldCopies implements CommitListener, Base.Room {
     synchronized (this) {
       replaced = current;
       current = kept;
-      kept.copy.enterService();
+
       next = null;
       builds = builds + 1;
       outOfRoom = CopyScope.NOTHING;
@@ -101,10 +101,10 @@ final class HeldCopies implements CommitListener, Base.Room {
       next = next == kept ? null : next;
     }
     kept.copy.end("it was replaced");
-    ShardStore store = kept.copy.store();
+    CompactStore store = kept.copy.tables();
     if (store != null) {
       store.close();
-      draining.removeIf(ShardStore::isReleased);
+      draining.removeIf(CompactStore::isReleased);
       draining.add(store);
     }
     BlockingWork.delete(kept.copy.folder);
@@ -122,7 +122,7 @@ final class HeldCopies implements CommitListener, Base.Room {
 
   @Override
   public void makeFor(Copy copy, long bytes) {
-    long left = limitBytes - copy.bytes() - bytes;
+    long left = limitBytes - bytes;
     Kept serving = current;
     if (serving != null && serving.copy != copy && serving.copy.bytes() > left) {
       retire(serving);
@@ -139,7 +139,7 @@ final class HeldCopies implements CommitListener, Base.Room {
     return serving != null
         && serving.copy != copy
         && !serving.copy.hasEnded()
-        && serving.copy.scope.equals(copy.scope)
+        && serving.copy.scope().equals(copy.scope())
         && (serving.copy.lagging() >>> store & 1) == 0;
   }
 
@@ -148,13 +148,29 @@ final class HeldCopies implements CommitListener, Base.Room {
     outOfRoom = scope;
   }
 
-  /** The last scope that ran out of room, unless a copy has been built since. */
+  @Override
+  public long usedBytes() {
+    Kept serving = current;
+    Kept building = next;
+    return drainingBytes()
+        + (serving == null ? 0 : serving.copy.bytes())
+        + (building == null ? 0 : building.copy.bytes());
+  }
+
+  /** Hears that the copy in service has all of a scope. */
+  void hasRoomFor(CopyScope scope) {
+    if (outOfRoom.equals(scope)) {
+      outOfRoom = CopyScope.NOTHING;
+    }
+  }
+
+  /** The last scope that ran out of room, unless a copy has had all of its own since. */
   CopyScope outOfRoom() {
     return outOfRoom;
   }
 
   private long drainingBytes() {
-    draining.removeIf(ShardStore::isReleased);
-    return draining.stream().mapToLong(ShardStore::diskBytes).sum();
+    draining.removeIf(CompactStore::isReleased);
+    return draining.stream().mapToLong(CompactStore::bytes).sum();
   }
 }

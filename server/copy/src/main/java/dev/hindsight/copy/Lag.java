@@ -43,6 +43,12 @@ final class Lag {
 
   boolean touchesAll;
 
+  /**
+   * Null unless the copy is being widened. Then it is the former scope, which goes on following the
+   * feed at once, and only the rest waits here.
+   */
+  @Nullable CopyScope current;
+
   /** Whether a thread is working on it. */
   boolean claimed;
 
@@ -51,7 +57,10 @@ final class Lag {
 
   int failures;
 
-  /** How far the copy holds the store. Null until it has the store's base. */
+  /**
+   * How far the copy holds the store. Null until it has fetched the store, or while it must do so
+   * again.
+   */
   @Nullable Position position;
 
   private final Deque<Entry> queue = new ArrayDeque<>();
@@ -59,7 +68,14 @@ final class Lag {
 
   Lag(@Nullable Position position) {
     this.position = position;
-    touchesAll = position == null;
+  }
+
+  /** From now on all of the store waits here. False if it did already. */
+  boolean stall() {
+    boolean news = current != null;
+    touchesAll |= news;
+    current = null;
+    return news;
   }
 
   /** Adds an entry, which leads to a catalog. */

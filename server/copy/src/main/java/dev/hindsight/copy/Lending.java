@@ -3,7 +3,6 @@ package dev.hindsight.copy;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.replica.Loans;
 import dev.hindsight.storage.Checkpoint;
-import dev.hindsight.storage.ShardStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -114,14 +113,16 @@ final class Lending {
 
   /** Offers a copy's files, if no store lags in it. */
   byte[] lend(Copy copy) throws IOException {
-    Position position = copy.positionIfCurrent();
-    ShardStore store = copy.store();
-    if (position == null || store == null) {
+    if (copy.positionIfCurrent() == null) {
       return (copy.isStuck() ? Answer.NO : Answer.LATER).encode().toBytes();
     }
-    return takeTurn()
-        ? yes(position, loans.lend(store.checkpoint(), true))
-        : Answer.BUSY.encode().toBytes();
+    if (copy.files.isBusy() || !takeTurn()) {
+      return Answer.BUSY.encode().toBytes();
+    }
+    CopyFiles.Pinned files = copy.files.pin();
+    return files == null
+        ? Answer.LATER.encode().toBytes()
+        : yes(files.position(), loans.lend(files, true));
   }
 
   private static byte[] yes(Position position, Loans.Offer offer) {

@@ -5,18 +5,14 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.replica.Loans;
-import dev.hindsight.wire.Fiber;
-import dev.hindsight.wire.Network;
-import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
-/** Reads the files that another node has lent. Methods block. */
-record LentFiles(Network network, String node, Service service, Runnable checkCancelled) {
-  /** The first number of a request for a {@link Chunk}, in either service. */
+/** Reads the files that another gateway has lent. Methods block. */
+record LentFiles(PatientCalls lender) {
+  /** The first number of a request for a {@link Chunk}. */
   static final int READ = 0;
 
   /** The same for the message that a loan, which follows, has been read. */
@@ -27,11 +23,6 @@ record LentFiles(Network network, String node, Service service, Runnable checkCa
 
   /** Enough to hide round trips and disks. Queries on the same connection wait behind them. */
   private static final int CHUNKS_UNDER_WAY = 8;
-
-  private static final long ANSWER_MILLIS = 10_000;
-
-  /** A node that was at work on a request may be overloaded for this long before it is given up. */
-  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(40);
 
   /** Part of a lent file. */
   record Chunk(long loan, int file, long offset) {
@@ -50,42 +41,17 @@ record LentFiles(Network network, String node, Service service, Runnable checkCa
 
   private record Asked(Chunk chunk, long nanos, CompletableFuture<byte[]> reply) {}
 
-  /**
-   * Asks a node that has answered before. Starting again elsewhere would add to the load that makes
-   * it slow, so only a quick failure, as of a node that is down, is final at once.
-   */
-  byte[] insist(byte[] request) {
-    return insist(request, System.nanoTime(), call(request));
-  }
-
-  private byte[] insist(byte[] request, long start, CompletableFuture<byte[]> first) {
-    long sent = start;
-    for (CompletableFuture<byte[]> reply = first; ; reply = call(request)) {
-      try {
-        return Fiber.await(reply);
-      } catch (HindsightException failure) {
-        long now = System.nanoTime();
-        if (failure.code() != ErrorCode.NODE_UNREACHABLE
-            || now - sent < TimeUnit.SECONDS.toNanos(1)
-            || now - start > PATIENCE_NANOS) {
-          throw failure;
-        }
-        sent = now;
-      }
-    }
-  }
-
-  private CompletableFuture<byte[]> call(byte[] request) {
-    checkCancelled.run();
-    return network.call(node, service, request, ANSWER_MILLIS);
-  }
-
   /** Fills the files of an offer, and ends the loan. */
   void download(Arrival into) throws IOException {
     try {
       into.fill(new Window(into)::take);
     } finally {
-      network.tell(node, service, new Encoder().number(RETURN).fixed(into.offer.loan()).toBytes());
+      lender
+          .network()
+          .tell(
+              lender.node(),
+              lender.service(),
+              new Encoder().number(RETURN).fixed(into.offer.loan()).toBytes());
     }
   }
 
@@ -104,7 +70,7 @@ record LentFiles(Network network, String node, Service service, Runnable checkCa
       while (underWay.size() < CHUNKS_UNDER_WAY && file < wanted.files.size()) {
         if (offset < wanted.length(file)) {
           Chunk chunk = new Chunk(wanted.offer.loan(), file, offset);
-          underWay.add(new Asked(chunk, System.nanoTime(), call(chunk.request())));
+          underWay.add(new Asked(chunk, System.nanoTime(), lender.call(chunk.request())));
           offset += CHUNK_BYTES;
         } else {
           file++;
@@ -112,7 +78,7 @@ record LentFiles(Network network, String node, Service service, Runnable checkCa
         }
       }
       Asked first = underWay.remove();
-      byte[] bytes = insist(first.chunk.request(), first.nanos, first.reply);
+      byte[] bytes = lender.insist(first.chunk.request(), first.nanos, first.reply);
       if (bytes.length
           != Math.min(CHUNK_BYTES, wanted.length(first.chunk.file) - first.chunk.offset)) {
         throw new HindsightException(ErrorCode.NOT_READY, "a file arrived in part");

@@ -41,7 +41,7 @@ final class LoadNotices implements CopyHolders {
   public CompletableFuture<?> expect(List<ShardBatch> load) {
     byte[] request = new Encoder().number(EXPECT).bytes(ShardBatch.encode(load)).toBytes();
     long waitMillis =
-        Math.min(MOST_WAIT_MILLIS, LEAST_WAIT_MILLIS + LoadFiles.bytes(load) / BYTES_PER_MILLI);
+        Math.min(MOST_WAIT_MILLIS, LEAST_WAIT_MILLIS + StagedLoads.bytes(load) / BYTES_PER_MILLI);
     long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
     return CompletableFuture.allOf(
         gateways.stream()

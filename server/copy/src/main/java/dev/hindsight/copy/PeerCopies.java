@@ -5,7 +5,6 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Folders;
 import dev.hindsight.replica.Loans;
-import dev.hindsight.storage.ShardStore;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -42,7 +41,7 @@ final class PeerCopies implements Borrowing.Peers {
 
   @Override
   public Answer takeFrom(String node) throws IOException {
-    byte[] request = copy.scope.encode(new Encoder().number(Lending.BORROW)).toBytes();
+    byte[] request = copy.scope().encode(new Encoder().number(Lending.BORROW)).toBytes();
     Decoder in = new Decoder(Fiber.await(network.call(node, Service.COPY, request, ANSWER_MILLIS)));
     Answer answer = in.oneOf(Answer.values());
     if (answer == Answer.YES) {
@@ -53,20 +52,21 @@ final class PeerCopies implements Borrowing.Peers {
     return answer;
   }
 
-  /** The files arrive apart, since the store may merge some away while they are passed on. */
+  /** The files arrive apart, since a save may delete some while they are passed on. */
   private void install(String node, Position position, Loans.Offer offer) throws IOException {
-    Path data = copy.folder.resolve(Base.DATA);
+    Path data = copy.folder.resolve(CopyFiles.DATA);
     Path folder = Files.createDirectory(copy.folder.resolve("borrowed-" + UUID.randomUUID()));
     Lending.Incoming incoming =
-        new Lending.Incoming(copy.scope, position, new Arrival(offer, folder), folder);
+        new Lending.Incoming(copy.scope(), position, new Arrival(offer, folder), folder);
     lending.begin(incoming);
     try {
-      new LentFiles(network, node, Service.COPY, copy::checkOpen).download(incoming.arrival);
+      new LentFiles(new PatientCalls(network, node, Service.COPY, copy::checkOpen))
+          .download(incoming.arrival);
       Files.createDirectory(data);
       for (Path file : incoming.arrival.files) {
         Files.createLink(data.resolve(file.getFileName()), file);
       }
-      ShardStore.install(data, offer.manifest());
+
     } catch (IOException | RuntimeException failure) {
       lending.end();
       Folders.delete(data);

@@ -19,16 +19,8 @@ record Position(long version, long[] lastCommits) {
     return new Position(catalog.version(), lastCommits);
   }
 
-  /**
-   * Whether a catalog can come after this point, with no forced start between, by commits that can
-   * still be fetched.
-   */
+  /** Whether a catalog can come after this point, with no forced start or dropped store between. */
   boolean leadsTo(Catalog later) {
-    return sharesHistoryWith(later) && !later.wasEmptiedAfter(version);
-  }
-
-  /** The same, though some of those commits may have emptied stores. */
-  boolean sharesHistoryWith(Catalog later) {
     return later.version() >= version
         && later.history().ancestry().firstVersion() <= version
         && later.layout().shards().size() >= lastCommits.length

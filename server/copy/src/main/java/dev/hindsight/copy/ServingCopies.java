@@ -1,6 +1,7 @@
 package dev.hindsight.copy;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.compact.CompactStore;
 import dev.hindsight.copy.HeldCopies.Kept;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.ServingCopy;
@@ -15,15 +16,15 @@ import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gateway's serving copy, and the successor that is built beside it when its scope has changed or
- * it is worn.
+ * A gateway's serving copy, and the successor that is built beside it when it is worn, or most of
+ * its scope changes.
  */
 public final class ServingCopies implements ServingCopy, AutoCloseable {
   /**
    * What a gateway holds.
    *
    * @param lagging the mask of the stores for which it is behind
-   * @param building the scope of the copy that is being built, if one is
+   * @param building the scope that it is building a copy of or moving to, if any
    * @param outgrown a scope that it cannot keep a copy of within its limit, or nothing
    */
   public record Status(
@@ -68,7 +69,7 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
     ServingCopies copies =
         new ServingCopies(network, ledger, gateways, settings, placement, folder);
     if (settings.limitBytes() > 0) {
-      ShardStore.expectResident();
+      ShardStore.leaveSpareMemory();
     }
     network.serve(
         Service.COPY, new CopyRequests(ledger, copies.held, copies.upkeep, copies.threads));
@@ -88,12 +89,12 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
 
   public Status status() {
     Kept serving = held.current();
-    Kept building = held.next();
+
     return new Status(
-        serving == null ? CopyScope.NOTHING : serving.copy().scope,
+        serving == null ? CopyScope.NOTHING : serving.copy().served(),
         serving == null ? 0 : serving.copy().bytes(),
         serving == null ? 0 : serving.copy().lagging(),
-        building == null ? null : building.copy().scope,
+        upkeep.coming(),
         upkeep.outgrown(),
         upkeep.reason(),
         held.builds());
@@ -113,8 +114,8 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
     open.forEach(kept -> kept.copy().end("the gateway is stopping"));
     threads.close();
     open.stream()
-        .map(kept -> kept.copy().store())
+        .map(kept -> kept.copy().tables())
         .filter(Objects::nonNull)
-        .forEach(ShardStore::close);
+        .forEach(CompactStore::close);
   }
 }

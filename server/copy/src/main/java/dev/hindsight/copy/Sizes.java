@@ -3,6 +3,7 @@ package dev.hindsight.copy;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Counts;
 import dev.hindsight.core.Term;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -11,29 +12,26 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
- * Estimates the memory that a scope takes from the catalog's counts, and learns from each build by
+ * Estimates the memory that a scope takes from the catalog's counts, and learns from each copy by
  * how much a store's real bytes stretch that. For any thread.
  */
 public final class Sizes {
-  // Fitted to extracts (see journal/placement.md), and scaled to merged copies.
-  // Dictionaries take more than the rows do.
-  private static final double BYTES_PER_TRIPLE = 4.2;
-  private static final double BYTES_PER_SUBJECT = 3.9;
-  private static final double BYTES_PER_LITERAL = 22.4;
-  private static final double BYTES_PER_OTHER_OBJECT = 14.8;
+  // Fitted to built copies (see journal/building-copies.md). They err on the low side, since only a
+  // build that is begun can correct them.
+  private static final double BYTES_PER_TRIPLE = 2.4;
+  private static final double BYTES_PER_SUBJECT = 1.0;
+  private static final double BYTES_PER_LITERAL = 8;
+  private static final double BYTES_PER_OTHER_OBJECT = 2;
 
   private static final int LITERALS = Term.string("").namespace();
 
-  /** A smaller extract is mostly the fixed parts of its file, and says little. */
+  /** A smaller store is mostly the fixed parts of its tables, and says little. */
   private static final long LEAST_TELLING_BYTES = 64 << 10;
-
-  /** A merged copy's bytes over its extracts', each of which has a dictionary of its own. */
-  private static final double USUAL_MERGING = 0.89;
 
   private static final double MOST_STRETCH_OF_GROWTH = 4;
 
-  /** Stores with one vocabulary have merged into 0.7. */
-  private static final double BEST_MERGING = 0.6;
+  /** A build that has run out of room is guessed to need so many times what it had. */
+  private static final double USUAL_SHORTFALL = 1.25;
 
   /** The estimated and the real bytes of some of a store. */
   public record Measure(double estimated, double real) {
@@ -57,12 +55,10 @@ public final class Sizes {
     }
   }
 
-  /** By store, from the last build. Real bytes are those of extracts. */
-  private final Map<Integer, Measure> lastBuild = new HashMap<>();
+  /** By store. */
+  private final Map<Integer, Measure> latest = new HashMap<>();
 
-  private double merging = USUAL_MERGING;
   private CopyScope measuredScope = CopyScope.NOTHING;
-  private boolean conclusive;
 
   /** For one predicate of one store, before any has been measured. */
   public static double estimate(Catalog catalog, int store, Term predicate) {
@@ -87,49 +83,60 @@ public final class Sizes {
     return bytes(catalog, scope, this::measure);
   }
 
-  /** The scope that was last built from extracts. */
+  /** The scope that was last measured. */
   public synchronized CopyScope measuredScope() {
     return measuredScope;
   }
 
-  /** Whether that build was merged, or had so much that it cannot fit. */
-  public synchronized boolean isConclusive() {
-    return conclusive;
-  }
-
-  /** Hears how much has been extracted so far, and says whether that can still fit. */
-  synchronized boolean mayFit(long extractBytes, long limitBytes) {
-    boolean mayFit = BEST_MERGING * extractBytes <= limitBytes;
-    conclusive |= !mayFit;
-    return mayFit;
-  }
-
-  /** What that build measured, by the id of each store. */
+  /** What that measured, by the id of each store. */
   public synchronized List<Measure> measures() {
-    int stores = lastBuild.keySet().stream().mapToInt(store -> store + 1).max().orElse(0);
+    int stores = latest.keySet().stream().mapToInt(store -> store + 1).max().orElse(0);
     return IntStream.range(0, stores).mapToObj(this::measure).toList();
   }
 
   private Measure measure(int store) {
-    Measure extracts = lastBuild.getOrDefault(store, Measure.NONE);
-    return new Measure(extracts.estimated, merging * extracts.real);
+    return latest.getOrDefault(store, Measure.NONE);
   }
 
-  synchronized void merged(long extractBytes, long mergedBytes) {
-    conclusive = true;
-    if (extractBytes >= LEAST_TELLING_BYTES) {
-      merging = Math.max(BEST_MERGING, (double) mergedBytes / extractBytes);
+  /**
+   * Learns from a copy. Stores share its tables, so each is given its part by the estimates.
+   *
+   * @param byPredicate what the tables take; the rest of the bytes are shared out in proportion
+   */
+  void measured(Catalog catalog, CopyScope scope, long bytes, Map<Term, Long> byPredicate) {
+    double[] estimated = new double[catalog.layout().stores().size()];
+    double[] real = new double[estimated.length];
+    double[] own = new double[estimated.length];
+    for (Term predicate : catalog.summary().predicates()) {
+      long holders = scope.stores(predicate) & catalog.summary().stores(predicate);
+      Arrays.setAll(
+          own, store -> (holders >>> store & 1) == 0 ? 0 : estimate(catalog, store, predicate));
+      double sum = Arrays.stream(own).sum();
+      Long known = byPredicate.get(predicate);
+      for (int store = 0; store < own.length && sum > 0; store++) {
+        estimated[store] += own[store];
+        real[store] += known == null ? own[store] : known * own[store] / sum;
+      }
     }
-  }
-
-  /** Learns from the size of a scope's part of a store. */
-  synchronized void measured(Catalog catalog, CopyScope scope, int store, long bytes) {
-    if (!scope.equals(measuredScope)) {
+    double sum = Arrays.stream(real).sum();
+    synchronized (this) {
       measuredScope = scope;
-      lastBuild.clear();
-      conclusive = false;
+      latest.clear();
+      for (int store = 0; store < real.length; store++) {
+        double share =
+            sum > 0 ? real[store] / sum : (double) (scope.anyStores() >>> store & 1) / real.length;
+        latest.put(store, new Measure(estimated[store], share * bytes));
+      }
     }
-    lastBuild.put(store, new Measure(estimate(catalog, scope, store), (double) bytes));
+  }
+
+  /** Learns from a build that was given up at so many bytes. */
+  void exceeded(Catalog catalog, CopyScope scope, long bytes) {
+    measured(
+        catalog,
+        scope,
+        Math.max(bytes(catalog, scope), (long) (USUAL_SHORTFALL * bytes)),
+        Map.of());
   }
 
   private static double estimate(Catalog catalog, CopyScope scope, int store) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /**
  * The bytes that one predicate's subjects and objects each take in a dictionary, as a replica
@@ -25,7 +26,7 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public record TermSizes(double subject, double object) {
   /** For a predicate that was not sampled. */
-  public static final TermSizes USUAL = new TermSizes(12, 20);
+  public static final TermSizes USUAL = new TermSizes(1, 7);
 
   static final int REQUEST = 2;
 
@@ -33,13 +34,17 @@ public record TermSizes(double subject, double object) {
   private static final int SAMPLED_ROWS = 48;
   private static final long ANSWER_MILLIS = 3_000;
 
-  /** A term's place in its block and in the hash table. */
-  private static final int FIXED_BYTES = 8;
+  /** A term's place in its block. */
+  private static final double FIXED_BYTES = 1.5;
+
+  /** What coding leaves of text. */
+  private static final double CODED_SHARE = 0.45;
+
+  /** For a term that differs from its neighbours only in a number. */
+  private static final double NUMBERED_BYTES = 0.5;
 
   /** A term keeps what it does not share with the first of its block, about so far back. */
   private static final int USUAL_DISTANCE = 8;
-
-  private static final int TERMS_PER_BLOCK = 16;
 
   /** Asks one replica about a store's largest predicates. */
   public static CompletableFuture<Map<Term, TermSizes>> ask(
@@ -55,7 +60,7 @@ public record TermSizes(double subject, double object) {
     request.number(catalog.history().name()).number(catalog.version());
     request.number(catalog.lastCommit(shard.id())).list(predicates, Encoder::term);
     return network
-        .call(any(shard.nodes()), Service.EXTRACT, request.toBytes(), ANSWER_MILLIS)
+        .call(any(shard.nodes()), Service.SEGMENTS, request.toBytes(), ANSWER_MILLIS)
         .thenApply(
             reply -> {
               Decoder in = new Decoder(reply);
@@ -113,7 +118,10 @@ public record TermSizes(double subject, double object) {
               earlier.array(),
               earlier.offset(),
               earlier.end());
-      bytes[i] = FIXED_BYTES + term.length() - shared * (1 - 1.0 / TERMS_PER_BLOCK);
+      int own = term.offset() + Math.max(0, shared);
+      boolean numbered =
+          IntStream.range(own, term.end()).allMatch(at -> Character.isDigit(term.array()[at]));
+      bytes[i] = numbered ? NUMBERED_BYTES : FIXED_BYTES + CODED_SHARE * (term.end() - own);
     }
     // The first terms of a namespace share nothing with those before them.
     Arrays.sort(bytes);

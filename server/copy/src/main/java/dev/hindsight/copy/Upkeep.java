@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.compact.CompactStore;
 import dev.hindsight.copy.HeldCopies.Kept;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
@@ -18,6 +19,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,16 +33,19 @@ final class Upkeep implements AutoCloseable {
 
   private static final long TICK_MILLIS = 100;
   private static final int TICKS_PER_REVIEW = 10;
-  private static final int TICKS_PER_SAVE = 200;
 
   /** For this long after a query, the copy is looked after. */
   private static final long WANTED_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** Queries whose snapshots are from before a new copy was current have started by then. */
-  private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /**
+   * A copy is worn once a rebuild would shed or tidy one such part of it, and more than a trifle.
+   */
+  private static final int BYTES_PER_WORN_BYTE = 4;
 
-  /** A worn copy serves on for this long, while replicas merge the load that wore it. */
-  private static final long WORN_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long LEAST_WORN_BYTES = 4 << 20;
+
+  /** What a load has replaced is freed, and the rows that it has cleared, within this time. */
+  private static final long OVER_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final long MOST_REST_SECONDS = 64;
 
@@ -69,13 +75,20 @@ final class Upkeep implements AutoCloseable {
   private volatile boolean wanted;
   private volatile boolean lastBuildFailed;
 
+  /** The scope that the copy in service is moving to, if any. */
+  private volatile @Nullable CopyScope target;
+
+  private final AtomicBoolean maintaining = new AtomicBoolean();
+  private final AtomicBoolean rescoping = new AtomicBoolean();
+  private final AtomicBoolean saving = new AtomicBoolean();
+
   /** Whether the last build gave no copy, or the next is put off for long. */
   private volatile boolean stalled;
 
   // The timer's own.
   private long askedNanos = System.nanoTime() - WANTED_NANOS;
   private long restUntilNanos = System.nanoTime();
-  private long soundNanos = System.nanoTime();
+  private long fittedNanos = System.nanoTime();
   private long restSeconds;
   private CopyScope tried = CopyScope.NOTHING;
   private boolean begun;
@@ -122,13 +135,22 @@ final class Upkeep implements AutoCloseable {
 
   /** A scope that it cannot keep a copy of within its limit, or nothing. */
   CopyScope outgrown() {
-    return wanted && stalled ? held.outOfRoom() : CopyScope.NOTHING;
+    Kept serving = held.current();
+    return wanted && (stalled || (serving != null && serving.copy().lagging() != 0))
+        ? held.outOfRoom()
+        : CopyScope.NOTHING;
+  }
+
+  /** The scope that a copy is being built of, or moved to. */
+  @Nullable CopyScope coming() {
+    Kept building = held.next();
+    return building == null ? target : building.copy().scope();
   }
 
   /** Whether a copy of a scope is being built, and the last build did not fail. */
   boolean isBuilding(CopyScope scope) {
     Kept building = held.next();
-    return building != null && building.copy().scope.equals(scope) && !lastBuildFailed;
+    return building != null && building.copy().scope().equals(scope) && !lastBuildFailed;
   }
 
   /** The same for a build that the next review may begin. */
@@ -160,9 +182,7 @@ final class Upkeep implements AutoCloseable {
       }
       wanted = active;
       catchUp();
-      if (ticks % TICKS_PER_SAVE == 0) {
-        threads.execute(this::save);
-      }
+      rescope();
     } catch (IOException | RuntimeException failure) {
       LOG.warn("The serving copy was not looked after", failure);
     }
@@ -176,7 +196,7 @@ final class Upkeep implements AutoCloseable {
     }
     Layout layout = requireNonNull(ledger.latest()).layout();
     if ((bookmark.scope().anyStores() & ~settings.copiedStores(layout)) != 0
-        || Base.bytesOf(Folders.list(left.resolve(Base.DATA))) > settings.limitBytes()) {
+        || CopyFiles.bytesIn(left) > settings.limitBytes()) {
       Folders.delete(left);
       return;
     }
@@ -188,7 +208,7 @@ final class Upkeep implements AutoCloseable {
     Kept serving = held.current();
     try {
       if (serving != null) {
-        serving.copy().save();
+        serving.copy().files.save();
       }
     } catch (IOException | HindsightException failure) {
       LOG.debug("The serving copy was not saved: {}", failure.toString());
@@ -202,22 +222,93 @@ final class Upkeep implements AutoCloseable {
     }
   }
 
+  /** Starts some work, unless the last of its kind is still running. */
+  private void startAlone(AtomicBoolean running, Copy copy, Runnable work) {
+    if (running.compareAndSet(false, true)) {
+      threads.execute(
+          () -> {
+            try {
+              work.run();
+            } catch (RuntimeException | OutOfMemoryError failure) {
+              copy.fail(failure);
+            } finally {
+              running.set(false);
+            }
+          });
+    }
+  }
+
+  private void rescope() {
+    Kept serving = held.current();
+    CopyScope next = target;
+    if (serving == null || next == null || serving.copy().isSettledOn(next)) {
+      target = null;
+    } else if (wanted) {
+      startAlone(
+          rescoping,
+          serving.copy(),
+          () -> serving.rescoping().advance(next, serving.copy().heard()));
+    }
+  }
+
   private void tidy() {
     lending.expire();
-    held.all().forEach(kept -> kept.copy().loads.expire());
     Kept serving = held.current();
     if (serving == null) {
       return;
     }
-    if (serving.copy().bytes() > settings.limitBytes()) {
-      held.ranOutFor(serving.copy().scope);
-      serving.copy().end("it has outgrown its memory");
+    Copy copy = serving.copy();
+    copy.loads.expire();
+    if (copy.bytes() <= settings.limitBytes()
+        || serving.base().isStaging()
+        || !copy.loads.isEmpty()) {
+      fittedNanos = System.nanoTime();
     }
-    if (serving.copy().hasEnded()) {
+    if (System.nanoTime() - fittedNanos > OVER_LIMIT_NANOS
+        || copy.bytes() > 2 * held.peakBytes() - settings.limitBytes()) {
+      held.ranOutFor(copy.scope());
+      copy.end("it has outgrown its memory");
+    }
+    if (copy.hasEnded()) {
       held.retire(serving);
-    } else {
-      requireNonNull(serving.copy().store()).scrub();
+      return;
     }
+    startAlone(maintaining, copy, () -> maintain(serving));
+    if (copy.files.isDue()) {
+      startAlone(saving, copy, this::save);
+    }
+  }
+
+  private void maintain(Kept kept) {
+    requireNonNull(kept.copy().tables()).maintain();
+    if (!kept.base().isStaging()) {
+      measure(kept.copy());
+    }
+  }
+
+  /** Only a copy that holds its scope and nothing else says what that takes. */
+  private void measure(Copy copy) {
+    CompactStore tables = requireNonNull(copy.tables());
+    if (copy.lagging() == 0 && copy.loads.isEmpty() && held.next() == null && target == null) {
+      held.hasRoomFor(copy.scope());
+      held.sizes()
+          .measured(
+              copy.heard(),
+              copy.scope(),
+              tables.bytes() - tables.wornBytes(),
+              tables.bytesByPredicate());
+    }
+  }
+
+  /** A successor that does not fit beside it leaves a gap, so then only a lack of room counts. */
+  private boolean isWorn(Copy copy) {
+    long worn = requireNonNull(copy.tables()).wornBytes();
+    long bytes = copy.bytes();
+    if (held.outOfRoom().equals(copy.scope())) {
+      return worn > bytes / BYTES_PER_WORN_BYTE;
+    }
+    return worn > Math.max(LEAST_WORN_BYTES, bytes / BYTES_PER_WORN_BYTE)
+        && bytes + Base.BUILDING_OVERHEAD * bytes <= settings.limitBytes();
   }
 
   /** Starts or stops a build, if the copy that is wanted is not the one at hand. */
@@ -230,19 +321,24 @@ final class Upkeep implements AutoCloseable {
     reason = share.reason();
     Kept serving = held.current();
     Kept building = held.next();
-    boolean suits = serving != null && serving.copy().scope.equals(share.scope());
-    String wear = serving == null ? null : serving.copy().wear();
-    soundNanos = wear == null ? System.nanoTime() : soundNanos;
-    boolean urgent = serving == null || !suits || serving.copy().isStranded();
+    target = null;
     if (building != null) {
-      if (!building.copy().scope.equals(share.scope())) {
+      if (!building.copy().scope().equals(share.scope())) {
         building.copy().end("its scope has changed");
       }
-    } else if (!urgent && System.nanoTime() - soundNanos < WORN_NANOS) {
+    } else if (share.scope().equals(CopyScope.NOTHING)) {
+      // A copy that still fits serves on until this gateway is given a group.
+      return;
+    } else if (serving == null
+        || !(serving.copy().scope().contains(share.scope())
+            || serving.rescoping().isWorthIt(share, catalog))) {
+      buildAfterRest(catalog, share, share.reason(), true);
+    } else if (!serving.copy().isSettledOn(share.scope())) {
+      target = share.scope();
+    } else if (isWorn(serving.copy())) {
+      buildAfterRest(catalog, share, "the last was worn", false);
+    } else {
       restSeconds = System.nanoTime() - restUntilNanos > WANTED_NANOS ? 0 : restSeconds;
-    } else if (!share.scope().equals(CopyScope.NOTHING)) {
-      // With no scope, a copy that still fits serves on until this gateway is given a group.
-      buildAfterRest(catalog, share, requireNonNullElse(wear, share.reason()), urgent);
     }
   }
 
@@ -270,15 +366,13 @@ final class Upkeep implements AutoCloseable {
   private Kept begin(CopyScope scope, Path own) {
     return held.begin(
         heard -> {
-          Copy copy =
-              new Copy(
-                  scope,
-                  own,
-                  new LoadFiles(scope, own, replicas, threads),
-                  heard,
-                  () -> timer.execute(this::catchUp));
-          Base base = new Base(copy, ledger, replicas, held, threads);
-          return new Kept(copy, base, new CopyCatchUp(copy, base, replicas, threads));
+          Copy copy = new Copy(scope, own, heard, () -> timer.execute(this::catchUp));
+          Base base = new Base(copy, network, ledger, held, threads);
+          return new Kept(
+              copy,
+              base,
+              new CopyCatchUp(copy, base, replicas, threads),
+              new Rescoping(copy, held));
         });
   }
 
@@ -288,39 +382,30 @@ final class Upkeep implements AutoCloseable {
       Folders.create(kept.copy().folder);
       base.lay();
       Fiber.await(kept.catchUp().start());
-      Fiber.sleepNanos(held.current() == null ? 0 : HANDOVER_NANOS);
+      Fiber.sleepNanos(held.current() == null ? 0 : Copy.HANDOVER_NANOS);
       kept.copy().checkOpen();
     } catch (IOException | RuntimeException | OutOfMemoryError failure) {
       LOG.info(
           "No serving copy was built: {}",
-          kept.copy().hasEnded() ? kept.copy().wear() : failure.toString());
+          requireNonNullElse(kept.copy().ending(), failure.toString()));
       lastBuildFailed = !kept.copy().hasEnded();
       stalled = true;
       lending.end();
       held.retire(kept);
-      mendServing();
+
       return;
     }
     lending.end();
     lastBuildFailed = false;
     stalled = false;
     held.promote(kept);
+    measure(kept.copy());
     LOG.info(
         "A serving copy of {} MiB was built in {} ms: {}",
         kept.copy().bytes() >> 20,
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start),
         why);
     save();
-  }
-
-  /** With no successor to be had, it takes its emptied stores in again, if it has the room. */
-  private void mendServing() {
-    Kept serving = held.current();
-    if (serving != null
-        && serving.copy().bytes() + held.sizes().bytes(serving.copy().heard(), serving.copy().scope)
-            <= settings.limitBytes()) {
-      serving.catchUp().purge();
-    }
   }
 
   /** Saves the copy in service. */

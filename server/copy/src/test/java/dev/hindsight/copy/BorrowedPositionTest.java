@@ -35,12 +35,9 @@ class BorrowedPositionTest {
                 new Class<?>[] {LedgerClient.class},
                 (_, _, _) -> CompletableFuture.completedFuture(now));
     CopyScope scope = CopyScope.whole(3);
-    ReplicaClient replicas = new ReplicaClient(null);
-    Copy copy =
-        new Copy(
-            scope, folder, new LoadFiles(scope, folder, replicas, Runnable::run), now, () -> {});
-    new Base(copy, ledger, replicas, new HeldCopies(1), Runnable::run)
-        .resumeFrom(Position.of(LENT));
+
+    Copy copy = new Copy(scope, folder, now, () -> {});
+    new Base(copy, null, ledger, new HeldCopies(1), Runnable::run).resumeFrom(Position.of(LENT));
     return copy.hasEnded();
   }
 

@@ -16,14 +16,16 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.RemoteLedger;
 import dev.hindsight.ledger.raft.LedgerServer;
 import dev.hindsight.query.ServingCopy;
+import dev.hindsight.replica.HeldSegments;
 import dev.hindsight.replica.ReplicaServer;
 import dev.hindsight.storage.ShardView;
-import dev.hindsight.storage.ShardViews;
+import dev.hindsight.storage.StoredView;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Network;
 import dev.hindsight.writer.Writer;
+import dev.hindsight.writer.protocol.SegmentFile;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -35,6 +37,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -130,6 +133,8 @@ final class CopyCluster implements AutoCloseable {
   private final Set<String> refusing = ConcurrentHashMap.newKeySet();
   final Path folder;
 
+  private volatile Semaphore lending = new Semaphore(Integer.MAX_VALUE);
+
   CopyCluster(Path folder) {
     this.folder = folder;
     Layout layout =
@@ -147,13 +152,27 @@ final class CopyCluster implements AutoCloseable {
           keep(
               ReplicaServer.start(
                   folder.resolve(store), network, keep(RemoteLedger.connect(network, HUB)), HUB));
-      ShardViews views =
-          (shard, history, version, last) ->
-              refusing.contains(store)
+      HeldSegments held =
+          new HeldSegments() {
+            @Override
+            public CompletableFuture<StoredView> open(
+                int shard, long history, long version, long last) {
+
+              return refusing.contains(store)
                   ? CompletableFuture.failedFuture(
                       new HindsightException(ErrorCode.NOT_READY, "down"))
-                  : replica.open(shard, history, version, last);
-      keep(ExtractService.start(network, views, folder.resolve(store + "-extracts")));
+                  : replica
+                      .open(shard, history, version, last)
+                      .whenCompleteAsync(
+                          (_, _) -> lending.acquireUninterruptibly(), Thread::startVirtualThread);
+            }
+
+            @Override
+            public Path loadFile(int shard, SegmentFile file) {
+              return replica.loadFile(shard, file);
+            }
+          };
+      keep(SegmentService.start(network, held, folder.resolve(store + "-lent")));
     }
     // The ledger serves once it has heard the stores.
     LedgerClient ledger = keep(RemoteLedger.connect(hub, HUB));
@@ -162,8 +181,14 @@ final class CopyCluster implements AutoCloseable {
     }
   }
 
-  /** The stores that give no extracts from now on. */
-  void refuseExtracts(String... stores) {
+  /** From now on each loan of a shard takes a permit, once its version is fixed. */
+  Semaphore pauseLending() {
+    lending = new Semaphore(0);
+    return lending;
+  }
+
+  /** The stores that lend no segments from now on. */
+  void refuseSegments(String... stores) {
     refusing.clear();
     refusing.addAll(List.of(stores));
   }
@@ -186,7 +211,7 @@ final class CopyCluster implements AutoCloseable {
   /** The quads of a predicate that a state shows. */
   static Set<Quad> quads(ServingCopy.State state, Term predicate) {
     Set<Quad> quads = new HashSet<>();
-    try (ShardView view = state.open(null)) {
+    try (ShardView view = state.open(-1L)) {
       int id = view.find(predicate.bytes(), 0, predicate.bytes().length);
       ShardView.Cursor cursor = view.cursor();
       cursor.seekQuads(ShardView.ANY, id, ShardView.ANY, null);

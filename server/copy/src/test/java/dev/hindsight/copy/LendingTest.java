@@ -56,7 +56,8 @@ class LendingTest implements Network {
         BlockingWork.call(
             threads,
             () -> {
-              new LentFiles(this, "middle", Service.COPY, () -> {}).download(second);
+              new LentFiles(new PatientCalls(this, "middle", Service.COPY, () -> {}))
+                  .download(second);
               return second;
             });
   }

@@ -24,6 +24,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
@@ -119,7 +120,7 @@ class ServingCopiesTest {
     first.awaitCovered(P, A | B);
     change(first);
     first.awaitCovered(P, A | B);
-    cluster.refuseExtracts("a", "b");
+    cluster.refuseSegments("a", "b");
 
     assertExact(cluster.holder("second", CopyCluster.SETTINGS).awaitCovered(P, A | B));
   }
@@ -134,7 +135,7 @@ class ServingCopiesTest {
     before.awaitCovered(P, A | B);
     before.stop();
     write(writer, List.of(GRAPHS.getLast()), draw(500), draw(500));
-    cluster.refuseExtracts("a", "b");
+    cluster.refuseSegments("a", "b");
 
     assertExact(cluster.holder("first", CopyCluster.SETTINGS).awaitCovered(P, A | B));
   }
@@ -167,25 +168,25 @@ class ServingCopiesTest {
   }
 
   @Test
-  void aStoreThatGivesNoExtractIsUncoveredAloneAndUntilItDoes() {
+  void aStoreThatLendsNoSegmentsIsUncoveredAloneAndUntilItDoes() {
     CopyCluster.Holder holder = cluster.holder("first", CopyCluster.SETTINGS);
     write(holder, List.of(), List.of(), draw(200));
-    cluster.refuseExtracts("a");
+    cluster.refuseSegments("a");
 
     assertEquals(0, holder.awaitCovered(P, B).coverage().stores(P) & A);
     write(holder, List.of(), draw(200), draw(200));
     assertExact(holder.awaitCovered(P, B));
-    cluster.refuseExtracts();
+    cluster.refuseSegments();
     assertExact(holder.awaitCovered(P, A | B));
   }
 
   @Test
-  void aCopyIsNotReplacedByOneThatLacksAStoreWhichIsDown() {
+  void aStoreThatCannotCatchUpIsFetchedAgainWhileAnotherIsDown() {
     CopyCluster.Holder holder = cluster.holder("first", CopyCluster.SETTINGS);
     write(holder, List.of(), List.of(), draw(200));
     holder.awaitCovered(P, A | B);
-    cluster.refuseExtracts("b");
-    // A copy that misses a split cannot catch up, and needs a successor.
+    cluster.refuseSegments("b");
+    // A copy that misses a split cannot catch up.
     holder.missing(
         () -> {
           Quad quad = new Quad(P, P, P, GRAPHS.getFirst());
@@ -193,14 +194,83 @@ class ServingCopiesTest {
           holder.ledger.amend(new LayoutChange.SplitShard(0)).join();
           holder.ledger.amend(new LayoutChange.SplitShard(1)).join();
         });
-    holder.askUntil(() -> holder.copies.status().building() != null);
-    holder.askUntil(() -> holder.copies.status().building() == null);
 
     ServingCopy.State state = holder.copies.at(holder.snapshot());
     assertEquals(B, state.coverage().stores(P) & B);
     assertExact(state);
-    cluster.refuseExtracts();
     assertExact(holder.awaitCovered(P, A | B));
+    assertEquals(1, holder.copies.status().builds());
+  }
+
+  @Test
+  void aCopyChangesItsScopeInPlaceAndCoversWhatItKeepsThroughout() {
+    CopyCluster.Holder writer = cluster.holder("writer", CopyCluster.SETTINGS);
+    write(writer, List.of(), List.of(), draw(LOADED));
+    AtomicReference<CopyScope> scope = new AtomicReference<>(new CopyScope(0, Map.of(P, A | B)));
+    CopyCluster.Holder holder = cluster.holder("holder", CopyCluster.SETTINGS, scope::get);
+    holder.awaitCovered(P, A | B);
+    Term q = PREDICATES.get(1);
+    Term r = PREDICATES.get(2);
+    List<CopyScope> scopes =
+        List.of(
+            new CopyScope(0, Map.of(P, A | B, q, A | B)),
+            new CopyScope(0, Map.of(P, A | B, q, B, r, A)),
+            CopyScope.whole(A | B),
+            new CopyScope(B, Map.of(P, A)));
+    for (CopyScope next : scopes) {
+      scope.set(next);
+      while (!holder.copies.status().scope().equals(next)) {
+        write(writer, List.of(), draw(20), draw(20));
+        ServingCopy.State state = holder.copies.at(holder.snapshot());
+        assertEquals(A | B, state.coverage().stores(P) & (A | B));
+        assertExact(state);
+      }
+      for (Term predicate : PREDICATES) {
+        long stores = next.stores(predicate);
+        assertExact(holder.awaitCovered(predicate, stores));
+        // The rows that it no longer follows go.
+        holder.askUntil(
+            () ->
+                held(predicate, stores)
+                    .equals(CopyCluster.quads(holder.awaitCovered(predicate, stores), predicate)));
+      }
+    }
+    assertEquals(1, holder.copies.status().builds());
+  }
+
+  @Test
+  void itStaysExactIfClearsAndLoadsComeWhileItsScopeChanges() {
+    CopyCluster.Holder writer = cluster.holder("first", CopyCluster.SETTINGS);
+    AtomicReference<CopyScope> scope = new AtomicReference<>(new CopyScope(0, Map.of(P, A)));
+    CopyCluster.Holder holder = cluster.holder("second", CopyCluster.SETTINGS, scope::get);
+    write(writer, List.of(), List.of(), draw(LOADED));
+    holder.awaitCovered(P, A);
+    for (int round = 0; round < 4; round++) {
+      CopyScope next =
+          new CopyScope(
+              random.nextInt(3) / 2,
+              Map.of(P, A | B, PREDICATES.get(1 + round % 2), 1L + random.nextInt(3)));
+      // Commits land between the version that is fetched and the time that it is applied.
+      Semaphore pause = cluster.pauseLending();
+      scope.set(next);
+      for (int commits = 0; !holder.copies.status().scope().equals(next); commits++) {
+        if (pause.hasQueuedThreads()) {
+          change(writer);
+          write(
+              writer,
+              round % 2 == 0 ? List.of() : List.of(GRAPHS.get(commits % 3)),
+              draw(30),
+              draw(30));
+          change(writer);
+          pause.release();
+        }
+        assertExact(holder.copies.at(holder.snapshot()));
+      }
+      pause.release(1_000);
+      PREDICATES.forEach(
+          predicate -> assertExact(holder.awaitCovered(predicate, next.stores(predicate))));
+    }
+    assertEquals(1, holder.copies.status().builds());
   }
 
   @Test
@@ -232,12 +302,15 @@ class ServingCopiesTest {
 
   @Test
   void aCopyServesUntilItHasASuccessorWhichWaitsForItsMemory() {
-    CopyCluster.Holder writer = cluster.holder("writer", CopyCluster.SETTINGS);
-    write(writer, List.of(), List.of(), draw(LOADED));
-    writer.awaitCovered(P, A | B);
-    writer.askUntil(() -> writer.copies.status().bytes() > 0);
+    // Its terms would stay if its tables were dropped, and leave no room for the next scope.
+    Term q = PREDICATES.get(1);
+    CopyScope first = new CopyScope(0, Map.of(q, A | B));
+    CopyCluster.Holder writer = cluster.holder("writer", first);
+    write(writer, List.of(), List.of(), unique(P));
+    write(writer, List.of(), List.of(), unique(q));
+    writer.awaitCovered(q, A | B);
     CopySettings tight = new CopySettings(writer.copies.status().bytes() * 5 / 4, Set.of());
-    AtomicReference<CopyScope> scope = new AtomicReference<>(CopyScope.whole(A | B));
+    AtomicReference<CopyScope> scope = new AtomicReference<>(first);
     AtomicInteger reviews = new AtomicInteger();
     CopyCluster.Holder holder =
         cluster.holder(
@@ -247,16 +320,15 @@ class ServingCopiesTest {
               reviews.incrementAndGet();
               return scope.get();
             });
-    holder.awaitCovered(P, A | B);
-    holder.askUntil(() -> holder.copies.status().bytes() > 0);
+    holder.awaitCovered(q, A | B);
 
     scope.set(CopyScope.NOTHING);
     int before = reviews.get();
     holder.askUntil(() -> reviews.get() > before + 1);
     ServingCopy.State old = holder.copies.at(holder.snapshot());
-    assertEquals(A | B, old.coverage().stores(P));
+    assertEquals(A | B, old.coverage().stores(q));
 
-    try (ShardView _ = old.open(null)) {
+    try (ShardView _ = old.open(-1L)) {
       scope.set(new CopyScope(0, Map.of(P, A | B)));
       holder.askUntil(() -> holder.copies.status().bytes() == 0);
       int retired = reviews.get();
@@ -276,10 +348,7 @@ class ServingCopiesTest {
     holder.askUntil(() -> holder.copies.status().bytes() > 0);
     assertEquals(CopyScope.NOTHING, holder.copies.status().outgrown());
 
-    Stream<Quad> load =
-        Stream.generate(() -> Term.iri("urn:" + new UUID(random.nextLong(), random.nextLong())))
-            .map(node -> new Quad(node, PREDICATES.getLast(), node, GRAPHS.getFirst()));
-    write(holder, List.of(), List.of(), load.limit(LOADED).toList());
+    write(holder, List.of(), List.of(), unique(PREDICATES.getLast()));
     holder.askUntil(() -> holder.copies.status().outgrown().equals(wide));
     assertEquals(wide, holder.copies.status().scope(), "the old copy serves what it can");
 
@@ -287,6 +356,13 @@ class ServingCopiesTest {
     holder.askUntil(() -> holder.copies.status().scope().equals(scope.get()));
     assertEquals(CopyScope.NOTHING, holder.copies.status().outgrown());
     assertExact(holder.awaitCovered(P, A | B));
+  }
+
+  private List<Quad> unique(Term predicate) {
+    return Stream.generate(() -> Term.iri("urn:" + new UUID(random.nextLong(), random.nextLong())))
+        .map(node -> new Quad(node, predicate, node, GRAPHS.getFirst()))
+        .limit(LOADED)
+        .toList();
   }
 
   private void change(CopyCluster.Holder through) {
@@ -344,8 +420,8 @@ class ServingCopiesTest {
   @Test
   void noCopyIsBuiltThatCouldFillTheDisk(@TempDir Path disk) throws IOException {
     Base.requireDisk(disk, 1 << 20);
-    long half = Files.getFileStore(disk).getUsableSpace() / 2;
-    IOException refusal = assertThrows(IOException.class, () -> Base.requireDisk(disk, half));
+    long most = Files.getFileStore(disk).getUsableSpace() / 3 * 2;
+    IOException refusal = assertThrows(IOException.class, () -> Base.requireDisk(disk, most));
     assertTrue(refusal.getMessage().contains("MiB are free"), refusal.getMessage());
   }
 }

@@ -18,7 +18,8 @@ final class CountedViews implements ShardViews {
   }
 
   @Override
-  public CompletableFuture<ShardView> open(int shard, long history, long version, long lastCommit) {
+  public CompletableFuture<? extends ShardView> open(
+      int shard, long history, long version, long lastCommit) {
     opens.computeIfAbsent(shard, _ -> new LongAdder()).increment();
     return views.open(shard, history, version, lastCommit);
   }

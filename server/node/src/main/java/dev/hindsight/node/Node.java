@@ -2,7 +2,7 @@ package dev.hindsight.node;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.hindsight.copy.CopySettings;
-import dev.hindsight.copy.ExtractService;
+import dev.hindsight.copy.SegmentService;
 import dev.hindsight.copy.placement.PlacementLoop;
 import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
@@ -259,7 +259,7 @@ public final class Node {
     FragmentService.start(network, counted);
     reads = counted::counts;
     KeyFilterService.start(network, replica);
-    keep(ExtractService.start(network, replica, folder.resolve("extracts")));
+    keep(SegmentService.start(network, replica, folder.resolve("extracts")));
     shards = replica::status;
     waits.add(
         () ->

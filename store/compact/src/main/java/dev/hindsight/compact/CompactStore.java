@@ -39,7 +39,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
+import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,9 @@ public final class CompactStore implements AutoCloseable {
   private final Object saving = new Object();
   private final Deque<Moment> moments = new ArrayDeque<>();
 
+  /** About what share of the build's terms the dropped tables have left in use. */
+  private volatile double termsInUse = 1;
+
   private CompactStore(Allocator allocator, Dictionary dictionary, Tables tables) {
     this.allocator = allocator;
     this.dictionary = dictionary;
@@ -80,14 +84,29 @@ public final class CompactStore implements AutoCloseable {
 
   /** Merges parts, none of them subtracted, into a store at version 0. */
   public static CompactStore build(List<Part> parts, Workers workers) {
-    return build(parts, workers, Tables.USUAL_CHUNK_ROWS);
+    return build(parts, workers, _ -> {});
+  }
+
+  /** The same. It often tells how much the store takes so far, and may be stopped by a throw. */
+  public static CompactStore build(List<Part> parts, Workers workers, LongConsumer checkBytes) {
+    Allocator allocator = new Allocator();
+    Runnable check =
+        () -> {
+          workers.checkCancelled().run();
+          checkBytes.accept(allocator.bytes());
+        };
+    return build(parts, new Workers(workers.threads(), check), Tables.USUAL_CHUNK_ROWS, allocator);
   }
 
   static CompactStore build(List<Part> parts, Workers workers, int chunkRows) {
+    return build(parts, workers, chunkRows, new Allocator());
+  }
+
+  private static CompactStore build(
+      List<Part> parts, Workers workers, int chunkRows, Allocator allocator) {
     if (parts.stream().anyMatch(Part::subtracted)) {
       throw new IllegalArgumentException("only a load subtracts");
     }
-    Allocator allocator = new Allocator();
     try (TermMerge terms = termsOf(parts, workers)) {
       Dictionary dictionary = terms.build(allocator);
       Tables tables = new Tables(new Sources(), chunkRows, allocator);
@@ -107,8 +126,10 @@ public final class CompactStore implements AutoCloseable {
   public static CompactStore open(Path folder) throws IOException {
     Allocator allocator = new Allocator();
     try (ImageReader in = new ImageReader(folder, allocator)) {
-      return new CompactStore(
-          allocator, Dictionary.open(in, allocator), Tables.open(in, allocator));
+      CompactStore opened =
+          new CompactStore(allocator, Dictionary.open(in, allocator), Tables.open(in, allocator));
+      opened.termsInUse = in.record().real();
+      return opened;
     } catch (IOException | RuntimeException | Error failure) {
       allocator.close();
       throw failure;
@@ -302,15 +323,30 @@ public final class CompactStore implements AutoCloseable {
     return tables.changeBytes() < 4 * MOST_CHANGE_BYTES;
   }
 
-  /** Removes the rows of some predicates. Versions before an applied one cease to be readable. */
-  public void drop(Predicate<Term> predicates, long version) {
+  /**
+   * Removes some stores' rows of some predicates, which must get no change after an applied
+   * version. Earlier versions cease to be readable.
+   *
+   * @param stores gives a predicate's mask
+   */
+  public void drop(ToLongFunction<Term> stores, long version) {
+    long before = tableBytes();
     forEachPredicate(
         (predicate, number) -> {
-          if (predicates.test(predicate)) {
-            tables.drop(number, version);
-            tables.drop(number + 1, version);
+          long mask = stores.applyAsLong(predicate);
+          if (mask != 0) {
+            tables.drop(number, mask, version);
+            tables.drop(number + 1, mask, version);
           }
         });
+    long after = tableBytes();
+    if (after < before) {
+      termsInUse = termsInUse * after / before;
+    }
+  }
+
+  private long tableBytes() {
+    return bytesByPredicate().values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** What the tables of each predicate take, without their terms. */
@@ -352,9 +388,10 @@ public final class CompactStore implements AutoCloseable {
 
   /**
    * What the terms that came after the build take. They are slower to sort, and some may be unused.
+   * To that comes a guess at the terms of dropped tables.
    */
   public long wornBytes() {
-    return dictionary.laterBytes();
+    return dictionary.laterBytes() + (long) ((1 - termsInUse) * dictionary.firstBytes());
   }
 
   /** The files of a saved store, and the version that they hold. */
@@ -378,6 +415,7 @@ public final class CompactStore implements AutoCloseable {
         Encoder sources = tables.sources.encode(version);
         dictionary.snapshot().save(out);
         tables.save(root, version, sources, out);
+        out.record(new Encoder().real(termsInUse));
         return new Saved(version, out.publish());
       } finally {
         release(root);

@@ -5,10 +5,7 @@ import dev.hindsight.compact.table.Root;
 import dev.hindsight.compact.table.Sight;
 import dev.hindsight.compact.terms.Dictionary;
 import dev.hindsight.core.Slice;
-import dev.hindsight.storage.Extract;
 import dev.hindsight.storage.ShardView;
-import java.nio.file.Path;
-import java.util.Optional;
 
 /** A copy as of one version, with the rows of some stores. */
 final class CompactView implements ShardView {
@@ -60,11 +57,6 @@ final class CompactView implements ShardView {
   public Cursor cursor() {
     checkOpen();
     return new PatternCursor(root, sight);
-  }
-
-  @Override
-  public Optional<Path> extract(Extract wanted, Path directory) {
-    throw new UnsupportedOperationException("only a shard is extracted");
   }
 
   /** Its memory may have been freed. */

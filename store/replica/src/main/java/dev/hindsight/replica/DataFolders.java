@@ -7,7 +7,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.storage.ShardStore;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.storage.StoredView;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
@@ -149,20 +149,20 @@ final class DataFolders implements AutoCloseable {
   }
 
   /** See {@link ShardStore#view}. */
-  ShardView view(long version) {
+  StoredView view(long version) {
     return requireNonNull(view(version, ShardStore::view));
   }
 
   /** Null if it would block. */
-  @Nullable ShardView viewAtHand(long version) {
+  @Nullable StoredView viewAtHand(long version) {
     return view(version, ShardStore::viewAtHand);
   }
 
-  private @Nullable ShardView view(
-      long version, BiFunction<ShardStore, Long, @Nullable ShardView> opener) {
+  private @Nullable StoredView view(
+      long version, BiFunction<ShardStore, Long, @Nullable StoredView> opener) {
     Data data = current;
     boolean inRange = version >= data.inRangeFrom;
-    ShardView view = opener.apply(data.store, version);
+    StoredView view = opener.apply(data.store, version);
     return inRange || view == null ? view : new RangeView(view, shard);
   }
 

@@ -9,11 +9,12 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.storage.DiskReserve;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.storage.StoredView;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.writer.protocol.BulkMark;
 import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.WritePart;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -109,13 +110,13 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     return failure;
   }
 
-  ShardView view(long version) {
+  StoredView view(long version) {
     return data.view(version);
   }
 
   /** The same without blocking. */
-  CompletableFuture<ShardView> open(long version) {
-    ShardView atHand = data.viewAtHand(version);
+  CompletableFuture<StoredView> open(long version) {
+    StoredView atHand = data.viewAtHand(version);
     return atHand != null
         ? CompletableFuture.completedFuture(atHand)
         : Blocking.call(threads, () -> view(version));
@@ -284,6 +285,11 @@ final class LocalShard implements ShardDisk, AutoCloseable {
 
   CompletableFuture<Void> receive(ReplicaRequest.Upload upload) {
     return Blocking.run(threads, () -> shelf.receive(upload));
+  }
+
+  Path loadFile(SegmentFile file) {
+    shelf.keep(file.load(), true);
+    return shelf.path(file);
   }
 
   CompletableFuture<byte[]> uploads() {

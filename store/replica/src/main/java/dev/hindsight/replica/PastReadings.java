@@ -7,7 +7,7 @@ import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.storage.Extract;
 import dev.hindsight.storage.ShardStore;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.storage.StoredView;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.SegmentFile;
@@ -74,7 +74,7 @@ final class PastReadings implements AutoCloseable {
       throw new HindsightException(ErrorCode.OVERLOADED, "too many rollbacks are under way");
     }
     Path own = folder.resolve(Long.toHexString(request.reading()));
-    try (ShardView view = viewAt(request.version(), own)) {
+    try (StoredView view = viewAt(request.version(), own)) {
       return new Reading(extract(view, Files.createDirectories(own.resolve("extract"))), own);
     } catch (IOException | RuntimeException failure) {
       Folders.delete(own);
@@ -82,7 +82,7 @@ final class PastReadings implements AutoCloseable {
     }
   }
 
-  private ShardView viewAt(long version, Path scratch) throws IOException {
+  private StoredView viewAt(long version, Path scratch) throws IOException {
     try {
       return data.view(version);
     } catch (HindsightException failure) {
@@ -98,13 +98,13 @@ final class PastReadings implements AutoCloseable {
     }
     // Closing the store ends its merges, and leaves the view readable.
     try (ShardStore store = ShardStore.open(scratch)) {
-      ShardView view = store.view(store.appliedVersion());
+      StoredView view = store.view(store.appliedVersion());
       return shard.parent() == Shard.NO_PARENT ? view : new RangeView(view, shard);
     }
   }
 
   /** Waits while the node writes other large extracts. Null for no quads. */
-  private @Nullable Path extract(ShardView view, Path into) throws IOException {
+  private @Nullable Path extract(StoredView view, Path into) throws IOException {
     long endMillis = Timers.SYSTEM.nowMillis() + ReplicaRequest.ReadKept.PATIENCE_MILLIS;
     Runnable check =
         () -> {

@@ -1,9 +1,12 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
 import dev.hindsight.storage.Extract;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.storage.LentSegments;
+import dev.hindsight.storage.StoredView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -13,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Hides the subjects outside a shard's range. A shard that was just split off still has all of its
  * parent's files, and is read through this until they have been rewritten.
  */
-record RangeView(ShardView whole, Shard shard) implements ShardView {
+record RangeView(StoredView whole, Shard shard) implements StoredView {
   private static final int SKIP_ROWS = 1024;
 
   @Override
@@ -52,6 +55,12 @@ record RangeView(ShardView whole, Shard shard) implements ShardView {
         new Extract(
             wanted.predicates(), wanted.subjects().and(shard::owns), wanted.checkCancelled()),
         directory);
+  }
+
+  @Override
+  public LentSegments lend(Path scratch) {
+    throw new HindsightException(
+        ErrorCode.NOT_READY, "shard " + shard.id() + " is being rewritten after a split");
   }
 
   @Override

@@ -10,10 +10,11 @@ import dev.hindsight.ledger.keeper.Delivery;
 import dev.hindsight.ledger.keeper.Keeper;
 import dev.hindsight.ledger.keeper.Replicas;
 import dev.hindsight.storage.ShardView;
-import dev.hindsight.storage.ShardViews;
+import dev.hindsight.storage.StoredView;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.Timers;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Hosts whichever shards the ledger's layout gives this node, as a voter or a follower, and runs
  * the node's {@link Keeper}.
  */
-public final class ReplicaServer implements ShardViews, Replicas, AutoCloseable {
+public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseable {
 
   static final String KEEPER_FOLDER = "keeper";
   private static final Executor ASIDE =
@@ -147,7 +148,8 @@ public final class ReplicaServer implements ShardViews, Replicas, AutoCloseable 
   }
 
   @Override
-  public CompletableFuture<ShardView> open(int shard, long history, long version, long lastCommit) {
+  public CompletableFuture<StoredView> open(
+      int shard, long history, long version, long lastCommit) {
     try {
       HostedShard.Life life = lifeOf(shard);
       life.replica().require(history);
@@ -173,7 +175,12 @@ public final class ReplicaServer implements ShardViews, Replicas, AutoCloseable 
     }
   }
 
-  private static CompletableFuture<ShardView> view(HostedShard.Life life, long version) {
+  @Override
+  public Path loadFile(int shard, SegmentFile file) {
+    return lifeOf(shard).disk().loadFile(file);
+  }
+
+  private static CompletableFuture<StoredView> view(HostedShard.Life life, long version) {
     try {
       return life.disk().open(version);
     } catch (HindsightException failure) {

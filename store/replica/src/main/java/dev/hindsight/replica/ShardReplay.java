@@ -13,7 +13,7 @@ import dev.hindsight.replica.Remains.ShardCopy;
 import dev.hindsight.storage.Extract;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.storage.StoredView;
 import dev.hindsight.wire.Network;
 import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.WritePart;
@@ -121,7 +121,7 @@ final class ShardReplay {
           // Its first few writes, which a young log still has, are no part of what it held last.
           return new Result(0, Optional.empty());
         }
-        try (ShardView view = data.view(data.appliedVersion())) {
+        try (StoredView view = data.view(data.appliedVersion())) {
           return new Result(
               data.appliedVersion(),
               view.extract(new Extract(_ -> true, shard::owns, () -> {}), folder));

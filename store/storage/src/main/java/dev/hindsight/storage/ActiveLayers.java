@@ -24,8 +24,6 @@ final class ActiveLayers {
   private final int floor;
 
   /** The graphs that any seek may read; null for all. */
-  private final @Nullable GraphFilter readable;
-
   private final LayerCursors reading;
 
   /** For looking things up meanwhile. */
@@ -46,9 +44,8 @@ final class ActiveLayers {
   private int wantedPredicate;
   private int wantedObject;
 
-  ActiveLayers(Stack stack, @Nullable GraphFilter readable, Runnable pause) {
+  ActiveLayers(Stack stack, Runnable pause) {
     this.stack = stack;
-    this.readable = readable;
     floor = stack.floor();
     reading = new LayerCursors(stack, pause);
     aside = new LayerCursors(stack, pause);
@@ -131,13 +128,13 @@ final class ActiveLayers {
     return stack.layers[levels[place]] instanceof Segment segment
         && !segment.hasDeletions
         && (segment.graphOrdinals.length == 1
-            || (graphs == null && readable == null && !stack.clearsAbove(levels[place])));
+            || (graphs == null && !stack.clearsAbove(levels[place])));
   }
 
   /** Whether a layer's rows in a graph are wanted, and not cleared. */
   boolean counts(int place, int graph) {
     return (graphs == null || Arrays.binarySearch(graphs, graph) >= 0)
-        && stack.shows(levels[place], graph, readable);
+        && stack.shows(levels[place], graph);
   }
 
   /**

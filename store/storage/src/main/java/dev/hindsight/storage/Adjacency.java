@@ -163,8 +163,25 @@ final class Adjacency {
 
   /** Among the rows of one triple, the tag for a graph number, or -1. */
   int findTag(int from, int to, int graph) {
+    int row = findRowOfGraph(from, to, graph);
+    return row < 0 ? -1 : tag(row);
+  }
+
+  private int findRowOfGraph(int from, int to, int graph) {
     int row = tagged ? tags.lowerBound(from, to, graph << 1) : from;
-    return row < to && tag(row) >>> 1 == graph ? tag(row) : -1;
+    return row < to && tag(row) >>> 1 == graph ? row : -1;
+  }
+
+  /** The row of a quad, by the number of its graph, or -1. */
+  int findRow(int predicate, int key, int value, int graph) {
+    int part = findPart(predicate);
+    int index = part < 0 || graph < 0 ? -1 : findKey(parts[part], key);
+    if (index < 0) {
+      return -1;
+    }
+    int end = start(parts[part], index + 1);
+    int first = values.lowerBound(start(parts[part], index), end, value);
+    return findRowOfGraph(first, endOfValue(first, end, value), graph);
   }
 
   /** Takes distinct rows in order. */

@@ -17,14 +17,11 @@ import java.util.stream.Stream;
 final class DurableState {
   private final Path directory;
   private final ReadableVersions timeline;
-  private final Residence residence;
   private final Object flushing = new Object();
   private volatile List<Segment> segments;
   private volatile long version;
 
-  DurableState(
-      Path directory, ReadableVersions timeline, List<Segment> segments, Residence residence) {
-    this.residence = residence;
+  DurableState(Path directory, ReadableVersions timeline, List<Segment> segments) {
     this.directory = directory;
     this.timeline = timeline;
     this.segments = List.copyOf(segments);
@@ -189,7 +186,7 @@ final class DurableState {
     }
     Path file = SegmentWriter.write(directory, content);
     replaced.forEach(Segment::retire);
-    return List.of(Segment.open(file, false, residence));
+    return List.of(Segment.open(file, false));
   }
 
   private synchronized void append(long reached, List<Segment> written, Renumbering swap)

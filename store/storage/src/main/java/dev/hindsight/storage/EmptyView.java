@@ -1,8 +1,6 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
-import java.nio.file.Path;
-import java.util.Optional;
 
 /** A shard with no terms and no quads. */
 final class EmptyView implements ShardView {
@@ -29,12 +27,7 @@ final class EmptyView implements ShardView {
 
   @Override
   public Cursor cursor() {
-    return new StackCursor(Stack.EMPTY, null);
-  }
-
-  @Override
-  public Optional<Path> extract(Extract wanted, Path directory) {
-    return Optional.empty();
+    return new StackCursor(Stack.EMPTY);
   }
 
   @Override

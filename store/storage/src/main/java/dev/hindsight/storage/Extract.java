@@ -26,7 +26,7 @@ public record Extract(Predicate<Term> predicates, LongPredicate subjects, Runnab
     List<Segment> segments = new ArrayList<>();
     try {
       for (Path file : files) {
-        segments.add(Segment.openLoaded(file, false, Residence.BUDGETED));
+        segments.add(Segment.openLoaded(file, false));
       }
       return inTurn(segments, true, () -> write(segments, Merge.Surroundings.NONE, directory));
     } finally {
@@ -53,8 +53,7 @@ public record Extract(Predicate<Term> predicates, LongPredicate subjects, Runnab
         }
         SortedQuads rows = new SortedQuads(DurableState.survivors(stack, level));
         if (rows.outline().termCount() > 0) {
-          flushed.add(
-              Segment.openLoaded(SegmentWriter.write(directory, rows), false, Residence.BUDGETED));
+          flushed.add(Segment.openLoaded(SegmentWriter.write(directory, rows), false));
           layers.add(flushed.getLast());
         }
       }

@@ -1,15 +1,12 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
-import dev.hindsight.core.Term;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sealed layers, which are the state at one version, and a delta with the changes since. It holds
@@ -113,23 +110,22 @@ final class Generation {
   }
 
   /** A view that takes over one hold. */
-  ShardView view(long version, @Nullable Predicate<Term> graphs) {
-    return new View(at(version), graphs);
+  StoredView view(long version) {
+    return new View(at(version));
   }
 
-  private final class View implements ShardView {
+  private final class View implements StoredView {
     private final Stack stack;
     private final TermNumbering terms;
     private final Slice scratch = new Slice();
-    private final @Nullable GraphFilter readable;
     private boolean closed;
 
     /** Keeps the compiler from dropping the reads that only warm the cache. */
     @SuppressWarnings("UnusedVariable")
     private long touched;
 
-    View(Stack stack, @Nullable Predicate<Term> graphs) {
-      readable = graphs == null ? null : new GraphFilter(stack.terms, graphs);
+    View(Stack stack) {
+
       this.stack = stack;
       terms = stack.terms;
     }
@@ -166,15 +162,18 @@ final class Generation {
 
     @Override
     public Cursor cursor() {
-      return ListCursor.on(stack, readable);
+      return ListCursor.on(stack);
     }
 
     @Override
     public Optional<Path> extract(Extract wanted, Path directory) throws IOException {
-      if (readable != null) {
-        throw new IllegalStateException("a view of some graphs cannot be extracted");
-      }
+
       return wanted.from(stack, directory);
+    }
+
+    @Override
+    public LentSegments lend(Path folder) throws IOException {
+      return LentSegments.of(stack, folder);
     }
 
     @Override

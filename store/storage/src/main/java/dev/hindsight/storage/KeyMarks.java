@@ -1,8 +1,5 @@
 package dev.hindsight.storage;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-
 /**
  * Says of nearly every list that a layer has no row in it, with one read of memory. A list is a
  * predicate with a subject, or with an object. Each sets four bits of one word.
@@ -13,8 +10,6 @@ final class KeyMarks {
 
   /** They lie in the heap, which is quicker to read. Larger layers get more wrong answers. */
   private static final int MOST_WORDS = 8 << 20;
-
-  private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(int[].class);
 
   private final int[] words;
 
@@ -35,14 +30,6 @@ final class KeyMarks {
 
   void add(long hash) {
     words[wordOf(hash)] |= bitsOf(hash);
-  }
-
-  /** The same for marks that several threads add to. */
-  void addShared(long hash) {
-    int bits = bitsOf(hash);
-    if (((int) WORD.getVolatile(words, wordOf(hash)) & bits) != bits) {
-      WORD.getAndBitwiseOr(words, wordOf(hash), bits);
-    }
   }
 
   /** Sets a bit in the mask of each hash whose list the layer may have. */

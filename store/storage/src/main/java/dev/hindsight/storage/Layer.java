@@ -46,15 +46,19 @@ interface Layer {
   }
 
   /**
-   * Names every list that has a row here, some perhaps twice. A delta that has grown may leave out
-   * those that it named before.
+   * If it has lists to mark, names every one with a row here, some perhaps twice. A delta that has
+   * grown may leave out those that it named before.
    *
    * @param named what an earlier call on the same delta returned, or 0
    */
-  int nameLists(int named, ListVisitor visitor);
+  default int nameLists(int named, ListVisitor visitor) {
+    return 0;
+  }
 
   /** The most lists that it will ever have, or 0 if they are not worth {@link KeyMarks}. */
-  long listsToMark();
+  default long listsToMark() {
+    return 0;
+  }
 
   /** A reusable cursor on a layer's rows, in its own ordinals. */
   abstract class Rows {

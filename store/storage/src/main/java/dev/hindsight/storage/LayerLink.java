@@ -42,10 +42,6 @@ final class LayerLink {
   private @Nullable KeyMarks marks;
   private int marked;
 
-  /** The {@link Segment#changedLists} of the bottom segment, if this layer's lists are in them. */
-  @Nullable KeyMarks bottomMarks;
-
-  private int bottomIds;
   private int linked;
 
   private LayerLink(int base, int capacity) {
@@ -64,7 +60,7 @@ final class LayerLink {
     try {
       if (link.base != 0) {
         link.resolve(below, layer);
-        link.beginIndex(below, layer);
+        link.beginIndex(layer);
       }
       return link;
     } catch (RuntimeException | Error failure) {
@@ -95,7 +91,7 @@ final class LayerLink {
       if (base != 0) {
         sources.forEachTerm(
             (ordinal, id) -> link.ids.set(ordinal, id <= base ? id : Math.addExact(base, ordinal)));
-        link.beginIndex(below, segment);
+        link.beginIndex(segment);
       }
       return link;
     } catch (RuntimeException | Error failure) {
@@ -118,7 +114,7 @@ final class LayerLink {
       }
       resolve(below, segments, links);
       for (int i = 0; i < links.size(); i++) {
-        links.get(i).beginIndex(below, segments.get(i));
+        links.get(i).beginIndex(segments.get(i));
       }
       return links;
     } catch (RuntimeException | Error failure) {
@@ -239,7 +235,7 @@ final class LayerLink {
     }
   }
 
-  private void beginIndex(TermNumbering below, Layer layer) {
+  private void beginIndex(Layer layer) {
     int termCount = layer.termCount();
     int most = capacity - termCount;
     for (int ordinal = 1; ordinal <= termCount; ordinal++) {
@@ -248,11 +244,7 @@ final class LayerLink {
     shared = tables.ints(Math.addExact(most, most / 2 + 1));
     filter = tables.ints(2 * Integer.highestOneBit(1 + shared.length / SLOTS_PER_FILTER_WORD));
     marks = layer.listsToMark() == 0 ? null : new KeyMarks(layer.listsToMark());
-    Segment bottom = below.largest();
-    if (marks != null && bottom != null) {
-      bottomMarks = bottom.changedLists();
-      bottomIds = bottom.termCount();
-    }
+
     index(layer);
   }
 
@@ -261,7 +253,9 @@ final class LayerLink {
     if (own != null) {
       marked =
           layer.nameLists(
-              marked, (predicate, backward, key) -> mark(own, id(predicate), backward, id(key)));
+              marked,
+              (predicate, backward, key) ->
+                  own.add(KeyMarks.hash(id(predicate), backward, id(key))));
     }
     for (; linked < layer.termCount(); linked++) {
       int id = ids.get(linked + 1);
@@ -273,14 +267,6 @@ final class LayerLink {
         shared.set(bucket, linked + 1);
         filter.set(filterWord(id), filter.get(filterWord(id)) | 1 << id);
       }
-    }
-  }
-
-  private void mark(KeyMarks own, int predicate, boolean backward, int key) {
-    long hash = KeyMarks.hash(predicate, backward, key);
-    own.add(hash);
-    if (bottomMarks != null && Math.max(predicate, key) <= bottomIds) {
-      bottomMarks.addShared(hash);
     }
   }
 

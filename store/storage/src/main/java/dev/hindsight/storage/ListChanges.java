@@ -2,7 +2,6 @@ package dev.hindsight.storage;
 
 import java.util.Arrays;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the newer layers of a stack say of one list of its bottom segment. They decide the values
@@ -11,13 +10,12 @@ import org.jspecify.annotations.Nullable;
 final class ListChanges {
   /** The bottom segment's rows of the list. */
   interface Bottom {
-    /** Whether it holds a value in a readable graph that passes a test. */
+    /** Whether it holds a value in a graph that passes a test. */
     boolean holds(int value, IntPredicate graphs);
   }
 
   private final Stack stack;
   private final LayerCursors cursors;
-  private final @Nullable GraphFilter readable;
 
   /** The levels that have rows, as bits. */
   private int levels;
@@ -36,9 +34,8 @@ final class ListChanges {
 
   int heldCount;
 
-  ListChanges(Stack stack, @Nullable GraphFilter readable, Runnable pause) {
+  ListChanges(Stack stack, Runnable pause) {
     this.stack = stack;
-    this.readable = readable;
     cursors = new LayerCursors(stack, pause);
   }
 
@@ -91,7 +88,7 @@ final class ListChanges {
       LayerLink link = stack.links[level];
       for (Layer.Rows row = cursors.at(level); row.advance(); ) {
         int graph = link.id(row.graph);
-        if (stack.shows(level, graph, readable)) {
+        if (stack.shows(level, graph)) {
           rows[count] = (long) link.id(backward ? row.subject : row.object) << Integer.SIZE | count;
           graphs[count++] = row.deleted ? -graph : graph;
         }

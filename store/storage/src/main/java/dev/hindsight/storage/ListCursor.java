@@ -19,7 +19,6 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
 
   private final Stack stack;
   private final Segment bottom;
-  private final @Nullable GraphFilter readable;
 
   private final PreparedLists lists;
   private Runnable pause = () -> {};
@@ -42,23 +41,22 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
   private int nextHeld;
   private int unpaused;
 
-  private ListCursor(Stack stack, Segment bottom, @Nullable GraphFilter readable) {
+  private ListCursor(Stack stack, Segment bottom) {
     this.stack = stack;
     this.bottom = bottom;
-    this.readable = readable;
-    lists = new PreparedLists(stack, bottom, readable);
+    lists = new PreparedLists(stack, bottom);
   }
 
   /** The best cursor for a stack. */
-  static ShardView.Cursor on(Stack stack, @Nullable GraphFilter readable) {
+  static ShardView.Cursor on(Stack stack) {
     return stack.layers.length > 0
             && stack.layers.length <= Integer.SIZE
             && stack.layers[0] instanceof Segment bottom
             && stack.links[0].base == 0
             && !bottom.hasDeletions
             && stack.floor() == 0
-        ? new ListCursor(stack, bottom, readable)
-        : new StackCursor(stack, readable);
+        ? new ListCursor(stack, bottom)
+        : new StackCursor(stack);
   }
 
   @Override
@@ -106,7 +104,7 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
   }
 
   private boolean seekChanges(int subject, int object) {
-    changes = changes == null ? new ListChanges(stack, readable, pause) : changes;
+    changes = changes == null ? new ListChanges(stack, pause) : changes;
     long count = changes.seek(lists.changedLevels[entry], subject, lists.predicate, object);
     changeCount = (int) count;
     return count <= MOST_CHANGES;
@@ -120,7 +118,7 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
 
   private StackCursor general() {
     if (general == null) {
-      general = new StackCursor(stack, readable);
+      general = new StackCursor(stack);
       general.pauseWith(pause);
       if (byObject) {
         general.preferObjectOrder();

@@ -37,9 +37,6 @@ final class Maintenance {
   /** With more, loads wait for the merges at work, since each load is linked to all of them. */
   static final int MOST_SEGMENTS_UNDER_LOADS = 24;
 
-  /** A resident store never merges into a bottom segment this large, which would double it. */
-  private static final long LEAST_PINNED_BYTES = 32 << 20;
-
   /** With so many deltas waiting for the disk, applying waits too. */
   private static final int MAX_LAYERS_IN_MEMORY = 16;
 
@@ -51,7 +48,6 @@ final class Maintenance {
 
   private final ReadableVersions timeline;
   private final DurableState durable;
-  private final Residence residence;
   private final List<List<Segment>> merges = new ArrayList<>();
   private volatile @Nullable HindsightException stopped;
   private long mergesRestUntilNanos = System.nanoTime();
@@ -64,8 +60,7 @@ final class Maintenance {
   private boolean loading;
   private boolean settling;
 
-  Maintenance(ReadableVersions timeline, DurableState durable, Residence residence) {
-    this.residence = residence;
+  Maintenance(ReadableVersions timeline, DurableState durable) {
     this.timeline = timeline;
     this.durable = durable;
   }
@@ -187,8 +182,7 @@ final class Maintenance {
   synchronized void loaded() {
     long last = ++loads;
     settling = false;
-    // A resident store is there for its readers, and takes few loads before it is built anew.
-    loading = residence == Residence.BUDGETED;
+    loading = true;
     long rows = durable.segments().stream().mapToLong(segment -> segment.rowCount).sum();
     CompletableFuture.delayedExecutor(
             Clock.realNanos(
@@ -224,7 +218,7 @@ final class Maintenance {
     }
     List<Segment> segments = durable.segments();
     int free = segments.size();
-    while (free > pinned(segments) && !isMerging(segments.get(free - 1))) {
+    while (free > 0 && !isMerging(segments.get(free - 1))) {
       free--;
     }
     List<Segment> candidates = segments.subList(free, segments.size());
@@ -247,19 +241,6 @@ final class Maintenance {
               ? () -> LargeMerges.inTurn(merge, this::checkInService)
               : merge);
     }
-  }
-
-  /** How many of the bottom segments no merge rewrites. */
-  int pinned(List<Segment> segments) {
-    return residence == Residence.RESIDENT
-            && !segments.isEmpty()
-            && segments.getFirst().bytes >= LEAST_PINNED_BYTES
-        ? 1
-        : 0;
-  }
-
-  boolean isKeepingUp() {
-    return timeline.layersInMemory() < MAX_LAYERS_IN_MEMORY / 2;
   }
 
   private boolean isMerging(Segment segment) {

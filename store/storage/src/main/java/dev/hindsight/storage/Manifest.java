@@ -18,8 +18,8 @@ record Manifest(long version, List<Entry> segments) {
 
   /** A segment. Its checksum tells it from any other file under its name. */
   record Entry(String name, int checksum, boolean negated) {
-    Segment open(Path directory, Residence residence) throws IOException {
-      Segment segment = Segment.open(directory.resolve(name), negated, residence);
+    Segment open(Path directory) throws IOException {
+      Segment segment = Segment.open(directory.resolve(name), negated);
       if (segment.checksum != checksum) {
         segment.release();
         throw mismatch(segment.path);

@@ -108,8 +108,7 @@ final class PastFiles {
     if (part.inMemory.get() instanceof Segment held && held.tryRetain()) {
       return held;
     }
-    Segment segment =
-        Segment.openLoaded(folder.resolve(part.name), part.negated, Residence.BUDGETED);
+    Segment segment = Segment.openLoaded(folder.resolve(part.name), part.negated);
     remember(part, segment);
     return segment;
   }

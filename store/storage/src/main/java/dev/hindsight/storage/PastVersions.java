@@ -5,7 +5,6 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -84,7 +83,6 @@ final class PastVersions {
 
   private final PastFiles files;
   private final Supplier<List<Path>> onDisk;
-  private final Residence residence;
   private final LongSupplier nanos;
   private final LongSupplier freeBytes;
 
@@ -100,20 +98,15 @@ final class PastVersions {
   private boolean tidyingScheduled;
   private boolean closed;
 
-  PastVersions(Path directory, Residence residence, LongSupplier nanos, LongSupplier freeBytes) {
-    this(directory, residence, nanos, freeBytes, List::of);
+  PastVersions(Path directory, LongSupplier nanos, LongSupplier freeBytes) {
+    this(directory, nanos, freeBytes, List::of);
   }
 
   PastVersions(
-      Path directory,
-      Residence residence,
-      LongSupplier nanos,
-      LongSupplier freeBytes,
-      Supplier<List<Path>> onDisk) {
+      Path directory, LongSupplier nanos, LongSupplier freeBytes, Supplier<List<Path>> onDisk) {
     this.onDisk = onDisk;
     this.freeBytes = freeBytes;
     files = new PastFiles(directory);
-    this.residence = residence;
     this.nanos = nanos;
   }
 
@@ -222,12 +215,8 @@ final class PastVersions {
 
   /** Takes over the file of a segment that was merged away, and that the caller still holds. */
   void adopt(Segment segment) throws IOException {
-    if (residence == Residence.RESIDENT) {
-      Files.delete(segment.path);
-    } else {
-      files.adopt(segment);
-      tidyLater();
-    }
+    files.adopt(segment);
+    tidyLater();
   }
 
   /**
@@ -241,7 +230,7 @@ final class PastVersions {
           .filter(each -> now - each.wantedNanos >= GRACE_NANOS)
           .forEach(this::end);
       for (Retired each = surplus(now); each != null; each = surplus(now)) {
-        if (residence == Residence.BUDGETED && write(each)) {
+        if (write(each)) {
           letGo(each);
         } else {
           end(each);

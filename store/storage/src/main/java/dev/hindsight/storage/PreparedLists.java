@@ -23,10 +23,8 @@ final class PreparedLists implements ShardView.Stretch {
 
   private final Stack stack;
   private final Segment bottom;
-  private final @Nullable GraphFilter readable;
-  private final @Nullable KeyMarks sharedMarks;
 
-  /** Whether some of the bottom segment's graphs may be hidden or cleared. */
+  /** Whether some of the bottom segment's graphs may be cleared. */
   final boolean testsGraphs;
 
   // The last tag whose graph was tested.
@@ -62,12 +60,11 @@ final class PreparedLists implements ShardView.Stretch {
   private int lookUps;
   private int entriesRead;
 
-  PreparedLists(Stack stack, Segment bottom, @Nullable GraphFilter readable) {
+  PreparedLists(Stack stack, Segment bottom) {
     this.stack = stack;
     this.bottom = bottom;
-    this.readable = readable;
-    sharedMarks = stack.sharedMarks();
-    testsGraphs = readable != null || stack.clearsAbove(0);
+
+    testsGraphs = stack.clearsAbove(0);
     index = bottom.forward;
   }
 
@@ -167,10 +164,8 @@ final class PreparedLists implements ShardView.Stretch {
     for (int entry = 0; entry < count && stack.layers.length > 1; entry++) {
       hashes[entry] = KeyMarks.hash(predicate, backward, ranges.keys[entry]);
     }
-    if (sharedMarks != null) {
-      sharedMarks.mark(hashes, count, changedLevels, 0);
-    }
-    for (int level = 1; sharedMarks == null && level < stack.layers.length; level++) {
+
+    for (int level = 1; level < stack.layers.length; level++) {
       stack.links[level].markLists(ranges.keys, hashes, count, changedLevels, level);
     }
     int part = index.findPart(predicate);
@@ -182,26 +177,9 @@ final class PreparedLists implements ShardView.Stretch {
       Arrays.fill(ranges.starts, 0, count, 0);
       Arrays.fill(ranges.ends, 0, count, 0);
     }
-    if (sharedMarks != null) {
-      findChangedLevels();
-    }
+
     if (count > 0 && ranges.values[0] != ANY) {
       unmarkOtherValues();
-    }
-  }
-
-  /** Asks each layer about the lists that the shared marks have, or know nothing of. */
-  private void findChangedLevels() {
-    int known = bottom.termCount();
-    for (int entry = 0; entry < count; entry++) {
-      int key = ranges.keys[entry];
-      if (changedLevels[entry] != 0 || Math.max(predicate, key) > known) {
-        int levels = 0;
-        for (int level = 1; level < stack.links.length; level++) {
-          levels |= stack.links[level].mayHaveList(key, hashes[entry]) ? 1 << level : 0;
-        }
-        changedLevels[entry] = levels;
-      }
     }
   }
 
@@ -307,7 +285,7 @@ final class PreparedLists implements ShardView.Stretch {
     int tag = index.tag(row);
     if (tag != testedTag) {
       testedTag = tag;
-      shown = stack.shows(0, graphOf(row), readable);
+      shown = stack.shows(0, graphOf(row));
     }
     return shown;
   }

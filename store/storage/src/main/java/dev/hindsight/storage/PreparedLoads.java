@@ -41,14 +41,12 @@ final class PreparedLoads {
 
   private final Path directory;
   private final ReadableVersions timeline;
-  private final Residence residence;
   private final Map<Key, Load> loads = new ConcurrentHashMap<>();
 
   /** The load that each thread waits for, until some thread has prepared it. */
   private final Map<Thread, Key> waiting = new ConcurrentHashMap<>();
 
-  PreparedLoads(Path directory, ReadableVersions timeline, Residence residence) {
-    this.residence = residence;
+  PreparedLoads(Path directory, ReadableVersions timeline) {
     this.directory = directory;
     this.timeline = timeline;
   }
@@ -133,7 +131,7 @@ final class PreparedLoads {
         throw StoredFile.damaged(file, "it is missing");
       }
       links.add(Files.createLink(Segment.newPath(directory), file));
-      opened.add(Segment.openLoaded(links.getLast(), negated, residence));
+      opened.add(Segment.openLoaded(links.getLast(), negated));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.hindsight.storage;
 import dev.hindsight.core.Slice;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 
 /**
  * Quads in the orders in which a copy is built from them. Terms are numbered from 1 in the order of
@@ -13,7 +14,8 @@ public interface QuadSource extends AutoCloseable {
    * Checks a segment file in full. It must have no deletions, as a load's or an extract has not.
    */
   static QuadSource open(Path file) throws IOException {
-    return new SegmentSource(Segment.openLoaded(file, false, Residence.BUDGETED));
+    Segment segment = Segment.openLoaded(file, false);
+    return new SegmentSource(segment.body, _ -> true, new BitSet(), null, segment::release);
   }
 
   int termCount();
@@ -23,12 +25,13 @@ public interface QuadSource extends AutoCloseable {
   /** The ordinals of its graphs, ascending. A graph's number is its place here. */
   int[] graphs();
 
-  /** The quads of a graph, by its number. */
+  /** The most quads that a graph has, by its number. */
   long quadsIn(int graph);
 
   /** The ordinals of its predicates, ascending. */
   int[] predicates();
 
+  /** The most quads that a predicate has. */
   long quadsOf(int predicate);
 
   /** One predicate's quads by subject and then object, or backward by object and then subject. */

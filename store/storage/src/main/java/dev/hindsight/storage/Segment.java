@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
-import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,8 +25,6 @@ final class Segment implements Layer {
   static final int MARKER = 0x47455348; // "HSEG"
   static final String SUFFIX = ".segment";
 
-  private static final int ROWS_PER_CHANGED_LIST = 32;
-  private static final int LEAST_CHANGED_LISTS = 4096;
   private static final long SCRUB_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   final Path path;
@@ -38,6 +35,7 @@ final class Segment implements Layer {
   /** Whether all rows count as deletions: the file was subtracted, not added. */
   final boolean negated;
 
+  final SegmentBody body;
   final Dictionary dictionary;
   final Adjacency forward;
   final Adjacency backward;
@@ -57,32 +55,27 @@ final class Segment implements Layer {
   /** By predicate's part, its distinct triples once someone has counted them, and until then 0. */
   final AtomicIntegerArray tripleCounts;
 
-  private final SegmentBytes file;
-  private final Residence residence;
-  private @Nullable KeyMarks changedLists;
+  final SegmentBytes file;
+
   private final AtomicInteger holders = new AtomicInteger(1);
 
   private volatile FileTime checkedStamp;
   private volatile long checkedNanos = System.nanoTime();
 
-  private Segment(Path path, boolean negated, int checksum, SegmentBytes file, Residence residence)
-      throws IOException {
-    this.residence = residence;
+  private Segment(Path path, boolean negated, int checksum, SegmentBytes file) throws IOException {
     this.path = path;
     this.negated = negated;
     this.checksum = checksum;
     this.file = file;
     checkedStamp = stamp();
     bytes = file.size() + StoredFile.FOOTER_BYTES;
-    long end = file.size() - Long.BYTES;
-    byte[] encoded = new byte[Math.toIntExact(end - file.getLong(end))];
-    file.copy(end - encoded.length, encoded, 0, encoded.length);
-    Decoder metadata = new Decoder(encoded);
-    dictionary = new Dictionary(file, metadata);
-    forward = new Adjacency(file, metadata);
-    backward = new Adjacency(file, metadata);
+    Decoder metadata = SegmentBody.metadataOf(file);
+    body = SegmentBody.read(file, metadata);
+    dictionary = body.dictionary();
+    forward = body.forward();
+    backward = body.backward();
     tripleCounts = new AtomicIntegerArray(forward.parts.length);
-    graphs = SegmentGraphs.decode(metadata);
+    graphs = body.graphs();
     hasDeletions = metadata.bool() || negated;
     repeatsTriples = metadata.bool();
     graphIndex = metadata.hasMore() ? new GraphIndex(file, metadata) : null;
@@ -97,21 +90,30 @@ final class Segment implements Layer {
   }
 
   /** Checks a file in full, makes it durable and loads it. The caller is its one holder. */
-  static Segment open(Path path, boolean negated, Residence residence) throws IOException {
-    return open(path, negated, residence, true);
+  static Segment open(Path path, boolean negated) throws IOException {
+    return open(path, negated, true);
   }
 
   /** The same for a load's segment. It leaves spare memory to the merge that will replace it. */
-  static Segment openLoaded(Path path, boolean negated, Residence residence) throws IOException {
-    return open(path, negated, residence, false);
+  static Segment openLoaded(Path path, boolean negated) throws IOException {
+    return open(path, negated, false);
   }
 
-  private static Segment open(Path path, boolean negated, Residence residence, boolean lasting)
-      throws IOException {
+  private static Segment open(Path path, boolean negated, boolean lasting) throws IOException {
     int checksum = StoredFile.check(path, MARKER);
-    SegmentBytes file = SegmentMemory.open(path, checksum, residence, lasting);
+    return open(path, negated, checksum, SegmentMemory.open(path, checksum, lasting));
+  }
+
+  /** Checks a file that is only to be lent. */
+  static Segment openPaged(Path path, boolean negated) throws IOException {
+    int checksum = StoredFile.check(path, MARKER);
+    return open(path, negated, checksum, SegmentMemory.openPaged(path, checksum));
+  }
+
+  private static Segment open(Path path, boolean negated, int checksum, SegmentBytes file)
+      throws IOException {
     try {
-      return new Segment(path, negated, checksum, file, residence);
+      return new Segment(path, negated, checksum, file);
     } catch (IOException | RuntimeException failure) {
       file.close();
       throw failure;
@@ -138,10 +140,6 @@ final class Segment implements Layer {
       // Freeing a copy stops every thread briefly, and the last holder may be an event loop.
       StorageThreads.THREADS.execute(file::close);
     }
-  }
-
-  boolean isHeld() {
-    return holders.get() > 0;
   }
 
   boolean isPaged() {
@@ -194,19 +192,12 @@ final class Segment implements Layer {
 
   @Override
   public Mention mention(int subject, int predicate, int object, int graph) {
-    int part = forward.findPart(predicate);
-    int number = Arrays.binarySearch(graphOrdinals, graph);
-    int key = part < 0 || number < 0 ? -1 : forward.findKey(forward.parts[part], subject);
-    if (key < 0) {
+    int row =
+        forward.findRow(predicate, subject, object, Arrays.binarySearch(graphOrdinals, graph));
+    if (row < 0) {
       return Mention.NONE;
     }
-    int end = forward.start(forward.parts[part], key + 1);
-    int first = forward.values.lowerBound(forward.start(forward.parts[part], key), end, object);
-    int tag = forward.findTag(first, forward.endOfValue(first, end, object), number);
-    if (tag < 0) {
-      return Mention.NONE;
-    }
-    return isDeletion(tag) ? Mention.DELETED : Mention.INSERTED;
+    return isDeletion(forward.tag(row)) ? Mention.DELETED : Mention.INSERTED;
   }
 
   boolean isDeletion(int tag) {
@@ -237,35 +228,6 @@ final class Segment implements Layer {
   public boolean mayHaveRowsIn(int graph) {
     int number = graphs.numberOf(graph);
     return number >= 0 && graphs.rows[number] > 0;
-  }
-
-  @Override
-  public int nameLists(int named, ListVisitor visitor) {
-    for (Adjacency index : List.of(forward, backward)) {
-      for (Adjacency.Part part : index.parts) {
-        for (int key = part.firstKey(); key < part.endKey(); key++) {
-          visitor.visit(part.predicate(), index == backward, index.keys.get(key));
-        }
-      }
-    }
-    return 0;
-  }
-
-  /** Marks would slow a replica's loads, and its reads cost little beside their messages. */
-  @Override
-  public long listsToMark() {
-    return residence == Residence.RESIDENT ? (long) forward.keyCount() + backward.keyCount() : 0;
-  }
-
-  /**
-   * For a resident bottom segment: every list of its terms that a layer above it has ever had. One
-   * look there spares most keys a look at each layer's own marks.
-   */
-  synchronized @Nullable KeyMarks changedLists() {
-    if (changedLists == null && residence == Residence.RESIDENT) {
-      changedLists = new KeyMarks(Math.max(LEAST_CHANGED_LISTS, rowCount / ROWS_PER_CHANGED_LIST));
-    }
-    return changedLists;
   }
 
   @Override

@@ -28,7 +28,7 @@ public final class SegmentCensus {
    */
   public static LoadStatistics of(Path file, int detailed, Consumer<Term> graphs)
       throws IOException {
-    Segment segment = Segment.openLoaded(file, false, Residence.BUDGETED);
+    Segment segment = Segment.openLoaded(file, false);
     try {
       SegmentCensus census = new SegmentCensus(segment);
       Arrays.stream(segment.graphOrdinals)

@@ -50,26 +50,35 @@ final class SegmentMemory {
    *
    * @param lasting whether it is worth spare memory, which cannot be taken back
    */
-  static SegmentBytes open(Path path, int checksum, Residence residence, boolean lasting)
-      throws IOException {
+  static SegmentBytes open(Path path, int checksum, boolean lasting) throws IOException {
     FileChannel channel = FileChannel.open(path);
     SegmentBytes opened = null;
     try {
       channel.force(true);
       long bytes = channel.size() - StoredFile.FOOTER_BYTES;
-      if (residence == Residence.RESIDENT) {
-        opened = CopiedFile.read(path, channel, checksum, 0, _ -> true);
-      } else if (reserve(bytes)) {
+      if (reserve(bytes)) {
         opened = CopiedFile.read(path, channel, checksum, bytes, _ -> true);
       } else if (lasting && mayUseSpareMemory()) {
         opened = CopiedFile.read(path, channel, checksum, 0, SpareMemory::has);
       }
-      opened = opened != null ? opened : new PagedFile(path, channel, checksum, PAGES);
+      opened =
+          opened != null ? opened : new PagedFile(new CheckedPages(path, channel, checksum), PAGES);
       return opened;
     } finally {
       if (!(opened instanceof PagedFile)) {
         channel.close();
       }
+    }
+  }
+
+  /** Opens a file that is only passed on, and so takes none of the budget for copies. */
+  static SegmentBytes openPaged(Path path, int checksum) throws IOException {
+    FileChannel channel = FileChannel.open(path);
+    try {
+      return new PagedFile(new CheckedPages(path, channel, checksum), PAGES);
+    } catch (IOException | RuntimeException failure) {
+      channel.close();
+      throw failure;
     }
   }
 

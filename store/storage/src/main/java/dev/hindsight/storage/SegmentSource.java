@@ -1,54 +1,141 @@
 package dev.hindsight.storage;
 
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** A segment's inserted quads, which it takes over. */
-record SegmentSource(Segment segment) implements QuadSource {
+/** The quads that a segment inserts under some predicates, less those that are no longer held. */
+final class SegmentSource implements QuadSource {
   private static final int KEYS_AT_A_TIME = 256;
+
+  private final SegmentBody body;
+  private final BitSet cleared;
+  private final @Nullable SegmentBytes deleted;
+  private final Runnable release;
+  private final int[] predicates;
+
+  /** Null if about all of the segment's terms are. */
+  private final @Nullable UsedTerms used;
+
+  /**
+   * It reads the wanted rows once, unless those are about all.
+   *
+   * @param cleared the numbers of the graphs that are left out
+   * @param deleted the {@link DeletedRows}, if there are any
+   */
+  SegmentSource(
+      SegmentBody body,
+      Predicate<Term> wanted,
+      BitSet cleared,
+      @Nullable SegmentBytes deleted,
+      Runnable release) {
+    this.body = body;
+    this.cleared = cleared;
+    this.deleted = deleted;
+    this.release = release;
+    Slice term = new Slice();
+    predicates =
+        Arrays.stream(body.forward().parts)
+            .mapToInt(Adjacency.Part::predicate)
+            .filter(
+                predicate -> {
+                  body.dictionary().read(predicate, term);
+                  return wanted.test(term.toTerm());
+                })
+            .toArray();
+    used =
+        predicates.length == body.forward().parts.length && cleared.isEmpty() ? null : findUsed();
+  }
+
+  private UsedTerms findUsed() {
+    long[] bits = new long[body.dictionary().size() / Long.SIZE + 1];
+    int[] graphs = body.graphs().ordinals;
+    mark(bits, graphs, predicates.length == 0 ? 0 : graphs.length);
+    mark(bits, predicates, predicates.length);
+    int[][] columns = new int[3][KEYS_AT_A_TIME];
+    for (int predicate : predicates) {
+      RowReader rows = new PartReader(predicate, false);
+      for (int count; (count = rows.next(columns[0], columns[1], columns[2])) > 0; ) {
+        mark(bits, columns[0], count);
+        mark(bits, columns[1], count);
+      }
+    }
+    return new UsedTerms(bits);
+  }
+
+  private static void mark(long[] bits, int[] ordinals, int count) {
+    for (int i = 0; i < count; i++) {
+      bits[ordinals[i] >>> 6] |= 1L << ordinals[i];
+    }
+  }
+
+  private int[] numbersOf(int[] ordinals) {
+    return used == null ? ordinals : Arrays.stream(ordinals).map(used::numberOf).toArray();
+  }
+
+  private int ordinalOf(int number) {
+    return used == null ? number : used.ordinalOf(number);
+  }
 
   @Override
   public int termCount() {
-    return segment.termCount();
+    return used == null ? body.dictionary().size() : used.count();
   }
 
   @Override
   public TermReader terms() {
-    return segment.dictionary.reader()::read;
+    Dictionary.Reader reader = body.dictionary().reader();
+    return (number, into) -> reader.read(ordinalOf(number), into);
   }
 
   @Override
   public int[] graphs() {
-    return segment.graphOrdinals;
+    return predicates.length == 0 ? new int[0] : numbersOf(body.graphs().ordinals);
   }
 
   @Override
   public long quadsIn(int graph) {
-    return segment.graphs.rows[graph];
+    return cleared.get(graph) ? 0 : body.graphs().rows[graph];
   }
 
   @Override
   public int[] predicates() {
-    return Arrays.stream(segment.forward.parts).mapToInt(Adjacency.Part::predicate).toArray();
+    return numbersOf(predicates);
   }
 
   @Override
   public long quadsOf(int predicate) {
-    Adjacency.Part part = segment.forward.parts[segment.forward.findPart(predicate)];
+    Adjacency.Part part = body.forward().parts[body.forward().findPart(ordinalOf(predicate))];
     return (long) part.endRow() - part.firstRow();
   }
 
   @Override
   public RowReader rows(int predicate, boolean backward) {
-    Adjacency index = backward ? segment.backward : segment.forward;
-    return new PartReader(index, index.parts[index.findPart(predicate)]);
+    RowReader rows = new PartReader(ordinalOf(predicate), backward);
+    UsedTerms numbering = used;
+    return numbering == null
+        ? rows
+        : (keys, values, graphNumbers) -> {
+          int count = rows.next(keys, values, graphNumbers);
+          for (int i = 0; i < count; i++) {
+            keys[i] = numbering.numberOf(keys[i]);
+            values[i] = numbering.numberOf(values[i]);
+          }
+          return count;
+        };
   }
 
   @Override
   public void close() {
-    segment.release();
+    release.run();
   }
 
-  private static final class PartReader implements RowReader {
+  /** It gives the segment's own ordinals. */
+  private final class PartReader implements RowReader {
+    private final boolean backward;
     private final Adjacency index;
     private final Adjacency.Part part;
     private final int[] someKeys = new int[KEYS_AT_A_TIME];
@@ -58,18 +145,37 @@ record SegmentSource(Segment segment) implements QuadSource {
     private int keyAt;
     private int keyCount;
 
-    PartReader(Adjacency index, Adjacency.Part part) {
-      this.index = index;
-      this.part = part;
+    PartReader(int predicate, boolean backward) {
+      this.backward = backward;
+      index = backward ? body.backward() : body.forward();
+      part = index.parts[index.findPart(predicate)];
       row = part.firstRow();
       nextKey = part.firstKey();
     }
 
     @Override
     public int next(int[] keys, int[] values, int[] graphNumbers) {
-      if (row == part.endRow()) {
-        return 0;
+      int kept = 0;
+      while (kept == 0 && row < part.endRow()) {
+        long first = body.placeOf(backward, row);
+        int count = read(keys, values, graphNumbers);
+        long word = 0;
+        for (int i = 0; i < count; i++) {
+          long place = first + i;
+          if (deleted != null && (i == 0 || place % Long.SIZE == 0)) {
+            word = deleted.getLong(place / Long.SIZE * Long.BYTES);
+          }
+          int tag = graphNumbers[i];
+          keys[kept] = keys[i];
+          values[kept] = values[i];
+          graphNumbers[kept] = tag >>> 1;
+          kept += ((tag | (word >>> place)) & 1) != 0 || cleared.get(tag >>> 1) ? 0 : 1;
+        }
       }
+      return kept;
+    }
+
+    private int read(int[] keys, int[] values, int[] tags) {
       if (keyAt == keyCount) {
         keyAt = 0;
         keyCount = Math.min(KEYS_AT_A_TIME, part.endKey() - nextKey);
@@ -79,10 +185,9 @@ record SegmentSource(Segment segment) implements QuadSource {
       }
       int count = Math.min(keys.length, ends[keyCount - 1] - row);
       index.values.read(row, values, 0, count);
-      index.readTags(row, graphNumbers, count);
+      index.readTags(row, tags, count);
       for (int i = 0; i < count; i++) {
         keys[i] = someKeys[keyAt];
-        graphNumbers[i] >>>= 1;
         keyAt += (ends[keyAt] - row - i - 2) >>> 31;
       }
       row += count;

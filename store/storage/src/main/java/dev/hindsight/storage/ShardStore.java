@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.core.Clock;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Term;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,16 +33,11 @@ public final class ShardStore implements AutoCloseable {
   private final Maintenance maintenance;
   private final PreparedLoads loads;
 
-  private ShardStore(
-      Path directory,
-      long version,
-      List<Segment> segments,
-      Residence residence,
-      PastVersions past) {
+  private ShardStore(Path directory, long version, List<Segment> segments, PastVersions past) {
     timeline = new ReadableVersions(version, segments, past);
-    loads = new PreparedLoads(directory, timeline, residence);
-    durable = new DurableState(directory, timeline, segments, residence);
-    maintenance = new Maintenance(timeline, durable, residence);
+    loads = new PreparedLoads(directory, timeline);
+    durable = new DurableState(directory, timeline, segments);
+    maintenance = new Maintenance(timeline, durable);
     maintenance.mergeSoon();
   }
 
@@ -62,34 +55,20 @@ public final class ShardStore implements AutoCloseable {
    * @param onDisk the folders of them all. It may block
    */
   public static ShardStore open(Path directory, Supplier<List<Path>> onDisk) {
-    return open(directory, Residence.BUDGETED, onDisk);
+    return open(directory, onDisk, directory.toFile());
   }
 
-  /**
-   * Like {@link #open}, for a store that is read from memory whatever its size. Once its bottom
-   * segment is large, merges leave that alone: see {@link #unmergedBytes}.
-   */
-  public static ShardStore openResident(Path directory) {
-    return open(directory, Residence.RESIDENT, List::of);
-  }
-
-  /** Keeps this process's other stores within their budget, so that a resident one has room. */
-  public static void expectResident() {
+  /** Keeps this process's stores within their budget, so that a serving copy has room. */
+  public static void leaveSpareMemory() {
     SegmentMemory.leaveSpareMemory();
   }
 
-  private static ShardStore open(Path directory, Residence residence, Supplier<List<Path>> onDisk) {
-    return open(directory, residence, onDisk, directory.toFile());
-  }
-
-  static ShardStore open(
-      Path directory, Residence residence, Supplier<List<Path>> onDisk, File disk) {
+  static ShardStore open(Path directory, Supplier<List<Path>> onDisk, File disk) {
     LongSupplier free = () -> DiskReserve.spareBytes(disk);
-    return open(
-        directory, residence, new PastVersions(directory, residence, Clock::nanos, free, onDisk));
+    return open(directory, new PastVersions(directory, Clock::nanos, free, onDisk));
   }
 
-  static ShardStore open(Path directory, Residence residence, PastVersions past) {
+  static ShardStore open(Path directory, PastVersions past) {
     List<Segment> segments = new ArrayList<>();
     try {
       Files.createDirectories(directory);
@@ -101,13 +80,13 @@ public final class ShardStore implements AutoCloseable {
       }
       Manifest manifest = Manifest.read(path);
       for (Manifest.Entry entry : manifest.segments()) {
-        segments.add(entry.open(directory, residence));
+        segments.add(entry.open(directory));
       }
       // A process that died may have renamed this manifest into place without syncing the folder.
       Folders.sync(directory);
       removeLeftovers(directory, segments);
       Folders.delete(directory.resolve(PastFiles.FOLDER));
-      return new ShardStore(directory, manifest.version(), segments, residence, past);
+      return new ShardStore(directory, manifest.version(), segments, past);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     } finally {
@@ -199,11 +178,6 @@ public final class ShardStore implements AutoCloseable {
         });
   }
 
-  /** False once flushes are so far behind that a small change might soon have to wait. */
-  public boolean isKeepingUp() {
-    return maintenance.isKeepingUp();
-  }
-
   public long appliedVersion() {
     return timeline.applied();
   }
@@ -227,24 +201,18 @@ public final class ShardStore implements AutoCloseable {
    * The state after all changes at or below a version, which the caller knows to be applied. The
    * version may be above {@link #appliedVersion}. One that is too old fails as {@code
    * VERSION_GONE}: a version lasts for a minute after the next flush, after it was last read, or
-   * after it was last {@linkplain #keep asked for}. It may have to be read from the disk, but never
-   * in a resident store.
+   * after it was last {@linkplain #keep asked for}. It may have to be read from the disk.
    */
-  public ShardView view(long version) {
-    return view(version, null);
-  }
-
-  /** The same with only the graphs that pass a test, if there is one. */
-  public ShardView view(long version, @Nullable Predicate<Term> graphs) {
+  public StoredView view(long version) {
     maintenance.checkInService();
-    return timeline.hold(version).view(version, graphs);
+    return timeline.hold(version).view(version);
   }
 
   /** The same, or null if that would block. */
-  public @Nullable ShardView viewAtHand(long version) {
+  public @Nullable StoredView viewAtHand(long version) {
     maintenance.checkInService();
     Generation generation = timeline.tryHold(version);
-    return generation == null ? null : generation.view(version, null);
+    return generation == null ? null : generation.view(version);
   }
 
   /** The folder of a store's old versions, which give their room back as the disk fills. */
@@ -300,19 +268,6 @@ public final class ShardStore implements AutoCloseable {
 
   public long diskBytes() {
     return durable.segments().stream().mapToLong(segment -> segment.bytes).sum();
-  }
-
-  /** What lies above a resident store's large bottom segment, and will never be merged into it. */
-  public long unmergedBytes() {
-    List<Segment> segments = durable.segments();
-    return maintenance.pinned(segments) == 0
-        ? 0
-        : segments.stream().skip(1).mapToLong(segment -> segment.bytes).sum();
-  }
-
-  /** Whether it was closed, and no view keeps its large files in memory any more. */
-  public boolean isReleased() {
-    return durable.segments().stream().noneMatch(Segment::isHeld);
   }
 
   /** Starts the merge that otherwise follows a while after the last load. */

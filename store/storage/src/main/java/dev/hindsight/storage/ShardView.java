@@ -1,9 +1,6 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,13 +45,6 @@ public interface ShardView extends AutoCloseable {
 
   /** A new cursor. Cursors are cheap, and are meant to be positioned many times. */
   Cursor cursor();
-
-  /**
-   * Writes some of the quads as a new segment file, unless there are none. It blocks, for about as
-   * long as a merge. It fails as {@code OVERLOADED} if it would have to wait for another, since
-   * some other replica may be free.
-   */
-  Optional<Path> extract(Extract wanted, Path directory) throws IOException;
 
   @Override
   void close();

@@ -11,5 +11,6 @@ public interface ShardViews {
    *
    * @param history the name of the one that the version is of. A node answers only its own
    */
-  CompletableFuture<ShardView> open(int shard, long history, long version, long lastCommit);
+  CompletableFuture<? extends ShardView> open(
+      int shard, long history, long version, long lastCommit);
 }

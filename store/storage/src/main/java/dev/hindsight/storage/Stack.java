@@ -3,7 +3,6 @@ package dev.hindsight.storage;
 import dev.hindsight.core.Slice;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The layers whose rows count, oldest first, and a numbering that covers them. Immutable. */
 final class Stack {
@@ -81,16 +80,6 @@ final class Stack {
         : layers[level].mention(ownSubject, ownPredicate, ownObject, link.ordinal(graph));
   }
 
-  /** The marks that all layers above the bottom one share, if those are several, and do. */
-  @Nullable KeyMarks sharedMarks() {
-    for (int level = 2; level < links.length; level++) {
-      if (links[level].bottomMarks != links[1].bottomMarks) {
-        return null;
-      }
-    }
-    return links.length > 2 && layers[0] == terms.largest() ? links[1].bottomMarks : null;
-  }
-
   boolean clearsAbove(int below) {
     for (int level = below + 1; level < layers.length; level++) {
       if (layers[level].hasClears()) {
@@ -100,9 +89,9 @@ final class Stack {
     return false;
   }
 
-  /** Whether a layer's rows in a graph may be read, and are not cleared. */
-  boolean shows(int level, int graph, @Nullable GraphFilter readable) {
-    return (readable == null || readable.test(graph)) && !clears(level + 1, layers.length, graph);
+  /** Whether a layer's rows in a graph are not cleared. */
+  boolean shows(int level, int graph) {
+    return !clears(level + 1, layers.length, graph);
   }
 
   /** Whether a layer in a range of levels clears a graph. */

@@ -31,11 +31,8 @@ final class StackCursor implements ShardView.Cursor {
   private int object;
   private int graph;
 
-  /**
-   * @param readable the graphs that any seek may read; null for all
-   */
-  StackCursor(Stack stack, @Nullable GraphFilter readable) {
-    active = new ActiveLayers(stack, readable, () -> pause.run());
+  StackCursor(Stack stack) {
+    active = new ActiveLayers(stack, () -> pause.run());
   }
 
   @Override

@@ -82,9 +82,8 @@
  *       2 GiB of its heap limit. Small merges and flushes go on meanwhile. A file is synced every
  *       64 MiB as it is written.
  *   <li>A version stays readable for a minute after the next flush, and after it was last read or
- *       asked for. Past 32 flushes, or 12 of a full delta, it waits on disk, and a resident store
- *       drops it. After that, a restart or a full disk, it is {@code VERSION_GONE}. An open view is
- *       never affected.
+ *       asked for. Past 32 flushes, or 12 of a full delta, it waits on disk. After that, a restart
+ *       or a full disk, it is {@code VERSION_GONE}. An open view is never affected.
  * </ul>
  *
  * <ul>

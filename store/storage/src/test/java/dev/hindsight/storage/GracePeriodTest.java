@@ -1,7 +1,6 @@
 package dev.hindsight.storage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -40,13 +39,11 @@ class GracePeriodTest {
 
   @BeforeEach
   void open() {
-    open(scratch.resolve("shard"), Residence.BUDGETED);
+    open(scratch.resolve("shard"));
   }
 
-  private void open(Path folder, Residence residence) {
-    store =
-        ShardStore.open(
-            folder, residence, new PastVersions(folder, residence, nanos::get, free::get));
+  private void open(Path folder) {
+    store = ShardStore.open(folder, new PastVersions(folder, nanos::get, free::get));
   }
 
   @AfterEach
@@ -206,7 +203,7 @@ class GracePeriodTest {
             return free.get();
           }
         };
-    store = ShardStore.open(scratch.resolve("shard"), Residence.BUDGETED, List::of, disk);
+    store = ShardStore.open(scratch.resolve("shard"), List::of, disk);
     free.set(4L << 30);
     load(1, MANY);
     assertHolds(3);
@@ -228,10 +225,7 @@ class GracePeriodTest {
     try {
       for (Path folder : folders) {
         store =
-            ShardStore.open(
-                folder,
-                Residence.BUDGETED,
-                new PastVersions(folder, Residence.BUDGETED, nanos::get, free::get, () -> folders));
+            ShardStore.open(folder, new PastVersions(folder, nanos::get, free::get, () -> folders));
         shards.add(store);
         load(1, MANY);
       }
@@ -269,16 +263,5 @@ class GracePeriodTest {
     }
     assertGone(3);
     assertHolds(MANY);
-  }
-
-  @Test
-  void aResidentStoreNeverReadsAVersionFromDisk() {
-    store.close();
-    open(scratch.resolve("copy"), Residence.RESIDENT);
-    load(1, MANY);
-    assertGone(1);
-    try (ShardView view = store.viewAtHand(MANY - 1)) {
-      assertNotNull(view);
-    }
   }
 }

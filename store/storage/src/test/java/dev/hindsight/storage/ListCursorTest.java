@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,8 +41,7 @@ class ListCursorTest {
     random = new Random(seed);
     graphCount = 1 + seed % 3;
     Path folder = directory.resolve("shard");
-    try (ShardStore store =
-        seed % 4 == 3 ? ShardStore.open(folder) : ShardStore.openResident(folder)) {
+    try (ShardStore store = ShardStore.open(folder)) {
       List<Quad> loaded = quads(10_000);
       model.addAll(loaded);
       store.apply(
@@ -63,12 +61,11 @@ class ListCursorTest {
         if (version % 3 == 0) {
           store.flush();
         }
-        Term hidden = graph();
-        Predicate<Term> readable = version % 4 == 0 ? graph -> !graph.equals(hidden) : null;
-        try (ShardView view = store.view(version, readable)) {
+
+        try (ShardView view = store.view(version)) {
           ShardView.Cursor cursor = view.cursor();
           for (int form = 0; form < 5; form++) {
-            check(view, cursor, form, readable == null ? _ -> true : readable);
+            check(view, cursor, form);
           }
         }
       }
@@ -76,7 +73,7 @@ class ListCursorTest {
   }
 
   /** The forms are: by subject, by object, by both, and by both with either end a constant. */
-  private void check(ShardView view, ShardView.Cursor cursor, int form, Predicate<Term> readable) {
+  private void check(ShardView view, ShardView.Cursor cursor, int form) {
     int ends = Math.min(3, form + 1);
     Quad some = quad();
     List<Quad> keys =
@@ -105,10 +102,7 @@ class ListCursorTest {
     Map<List<Term>, Set<Quad>> lists =
         model.stream()
             .filter(
-                it ->
-                    it.predicate().equals(some.predicate())
-                        && readable.test(it.graph())
-                        && wanted.contains(keyOf.apply(it)))
+                it -> it.predicate().equals(some.predicate()) && wanted.contains(keyOf.apply(it)))
             .map(it -> new Quad(it.subject(), it.predicate(), it.object(), Quads.GRAPH))
             .collect(Collectors.groupingBy(keyOf, Collectors.toSet()));
     cursor.prepare(

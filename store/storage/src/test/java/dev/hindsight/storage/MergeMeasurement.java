@@ -23,7 +23,7 @@ final class MergeMeasurement {
       long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
       Path file = wanted.combine(files, Path.of(arguments[0])).orElseThrow();
       long nanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
-      Segment merged = Segment.openLoaded(file, false, Residence.BUDGETED);
+      Segment merged = Segment.openLoaded(file, false);
       System.out.printf(
           "%d rows, %d terms, %d bytes, checksum %x: %.1f CPU seconds, %d ns a row%n",
           merged.rowCount,

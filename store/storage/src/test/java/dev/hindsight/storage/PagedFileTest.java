@@ -34,7 +34,9 @@ class PagedFileTest {
     PageCache cache =
         new PageCache(
             NativeMemory.allocate((long) SLOTS * PageCache.PAGE_BYTES, Arena.ofAuto()), _ -> true);
-    PagedFile file = new PagedFile(path, FileChannel.open(path), (int) checksum.getValue(), cache);
+    PagedFile file =
+        new PagedFile(
+            new CheckedPages(path, FileChannel.open(path), (int) checksum.getValue()), cache);
 
     IntStream.range(0, 4)
         .mapToObj(

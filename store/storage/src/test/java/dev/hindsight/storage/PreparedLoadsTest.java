@@ -32,8 +32,7 @@ class PreparedLoadsTest {
   @TempDir Path scratch;
 
   private PastVersions past() {
-    return new PastVersions(
-        scratch, Residence.BUDGETED, System::nanoTime, scratch.toFile()::getUsableSpace);
+    return new PastVersions(scratch, System::nanoTime, scratch.toFile()::getUsableSpace);
   }
 
   @Test
@@ -85,7 +84,7 @@ class PreparedLoadsTest {
   void loadsThatWaitAreLinkedTogetherUnlessOneIsDamaged(boolean damaged) throws Exception {
     Path folder = Files.createDirectory(scratch.resolve("shard"));
     ReadableVersions timeline = new ReadableVersions(0, List.of(), past());
-    PreparedLoads loads = new PreparedLoads(folder, timeline, Residence.BUDGETED);
+    PreparedLoads loads = new PreparedLoads(folder, timeline);
     ShardChange own = Quads.loading(scratch, Quads.range(0, 100));
     ShardChange other = Quads.loading(scratch, Quads.range(50, 150));
     if (damaged) {
@@ -106,7 +105,7 @@ class PreparedLoadsTest {
     } else {
       timeline.apply(2, other, taken.get());
     }
-    try (ShardView view = timeline.hold(2).view(2, null)) {
+    try (ShardView view = timeline.hold(2).view(2)) {
       assertEquals(new HashSet<>(Quads.range(0, damaged ? 100 : 150)), Quads.all(view));
     }
     assertEquals(
@@ -129,12 +128,11 @@ class PreparedLoadsTest {
   void aLoadThatIsAppliedWhileAMergeIsBeingSwappedInIsKept() throws IOException {
     Path folder = Files.createDirectory(scratch.resolve("shard"));
     Path file = Quads.build(scratch, 1 << 26, Quads.range(0, 100)).files().getFirst();
-    Segment old = Segment.open(file, false, Residence.BUDGETED);
-    Segment merged = Segment.open(file, false, Residence.BUDGETED);
+    Segment old = Segment.open(file, false);
+    Segment merged = Segment.open(file, false);
     ReadableVersions timeline = new ReadableVersions(1, List.of(old), past());
     ShardChange load = Quads.loading(scratch, Quads.range(50, 150));
-    PreparedLoads.Load prepared =
-        new PreparedLoads(folder, timeline, Residence.BUDGETED).take(load);
+    PreparedLoads.Load prepared = new PreparedLoads(folder, timeline).take(load);
     Renumbering swap = Renumbering.replacing(timeline, List.of(old), List.of(merged));
     swap.draft();
     Generation stale = timeline.hold(1);
@@ -144,7 +142,7 @@ class PreparedLoadsTest {
     assertFalse(timeline.swap(stale, stale.restacked(stale.sealed)));
     swap.publish();
     assertSame(merged, timeline.sealed().layers[0]);
-    try (ShardView view = timeline.hold(2).view(2, null)) {
+    try (ShardView view = timeline.hold(2).view(2)) {
       assertEquals(new HashSet<>(Quads.range(0, 150)), Quads.all(view));
     }
     stale.release();

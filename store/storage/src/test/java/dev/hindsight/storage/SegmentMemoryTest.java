@@ -40,8 +40,7 @@ class SegmentMemoryTest {
   }
 
   private static Class<?> kindWhenOpened(Path file) throws IOException {
-    SegmentBytes opened =
-        SegmentMemory.open(file, StoredFile.check(file, Segment.MARKER), Residence.BUDGETED, true);
+    SegmentBytes opened = SegmentMemory.open(file, StoredFile.check(file, Segment.MARKER), true);
     opened.close();
     return opened.getClass();
   }

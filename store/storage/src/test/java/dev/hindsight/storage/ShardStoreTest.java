@@ -63,9 +63,8 @@ class ShardStoreTest {
   @Test
   void anOldVersionIsRightUntilARestartAndAnOpenViewLasts() {
     Path folder = scratch.resolve("shard");
-    PastVersions timeless =
-        new PastVersions(folder, Residence.BUDGETED, () -> 0, () -> Long.MAX_VALUE);
-    try (ShardStore store = ShardStore.open(folder, Residence.BUDGETED, timeless)) {
+    PastVersions timeless = new PastVersions(folder, () -> 0, () -> Long.MAX_VALUE);
+    try (ShardStore store = ShardStore.open(folder, timeless)) {
       store.apply(1, slide(1));
       store.flush();
       try (ShardView held = store.view(1)) {

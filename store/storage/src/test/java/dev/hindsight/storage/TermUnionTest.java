@@ -42,7 +42,7 @@ class TermUnionTest {
               .limit(1 + random.nextInt(60))
               .toList();
       Path file = Quads.build(scratch, 1 << 24, quads).files().getFirst();
-      all.add(Segment.openLoaded(file, false, Residence.BUDGETED));
+      all.add(Segment.openLoaded(file, false));
     }
     for (int round = 0; round < 200; round++) {
       Collections.shuffle(all, random);

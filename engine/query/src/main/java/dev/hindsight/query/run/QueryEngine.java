@@ -152,13 +152,12 @@ public final class QueryEngine {
     }
   }
 
-  /** A graph has one home, so hiding graphs hides stores. */
   private static @Nullable ShardView open(
       ServingCopy.State copy, PlanBuilder.Built plan, Query query) {
     if (!plan.readsCopy()) {
       return ShardView.empty();
     }
-    return copy.open(plan.restricted() ? query::mayRead : null);
+    return copy.open(plan.restricted() ? query.stores() : Query.ALL_STORES);
   }
 
   /** For each pattern, the stores that it goes to and the proof for each that it does not. */

@@ -30,7 +30,7 @@ final class Calibration {
   void learn(Collection<CopyReport> reports, List<CopyScope> scopes) {
     Map<Long, List<Measure>> now = new HashMap<>();
     for (CopyReport report : reports) {
-      if (report.conclusive() && known(report.measures()) > 0) {
+      if (known(report.measures()) > 0) {
         now.merge(report.measured(), report.measures(), (a, b) -> known(a) >= known(b) ? a : b);
       }
     }
@@ -45,7 +45,6 @@ final class Calibration {
     }
   }
 
-  /** A build that was given up has measured only some stores. */
   private static double known(List<Measure> measures) {
     return measures.stream().mapToDouble(Measure::real).sum();
   }

@@ -15,9 +15,8 @@ import java.util.List;
  * @param held the {@linkplain #print print} of the scope in service
  * @param bytes what that takes
  * @param outgrown the print of a scope that it cannot keep a copy of within its limit
- * @param measured the print of the scope that it last built from extracts
- * @param measures what that build measured, by store
- * @param conclusive whether that tells the size of the copy
+ * @param measured the print of the scope that it last measured
+ * @param measures what that took, by store
  * @param answers how many came from where, by the ordinal of {@code Served}
  */
 public record CopyReport(
@@ -30,7 +29,6 @@ public record CopyReport(
     long outgrown,
     long measured,
     List<Sizes.Measure> measures,
-    boolean conclusive,
     List<Long> answers,
     String reason) {
 
@@ -55,7 +53,6 @@ public record CopyReport(
         .fixed(outgrown)
         .fixed(measured)
         .list(measures, (_, each) -> out.real(each.estimated()).real(each.real()))
-        .bool(conclusive)
         .list(answers, Encoder::number)
         .string(reason);
   }
@@ -71,7 +68,6 @@ public record CopyReport(
         in.fixed(),
         in.fixed(),
         in.list(_ -> new Sizes.Measure(in.real(), in.real())),
-        in.bool(),
         in.list(Decoder::number),
         in.string());
   }

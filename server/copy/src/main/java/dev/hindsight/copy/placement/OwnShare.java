@@ -4,10 +4,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.copy.CopyScope;
 import dev.hindsight.copy.Sizes;
 import dev.hindsight.core.Clock;
-import dev.hindsight.core.Term;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Predicate;
 
 /** What a gateway copies, by its own queries, while not all fits and no planner places copies. */
@@ -37,7 +34,7 @@ final class OwnShare {
         || sizes.bytes(catalog, scope) > limitBytes) {
       scope = CopyScope.NOTHING;
       for (CopyScope needs : demands.busiest(MOST_SHAPES)) {
-        CopyScope wider = union(scope, needs);
+        CopyScope wider = scope.union(needs);
         if (allowed.test(wider) && sizes.bytes(catalog, wider) <= Headroom.FILLED * limitBytes) {
           scope = wider;
         }
@@ -45,11 +42,5 @@ final class OwnShare {
       chosenNanos = Clock.nanos();
     }
     return scope;
-  }
-
-  private static CopyScope union(CopyScope one, CopyScope other) {
-    Map<Term, Long> predicates = new HashMap<>(one.predicates());
-    other.predicates().forEach((name, stores) -> predicates.merge(name, stores, (a, b) -> a | b));
-    return new CopyScope(one.wholeStores() | other.wholeStores(), Map.copyOf(predicates));
   }
 }

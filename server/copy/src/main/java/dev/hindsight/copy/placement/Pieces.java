@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * a piece too, which comes with every predicate that uses much of it.
  */
 final class Pieces {
-  private static final double BYTES_PER_TRIPLE = 5.2;
-  private static final double BYTES_PER_KEY = 2.1;
+  private static final double BYTES_PER_TRIPLE = 2.97;
+  private static final double BYTES_PER_KEY = 0.8;
   private static final int LITERALS = Term.string("").namespace();
 
   /** A predicate that uses less of a namespace pays for its own terms. */

@@ -117,7 +117,6 @@ public final class Reporter {
         CopyReport.print(status.outgrown()),
         CopyReport.print(sizes.measuredScope()),
         sizes.measures(),
-        sizes.isConclusive(),
         answers.get(),
         status.reason());
   }

@@ -116,7 +116,6 @@ class PlacerTest {
                 CopyReport.print(outgrown.test(built) ? built : CopyScope.NOTHING),
                 CopyReport.print(built),
                 List.of(measure.apply(built)),
-                true,
                 List.of(),
                 ""));
       }

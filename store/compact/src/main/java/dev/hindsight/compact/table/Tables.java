@@ -151,7 +151,7 @@ public final class Tables {
             index + 1 == table.fences.length
                 ? rows.size
                 : Pairs.lowerBound(rows.pairs, rows.size, table.fences[index + 1]);
-        rewrite(number, index, rows, from, to);
+        rewrite(number, index, -1L, rows, from, to);
       }
     } finally {
       lock.unlock();
@@ -167,7 +167,7 @@ public final class Tables {
       try {
         int index = Arrays.asList(root.table(number).chunks).indexOf(chunk);
         if (index >= 0) {
-          rewrite(number, index, new Rows(), 0, 0);
+          rewrite(number, index, -1L, new Rows(), 0, 0);
         }
       } finally {
         lock.unlock();
@@ -175,7 +175,7 @@ public final class Tables {
     }
   }
 
-  private void rewrite(int number, int index, Rows added, int from, int to) {
+  private void rewrite(int number, int index, long stores, Rows added, int from, int to) {
     Table table = root.table(number);
     Chunk old = table.chunks[index];
     long floor = horizon;
@@ -186,7 +186,7 @@ public final class Tables {
         writer(table.fences[index], floor, Math.max(chunkRows / 2, Math.ceilDiv(most, parts)));
     Table.Span span;
     try {
-      new Fold(old, new Sight(sources, floor, -1L), added, from, to, out).run();
+      new Fold(old, new Sight(sources, floor, stores), added, from, to, out).run();
       span = out.finish();
     } catch (RuntimeException | Error failure) {
       out.abandon();
@@ -228,17 +228,17 @@ public final class Tables {
     }
   }
 
-  /** Empties a table. Versions before the given one cease to be readable. */
-  public void drop(int number, long version) {
+  /** Removes a table's rows of a mask of stores, which have no change after a version. */
+  public void drop(int number, long stores, long version) {
     ReentrantLock lock = root.table(number).rewriting;
     lock.lock();
     try {
-      synchronized (this) {
-        Table table = root.table(number);
-        Arrays.stream(table.chunks).forEach(this::retire);
-        chunkCount = chunkCount + 1;
-        advanceHorizon(version);
-        publish(root.with(number, version, new Table(table.predicate, emptySpan(), lock)));
+      advanceHorizon(version);
+      for (Chunk chunk : root.table(number).chunks) {
+        if ((chunk.members.stores() & stores) != 0 || chunk.changeCount() > 0) {
+          int index = Arrays.asList(root.table(number).chunks).indexOf(chunk);
+          rewrite(number, index, ~stores, new Rows(), 0, 0);
+        }
       }
     } finally {
       lock.unlock();

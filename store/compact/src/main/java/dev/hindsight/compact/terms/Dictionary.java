@@ -127,6 +127,11 @@ public final class Dictionary {
     return added.heapBytes();
   }
 
+  /** What the terms of the build take. */
+  public long firstBytes() {
+    return base.bytes();
+  }
+
   /** What the terms that came after the build take. */
   public long laterBytes() {
     return added.bytes() + Arrays.stream(runs).skip(1).mapToLong(SortedRun::bytes).sum();

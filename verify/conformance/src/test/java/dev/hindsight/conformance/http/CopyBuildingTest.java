@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What fits a gateway's memory gets a serving copy once queries come. */
 class CopyBuildingTest {
@@ -118,7 +117,6 @@ class CopyBuildingTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void evenJustAfterAStoreWithAPrefixWasReplaced() throws Exception {
     assertTrue(servesADeadStoreAfterARestart("/load?store=a&replace=true"));
   }

@@ -28,8 +28,8 @@ class ForwardingTest {
   private static final List<String> NAMES = List.of("g0", "g1", "g2", "g3");
   private static final int SUBJECTS = 4000;
 
-  /** One store has about 120 KB of a predicate, and no third such piece may fit. */
-  private static final long LIMIT_BYTES = 370_000;
+  /** One store has about 60 KB of a predicate, and no third such piece may fit. */
+  private static final long LIMIT_BYTES = 185_000;
 
   private SmallCluster cluster;
 

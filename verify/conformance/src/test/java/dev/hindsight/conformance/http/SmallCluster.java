@@ -7,7 +7,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.copy.CopySettings;
-import dev.hindsight.copy.ExtractService;
+import dev.hindsight.copy.SegmentService;
 import dev.hindsight.copy.placement.PlacementLoop;
 import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
@@ -114,7 +114,7 @@ final class SmallCluster implements AutoCloseable {
     replicas.put(node, replica);
     FragmentService.start(network, replica);
     KeyFilterService.start(network, replica);
-    keep(ExtractService.start(network, replica, folder.resolve(node + "-extracts")));
+    keep(SegmentService.start(network, replica, folder.resolve(node + "-extracts")));
   }
 
   void stopReplica(String node) {

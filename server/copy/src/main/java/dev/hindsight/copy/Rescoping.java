@@ -1,0 +1,71 @@
+package dev.hindsight.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.wire.Fiber;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * Moves a copy in service to another scope, by adding and dropping tables. Where both scopes fit,
+ * it has the new one before it gives up the old.
+ */
+final class Rescoping {
+  private final Copy copy;
+  private final Room room;
+
+  Rescoping(Copy copy, Room room) {
+    this.copy = copy;
+    this.room = room;
+  }
+
+  /**
+   * Whether that beats a successor. Dropped tables leave their terms behind, for which there must
+   * be room. And each holder reads what it adds from the replicas, while only one builds a
+   * successor, so a larger group does it only if it keeps most of what it has.
+   */
+  boolean isWorthIt(ScopeAssigner.Assignment share, Catalog catalog) {
+    CopyScope target = share.scope();
+    long kept = room.sizes().bytes(catalog, copy.scope().common(target));
+    long added = Math.max(0, room.sizes().bytes(catalog, target) - kept);
+    long dropped =
+        requireNonNull(copy.tables()).bytesByPredicate().entrySet().stream()
+            .filter(each -> target.stores(each.getKey()) == 0)
+            .mapToLong(Map.Entry::getValue)
+            .sum();
+    return copy.bytes() - dropped + added <= room.limitBytes()
+        && (share.holders().size() <= 2 || added <= kept);
+  }
+
+  /** Takes the next step, if the copy is ready for it. It blocks. */
+  void advance(CopyScope target, Catalog catalog) {
+    CopyScope both = copy.scope().union(target);
+    if (copy.scope().contains(target)) {
+      if (!copy.isWidening()) {
+        change(target);
+      }
+    } else if (target.contains(copy.scope())
+        || copy.bytes()
+                + room.sizes().bytes(catalog, both)
+                - room.sizes().bytes(catalog, copy.scope())
+            <= room.limitBytes()) {
+      change(both);
+    } else {
+      change(copy.scope().common(target));
+    }
+  }
+
+  private void change(CopyScope next) {
+    copy.files.outdate(
+        () -> {
+          CopyScope former = copy.scope();
+          OptionalLong version = copy.rescope(next);
+          if (version.isPresent() && !next.contains(former)) {
+            Fiber.sleepNanos(Copy.HANDOVER_NANOS);
+            requireNonNull(copy.tables())
+                .drop(it -> former.stores(it) & ~next.stores(it), version.getAsLong());
+          }
+        });
+  }
+}
