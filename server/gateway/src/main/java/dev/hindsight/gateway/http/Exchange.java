@@ -45,7 +45,8 @@ public final class Exchange {
   private static final int BRISK_ANSWER_SECONDS = 2;
   private static final Path TEMPORARY = Path.of(System.getProperty("java.io.tmpdir"));
   private static final Pattern ABSOLUTE = Pattern.compile("(?i)https?://([\\w.:\\[\\]-]++)/?(.*)");
-  private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+  private static final Pattern UTF_8_NAMES = Pattern.compile("(?i)\"?(utf-?8|us-ascii)\"?\\s*");
+private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
   private final ClientConnection connection;
   private final HttpRequest request;
@@ -353,7 +354,7 @@ public final class Exchange {
   /** Decodes a body as UTF-8, which is the only encoding that SPARQL has. */
   public String text(byte[] bytes) {
     String charset = charset();
-    if (charset != null && !charset.matches("(?i)\"?(utf-?8|us-ascii)\"?\\s*")) {
+    if (charset != null && !UTF_8_NAMES.matcher(charset).matches()) {
       throw new HindsightException(ErrorCode.UNSUPPORTED_MEDIA_TYPE, "the charset must be UTF-8");
     }
     return Parameters.text(bytes, 0, bytes.length);

@@ -1,4 +1,5 @@
 package dev.hindsight.gateway.http;
+import java.util.regex.Pattern;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -6,7 +7,9 @@ import java.util.Locale;
 
 /** A list of weighted choices, as in {@code Accept} and {@code Accept-Encoding}. */
 public final class Preferences {
-  private record Choice(String value, double weight) {}
+  private static final Pattern WEIGHT = Pattern.compile("q=([01](\\.[0-9]*)?|\\.[0-9]+)");
+
+private record Choice(String value, double weight) {}
 
   private final List<Choice> choices = new ArrayList<>();
 
@@ -15,8 +18,7 @@ public final class Preferences {
       String[] parts = item.split(";", -1);
       double weight = 1;
       for (String parameter : parts) {
-        String plain = parameter.replace(" ", "");
-        if (plain.matches("q=([01](\\.[0-9]*)?|\\.[0-9]+)")) {
+        String plain = parameter.replace(" ", ""); if (plain.startsWith("q=") && WEIGHT.matcher(plain).matches()) {
           weight = Double.parseDouble(plain.substring(2));
         }
       }
