@@ -1,7 +1,7 @@
 package dev.hindsight.query.cache;
 
 /**
- * Spaces out the recording of results that are not used again, because they cannot be kept or a
+ * Spaces out the recording of results that are not used enough, because they cannot be kept or a
  * write always comes first. Most runs of such a query then cost no more than without a cache.
  *
  * <p>Threads share it without a lock, since a lost update only shifts one recording.
@@ -34,7 +34,7 @@ final class Refills {
     return true;
   }
 
-  /** Notes that a recorded result has answered a query. */
+  /** Notes that a recorded result has paid for its recording. */
   void used(int hash) {
     int at = place(hash);
     hashes[at] = hash;

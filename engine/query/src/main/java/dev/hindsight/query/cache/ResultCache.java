@@ -51,6 +51,11 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
 
   private static final int MAX_DEPENDENCE_BYTES = 4 << 20;
 
+  /** A quick run on a copy takes less than recording it does, so one hit does not pay for that. */
+  private static final int HITS_TO_PAY = 3;
+
+  private static final long QUICK_NANOS = 1_000_000;
+
   /** Later writes do not matter to a version at which an entry is known to be the answer. */
   private static final long[] NO_REGIONS = {};
 
@@ -95,7 +100,8 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     /** The newest version at which it is known to be the answer. */
     volatile long version;
 
-    boolean used;
+    /** The hits that it has yet to have before its recording has paid. */
+    int unpaidHits;
 
     Entry(Recorder recorder, long[] regions, Catalog catalog, Dependence dependence) {
       this.dependence = dependence;
@@ -113,6 +119,10 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
       }
       text = packed.toBytes();
       this.regions = regions;
+      unpaidHits =
+          recorder.onCopy && System.nanoTime() - recorder.startNanos < QUICK_NANOS
+              ? HITS_TO_PAY
+              : 1;
       plan = recorder.plan;
       source = recorder.source;
       summary = catalog.summary();
@@ -302,8 +312,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     entry.version = Math.max(entry.version, version);
     hits.increment();
     hitListener.accept(query);
-    if (!entry.used) {
-      entry.used = true;
+    if (entry.unpaidHits > 0 && --entry.unpaidHits == 0) {
       refills.used(key.hashCode());
     }
     sink.plan(entry.plan, entry.source);
@@ -354,9 +363,11 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     final Footprint footprint;
     final MemoryAccount.Holding memory;
     final int[][] columns;
+    final long startNanos = System.nanoTime();
     TermTable terms = new TermTable();
     int rows;
     boolean tooLarge;
+    boolean onCopy;
     String plan = "";
     PlanSource source = PlanSource.BASELINE;
 
@@ -376,6 +387,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
 
     @Override
     public void served(Served by) {
+      onCopy = by == Served.COPY;
       sink.served(by);
     }
 

@@ -12,6 +12,7 @@ import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
 import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.Served;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Outline;
@@ -32,6 +33,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -272,6 +274,30 @@ class ResultCacheTest {
         ask(stores, cache, text);
       }
       assertEquals(!text.contains("RAND"), cache.hits() > 0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"COPY, 2, false", "COPY, 4, true", "STORES, 2, true"})
+  void aQuickResultIsRecordedOftenOnlyIfItsHitsPayForThat(
+      Served by, int asksPerWrite, boolean pays, @TempDir Path folder) {
+    try (TestFederation stores = new TestFederation(folder, 1)) {
+      int[] recorded = {0};
+      ResultCache cache =
+          new ResultCache(
+              (query, sink) -> {
+                recorded[0] += query.footprint() == null ? 0 : 1;
+                sink.served(by);
+              },
+              _ -> 0);
+      for (int write = 0; write < 100; write++) {
+        insert(stores, "o" + write);
+        cache.jumped(stores.catalog());
+        for (int run = 0; run < asksPerWrite; run++) {
+          ask(stores, cache, "SELECT * { ?s <urn:x:p> ?o }");
+        }
+      }
+      assertEquals(pays, recorded[0] > 50, "recorded: " + recorded[0]);
     }
   }
 

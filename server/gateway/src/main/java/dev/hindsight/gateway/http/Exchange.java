@@ -46,7 +46,7 @@ public final class Exchange {
   private static final Path TEMPORARY = Path.of(System.getProperty("java.io.tmpdir"));
   private static final Pattern ABSOLUTE = Pattern.compile("(?i)https?://([\\w.:\\[\\]-]++)/?(.*)");
   private static final Pattern UTF_8_NAMES = Pattern.compile("(?i)\"?(utf-?8|us-ascii)\"?\\s*");
-private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
   private final ClientConnection connection;
   private final HttpRequest request;

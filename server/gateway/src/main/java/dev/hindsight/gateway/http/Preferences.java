@@ -1,15 +1,15 @@
 package dev.hindsight.gateway.http;
-import java.util.regex.Pattern;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** A list of weighted choices, as in {@code Accept} and {@code Accept-Encoding}. */
 public final class Preferences {
   private static final Pattern WEIGHT = Pattern.compile("q=([01](\\.[0-9]*)?|\\.[0-9]+)");
 
-private record Choice(String value, double weight) {}
+  private record Choice(String value, double weight) {}
 
   private final List<Choice> choices = new ArrayList<>();
 
@@ -18,7 +18,8 @@ private record Choice(String value, double weight) {}
       String[] parts = item.split(";", -1);
       double weight = 1;
       for (String parameter : parts) {
-        String plain = parameter.replace(" ", ""); if (plain.startsWith("q=") && WEIGHT.matcher(plain).matches()) {
+        String plain = parameter.replace(" ", "");
+        if (plain.startsWith("q=") && WEIGHT.matcher(plain).matches()) {
           weight = Double.parseDouble(plain.substring(2));
         }
       }
