@@ -37,4 +37,9 @@ public record Aggregate(
     MEDIAN,
     MODE
   }
+
+  /** Whether a value that comes again leaves the result as it is. */
+  public boolean ignoresRepeats() {
+    return distinct || kind == Kind.MIN || kind == Kind.MAX || kind == Kind.SAMPLE;
+  }
 }

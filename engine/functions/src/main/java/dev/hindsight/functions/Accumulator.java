@@ -1,6 +1,7 @@
 package dev.hindsight.functions;
 
 import dev.hindsight.algebra.Aggregate;
+import dev.hindsight.algebra.Operand;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -52,6 +53,29 @@ public interface Accumulator {
       }
     }
   }
+
+  /**
+   * The same for rows that each stand for several. It is for a count of what every row binds, and
+   * for aggregates that ignore repeats.
+   */
+  default void addCounted(Scope scope, int[][] columns, int[] groups, int[] times) {
+    addAll(scope, columns, groups);
+  }
+
+  /** Whether an aggregate's accumulators can {@link #absorb} each other. */
+  static boolean merges(Aggregate aggregate) {
+    return aggregate.arguments().stream().allMatch(Evaluator::isDeterministic)
+        && (!aggregate.distinct()
+            || (aggregate.arguments().size() == 1
+                && aggregate.arguments().getFirst() instanceof Operand.Variable));
+  }
+
+  /**
+   * Takes in another run's accumulator of the same aggregate. The runs agree on positive ids.
+   *
+   * @param groups by the other's group, its own
+   */
+  void absorb(Scope scope, Accumulator other, Scope theirs, int[] groups);
 
   /**
    * A term's id, or {@link Terms#UNBOUND}. A group that got no row has the empty group's result.

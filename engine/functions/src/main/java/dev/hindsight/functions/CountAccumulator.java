@@ -22,12 +22,7 @@ final class CountAccumulator implements Accumulator {
 
   @Override
   public void add(Scope scope, int[][] columns, int row, int group) {
-    if (group >= counts.length) {
-      counts = Arrays.copyOf(counts, 2 * group);
-    }
-    if (argument == null || argument.id(scope, columns, row) != Terms.UNBOUND) {
-      counts[group]++;
-    }
+    add(group, argument == null || argument.id(scope, columns, row) != Terms.UNBOUND ? 1 : 0);
   }
 
   @Override
@@ -53,6 +48,28 @@ final class CountAccumulator implements Accumulator {
         counts[group]++;
       }
     }
+  }
+
+  @Override
+  public void addCounted(Scope scope, int[][] columns, int[] groups, int[] times) {
+    for (int row = 0; row < groups.length; row++) {
+      add(groups[row], times[row]);
+    }
+  }
+
+  @Override
+  public void absorb(Scope scope, Accumulator other, Scope theirs, int[] groups) {
+    long[] more = ((CountAccumulator) other).counts;
+    for (int group = 0; group < groups.length; group++) {
+      add(groups[group], group < more.length ? more[group] : 0);
+    }
+  }
+
+  private void add(int group, long times) {
+    if (group >= counts.length) {
+      counts = Arrays.copyOf(counts, 2 * group);
+    }
+    counts[group] += times;
   }
 
   @Override

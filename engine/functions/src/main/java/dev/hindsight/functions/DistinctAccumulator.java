@@ -3,6 +3,7 @@ package dev.hindsight.functions;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Terms;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -86,6 +87,28 @@ final class DistinctAccumulator implements Accumulator {
     int[][] alone = new int[slot + 1][];
     alone[slot] = Row.gather(ids, fresh, count);
     inner.addAll(scope, alone, Row.gather(groups, fresh, count));
+  }
+
+  @Override
+  public void absorb(Scope scope, Accumulator other, Scope theirs, int[] groups) {
+    int[] entries = ((DistinctAccumulator) other).table;
+    int slot = ((Formula.Column) arguments.getFirst()).slot();
+    int[][] columns = new int[slot + 1][];
+    int[] ids = new int[BUCKETS_PER_CHECKPOINT + Integer.SIZE];
+    columns[slot] = ids;
+    int[] own = new int[ids.length];
+    int count = 0;
+    for (int at = 0; at < entries.length; at += width) {
+      for (int mask = entries[at + 2]; mask != 0; mask &= mask - 1) {
+        int id = entries[at + 1] << WORD_BITS | Integer.numberOfTrailingZeros(mask);
+        ids[count] = id < 0 ? scope.terms().intern(theirs.terms().term(id)) : id;
+        own[count++] = groups[entries[at] - 1];
+      }
+      if (count >= BUCKETS_PER_CHECKPOINT || at + width == entries.length) {
+        addAll(scope, columns, Arrays.copyOf(own, count));
+        count = 0;
+      }
+    }
   }
 
   /** Where the entry of a key with one argument is. */

@@ -27,7 +27,17 @@ final class ExtremeAccumulator extends ScalarAccumulator {
 
   @Override
   boolean take(Row row, long scalar, int group) {
-    int id = row.id(slot);
+    return take(row.id(slot), scalar, group);
+  }
+
+  @Override
+  boolean takeFrom(ScalarAccumulator accumulator, int theirGroup, int group) {
+    ExtremeAccumulator other = (ExtremeAccumulator) accumulator;
+    return other.ids[theirGroup] == Terms.UNBOUND
+        || take(other.ids[theirGroup], other.scalars[theirGroup], group);
+  }
+
+  private boolean take(int id, long scalar, int group) {
     // A run may forget its negative ids, and tagged strings sort by their text before their tag.
     if (id < 0 || scalar == Scalar.NONE || Scalar.type(scalar) == Scalar.TAGGED) {
       return false;

@@ -78,6 +78,22 @@ final class FoldAccumulator implements Accumulator {
   }
 
   @Override
+  public void absorb(Scope scope, Accumulator other, Scope theirs, int[] groups) {
+    List<Fold> more = ((FoldAccumulator) other).folds;
+    for (int group = 0; group < Math.min(groups.length, more.size()); group++) {
+      absorb(scope, groups[group], more.get(group));
+    }
+  }
+
+  void absorb(Scope scope, int group, Fold other) {
+    Fold fold = fold(group);
+    heldBytes -= fold.heldBytes();
+    fold.absorb(new Decoder(stateOf(other)));
+    grew(scope, fold);
+    scope.checkpoint();
+  }
+
+  @Override
   public int result(Scope scope, int group) {
     return result(scope, fold(group));
   }

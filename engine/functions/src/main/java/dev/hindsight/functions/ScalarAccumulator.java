@@ -25,6 +25,9 @@ abstract class ScalarAccumulator implements Accumulator {
   /** Adds what it has of a group to a fold. */
   abstract void handOver(Scope scope, int group, Fold fold);
 
+  /** Adds what another of its kind has of a group, or says that it cannot. */
+  abstract boolean takeFrom(ScalarAccumulator other, int theirGroup, int group);
+
   /** The result of a group whose values it has all taken. */
   abstract int ownResult(Scope scope, int group);
 
@@ -61,6 +64,18 @@ abstract class ScalarAccumulator implements Accumulator {
     }
     if (left != null) {
       rest.addSome(scope, columns, groups, left, leftCount);
+    }
+  }
+
+  @Override
+  public final void absorb(Scope scope, Accumulator accumulator, Scope theirs, int[] groups) {
+    ScalarAccumulator other = (ScalarAccumulator) accumulator;
+    other.reach(groups.length);
+    for (int group = 0; group < groups.length; group++) {
+      reach(groups[group]);
+      if (other.rest.has(group) || !takeFrom(other, group, groups[group])) {
+        rest.absorb(scope, groups[group], other.whole(theirs, group));
+      }
     }
   }
 

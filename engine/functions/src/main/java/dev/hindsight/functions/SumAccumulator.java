@@ -39,7 +39,7 @@ final class SumAccumulator extends ScalarAccumulator {
     int type = Scalar.type(scalar);
     boolean taken =
         Scalar.isExact(scalar)
-            ? addExact(scalar, group)
+            ? addExact(Scalar.unscaled(scalar), Scalar.scale(scalar), group)
             : type == Scalar.DOUBLE && addReal(Scalar.real(scalar), group);
     if (taken) {
       counts[group]++;
@@ -48,11 +48,24 @@ final class SumAccumulator extends ScalarAccumulator {
     return taken;
   }
 
-  private boolean addExact(long scalar, int group) {
-    int scale = Math.max(scales[group], Scalar.scale(scalar));
+  @Override
+  boolean takeFrom(ScalarAccumulator accumulator, int theirGroup, int group) {
+    SumAccumulator other = (SumAccumulator) accumulator;
+    boolean taken =
+        other.types[theirGroup] != Scalar.DOUBLE
+            && addExact(other.sums[theirGroup], other.scales[theirGroup], group);
+    if (taken) {
+      counts[group] += other.counts[theirGroup];
+      types[group] = (byte) Math.max(types[group], other.types[theirGroup]);
+    }
+    return taken;
+  }
+
+  private boolean addExact(long unscaled, int ownScale, int group) {
+    int scale = Math.max(scales[group], ownScale);
     long sum =
         scale == scales[group] ? sums[group] : Scalar.shifted(sums[group], scale - scales[group]);
-    long more = Scalar.shifted(Scalar.unscaled(scalar), scale - Scalar.scale(scalar));
+    long more = Scalar.shifted(unscaled, scale - ownScale);
     if (!isSafeToAdd(sum) || !isSafeToAdd(more)) {
       return false;
     }

@@ -17,11 +17,13 @@ final class ConjunctionOperator implements Operator {
 
   private static final int MAX_RESTARTS = 6;
 
+  private final Plan.Conjunction plan;
   private final ConjunctionMembers members;
   private final Leg planned;
   private final LookaheadThreshold patience;
 
   ConjunctionOperator(Plan.Conjunction plan) {
+    this.plan = plan;
     members = new ConjunctionMembers(plan);
     planned =
         Leg.of(members, IntStream.range(0, members.count).toArray(), new double[members.count]);
@@ -39,6 +41,7 @@ final class ConjunctionOperator implements Operator {
     private final Batch input;
     private final Sink sink;
     private final long readsBefore;
+    private final @Nullable Split split;
     private @Nullable Lookahead lookahead;
     private @Nullable Leg restart;
     private int restartsLeft = MAX_RESTARTS;
@@ -54,9 +57,16 @@ final class ConjunctionOperator implements Operator {
       this.input = input;
       this.sink = sink;
       readsBefore = run.probes() + run.entries();
+      split = run.splitOf(plan, input);
     }
 
     boolean complete() {
+      Leg settled = split == null ? null : split.order();
+      if (settled != null) {
+        restartsLeft = 0;
+        firstMember = settled.member();
+        return new Visit(settled, input, 0, true).timed();
+      }
       boolean wanted = true;
       for (Leg first = planned; first != null; first = restart) {
         restart = null;
@@ -112,11 +122,16 @@ final class ConjunctionOperator implements Operator {
       }
 
       private boolean complete() {
+        Split driven = leg.placed() == 0 ? split : null;
+        if (driven != null) {
+          driven.begin();
+        }
         SideJoin side = builtSide();
         if (side != null) {
           return side.join(rows, joined -> restart == null && follow(side.last().next(), joined));
         }
-        run.count(leg.counter(), rows.size(), 0);
+        run.countInput(leg.counter(), rows);
+
         Operator operator = members.operators[leg.member()];
         if (!(operator instanceof MatchOperator pattern)) {
           return operator.run(run, rows, output -> accept(output.without(leg.dead())));
@@ -129,7 +144,11 @@ final class ConjunctionOperator implements Operator {
                 leg.dead(),
                 allowance,
                 diverted ? null : this,
+                driven,
                 this);
+        if (driven != null) {
+          driven.follow(leg);
+        }
         if (done == MatchOperator.STOPPED
             || restart != null
             || (shorter != null

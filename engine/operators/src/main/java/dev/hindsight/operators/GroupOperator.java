@@ -18,6 +18,8 @@ final class GroupOperator implements Operator {
   private final List<Aggregate> aggregates;
   private final List<Supplier<Accumulator>> factories;
   private final boolean spills;
+  private final Gathering gathering;
+  private final @Nullable ObjectCounts counts;
 
   GroupOperator(Plan.Group group, boolean maySpill) {
     keys = group.keys();
@@ -30,6 +32,9 @@ final class GroupOperator implements Operator {
         Operators.compileFor(
             group.input(), IntStream.concat(Arrays.stream(keys), arguments).toArray());
     factories = aggregates.stream().map(Accumulator::compile).toList();
+    gathering =
+        new Gathering(group.input(), source, aggregates.stream().allMatch(Accumulator::merges));
+    counts = ObjectCounts.of(group);
     // One group of plain aggregates holds no ids.
     spills = maySpill && (keys.length > 0 || aggregates.stream().anyMatch(Aggregate::distinct));
   }
@@ -38,12 +43,20 @@ final class GroupOperator implements Operator {
   public boolean run(Run run, Batch input, Sink sink) {
     try (Groups groups = new Groups(run)) {
       if (spills) {
-        run.holding(groups, () -> source.run(run, input, groups));
+        run.holding(groups, () -> gather(run, input, groups));
       } else {
-        source.run(run, input, groups);
+        gather(run, input, groups);
       }
       return groups.pushTo(sink, input.columns().length);
     }
+  }
+
+  private boolean gather(Run run, Batch input, Groups groups) {
+    if (counts == null || !counts.takes(input)) {
+      return gathering.run(run, input, groups, Groups::new);
+    }
+    counts.run((ShardRun) run, input, groups::accept);
+    return true;
   }
 
   @Override
@@ -51,7 +64,7 @@ final class GroupOperator implements Operator {
     source.prefetch(run, input);
   }
 
-  private final class Groups implements Sink, IdHolder, AutoCloseable {
+  private final class Groups implements Gathering.Gatherer<Groups>, IdHolder {
     private final Run run;
     private final Accumulator[] accumulators = new Accumulator[factories.size()];
     private TupleSet groups = new TupleSet(keys.length);
@@ -67,8 +80,39 @@ final class GroupOperator implements Operator {
 
     @Override
     public boolean accept(Batch batch) {
-      int[][] keyColumns = batch.columns(keys);
-      int[] numbers = new int[batch.size()];
+      int[] numbers = numbersOf(batch.columns(keys), batch.size());
+      for (Accumulator accumulator : accumulators) {
+        accumulator.addAll(run, batch.columns(), numbers);
+      }
+      took(batch.size());
+      return true;
+    }
+
+    void accept(Batch batch, int[] times) {
+      int[] numbers = numbersOf(batch.columns(keys), batch.size());
+      for (Accumulator accumulator : accumulators) {
+        accumulator.addCounted(run, batch.columns(), numbers, times);
+      }
+      took(batch.size());
+    }
+
+    @Override
+    public void absorb(Groups other, HelperRun helper) {
+      int count = other.groups.size();
+      int[][] keyColumns = new int[keys.length][count];
+      for (int i = 0; i < keys.length; i++) {
+        int[] theirs = other.groups.column(i);
+        Arrays.setAll(keyColumns[i], group -> helper.inMain(theirs[group]));
+      }
+      int[] numbers = numbersOf(keyColumns, count);
+      for (int i = 0; i < accumulators.length; i++) {
+        accumulators[i].absorb(run, other.accumulators[i], helper, numbers);
+      }
+      took(other.rowsTaken);
+    }
+
+    private int[] numbersOf(int[][] keyColumns, int rows) {
+      int[] numbers = new int[rows];
       // With no keys, every row is in the first one's group.
       int looked = keys.length == 0 ? Math.min(1, numbers.length) : numbers.length;
       groups.expect(looked / 2);
@@ -77,10 +121,11 @@ final class GroupOperator implements Operator {
         groups.addAll(keyColumns, from, to, numbers);
         run.spend(2L * (to - from));
       }
-      for (Accumulator accumulator : accumulators) {
-        accumulator.addAll(run, batch.columns(), numbers);
-      }
-      rowsTaken += batch.size();
+      return numbers;
+    }
+
+    private void took(long rows) {
+      rowsTaken += rows;
       long bytes = JoinTable.bytes(keys.length, groups.size());
       for (Accumulator accumulator : accumulators) {
         bytes += accumulator.bytesUsed();
@@ -90,7 +135,6 @@ final class GroupOperator implements Operator {
       if (!shrinks || (spills && run.shouldSpill(bytes))) {
         giveUpIds();
       }
-      return true;
     }
 
     /** Where rows hardly repeat, a large table only costs cache misses and pauses. */

@@ -2,6 +2,7 @@ package dev.hindsight.operators;
 
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
+import dev.hindsight.functions.Evaluator;
 import dev.hindsight.storage.ShardView;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -48,6 +49,8 @@ final class MatchOperator implements Operator {
   private final boolean byObject;
   private final boolean named;
 
+  private List<Evaluation> objectTests = List.of();
+
   /** All runs share it, and a lost update does no harm. */
   private @Nullable KnownIds known;
 
@@ -77,13 +80,23 @@ final class MatchOperator implements Operator {
 
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
-    return join((ShardRun) run, input, plan.firstOnly(), NONE_DEAD, 0, null, sink) != STOPPED;
+    return join(
+            (ShardRun) run,
+            input,
+            plan.firstOnly(),
+            NONE_DEAD,
+            0,
+            null,
+            run.splitOf(plan, input),
+            sink)
+        != STOPPED;
   }
 
   /**
    * Returns how many input rows it has joined, or {@link #STOPPED}.
    *
    * @param dead slots that nothing reads afterwards
+   * @param split if its scan drives one
    */
   int join(
       ShardRun run,
@@ -92,10 +105,14 @@ final class MatchOperator implements Operator {
       int[] dead,
       long allowance,
       @Nullable Watch watch,
+      @Nullable Split split,
       Sink sink) {
     ShardView.Cursor cursor = byObject ? run.cursor() : run.borrowCursor();
     if (byObject) {
       cursor.preferObjectOrder();
+      if (!objectTests.isEmpty()) {
+        cursor.skipObjects((objects, count) -> dropFailing(run, objects, count));
+      }
     }
     int[] ids = constants(run);
     int most = oneIsEnough && !repeatsVariable ? 1 : Integer.MAX_VALUE;
@@ -164,6 +181,9 @@ final class MatchOperator implements Operator {
         last = Integer.MAX_VALUE;
         continue;
       }
+      if (split != null && most > 1) {
+        split.narrow(cursor, run.batchRows());
+      }
       last = matches.read(cursor, row, most);
       run.scanned(last);
       while (matches.room() == 0) {
@@ -187,6 +207,37 @@ final class MatchOperator implements Operator {
                   .join(input.select(rows, rows.length));
     }
     return wanted ? row : STOPPED;
+  }
+
+  /** Lets its scans pass over the objects that the filters which follow it would drop. */
+  MatchOperator skipping(List<Plan> following) {
+    objectTests =
+        following.stream()
+            .takeWhile(Plan.Filter.class::isInstance)
+            .map(filter -> ((Plan.Filter) filter).condition())
+            .filter(
+                test ->
+                    test.slots().allMatch(slot -> slot == slots[2])
+                        && Evaluator.isDeterministic(test))
+            .map(Evaluation::new)
+            .toList();
+    return this;
+  }
+
+  private void dropFailing(Run run, int[] objects, int count) {
+    int[][] columns = new int[slots[2] + 1][];
+    columns[slots[2]] = objects;
+    Batch kept = new Batch(columns, count);
+    for (Evaluation test : objectTests) {
+      kept = kept.size() == 0 ? kept : test.filter(run, kept);
+    }
+    for (int at = 0, next = 0; at < count; at++) {
+      if (next < kept.size() && kept.value(slots[2], next) == objects[at]) {
+        next++;
+      } else {
+        objects[at] = ShardView.ANY;
+      }
+    }
   }
 
   /** About how many matches the rows from one on have, by the degrees of a few. */

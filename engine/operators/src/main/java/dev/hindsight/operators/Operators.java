@@ -82,7 +82,7 @@ public final class Operators {
                     && at + 1 < operators.length
                     && plans.get(at + 1) instanceof Plan.Filter(var condition)
                     && condition.slots().anyMatch(slot -> slot == object)
-                ? new MatchOperator(match, true)
+                ? new MatchOperator(match, true).skipping(plans.subList(at + 1, plans.size()))
                 : compile(plans.get(at)));
     return operators;
   }
@@ -100,12 +100,7 @@ public final class Operators {
    * copy's own ids, and what reads the rows may hold others only as an {@link IdHolder}.
    */
   public static Operator forgetting(Plan plan) {
-    Operator operator = compile(plan);
-    return (run, input, sink) -> {
-      boolean wanted = operator.run(run, input, sink);
-      run.forgetTermsIfTooMany();
-      return wanted;
-    };
+    return new ForgettingOperator(plan, compile(plan));
   }
 
   /**
@@ -114,7 +109,7 @@ public final class Operators {
    * #spilling}.
    */
   public static Operator spooling(Plan plan) {
-    return new SpoolOperator(compile(plan));
+    return new SpoolOperator(plan, compile(plan));
   }
 
   private static Operator gathering(Plan plan, boolean spills) {

@@ -33,6 +33,7 @@ final class OrderOperator implements Operator {
   private final int[] firstKeySlots;
   private final long computedKeys;
   private final boolean spills;
+  private final Gathering gathering;
 
   OrderOperator(Plan.Order order, boolean spills) {
     this.spills = spills;
@@ -40,6 +41,7 @@ final class OrderOperator implements Operator {
     keys = order.keys();
     evaluators = keys.stream().map(key -> Evaluator.compile(key.value())).toList();
     needed = order.needed();
+    gathering = new Gathering(order.input(), source, needed <= MIN_ROWS_BETWEEN_CUTS);
     computedKeys = keys.stream().filter(key -> key.value() instanceof Expression.Call).count();
     firstKeySlots = keys.stream().limit(1).flatMapToInt(key -> key.value().slots()).toArray();
   }
@@ -48,9 +50,9 @@ final class OrderOperator implements Operator {
   public boolean run(Run run, Batch input, Sink sink) {
     try (Rows rows = new Rows(run, input)) {
       if (spills) {
-        run.holding(rows, () -> source.run(run, input, rows));
+        run.holding(rows, () -> gathering.run(run, input, rows, helper -> new Rows(helper, input)));
       } else {
-        source.run(run, input, rows);
+        gathering.run(run, input, rows, helper -> new Rows(helper, input));
       }
       return rows.pushTo(sink);
     }
@@ -70,7 +72,7 @@ final class OrderOperator implements Operator {
     }
   }
 
-  private final class Rows implements Sink, IdHolder, AutoCloseable {
+  private final class Rows implements Gathering.Gatherer<Rows>, IdHolder {
     private final Run run;
     private final Batch none;
     private final long rowBytes;
@@ -102,6 +104,20 @@ final class OrderOperator implements Operator {
         giveUpIds();
       }
       return true;
+    }
+
+    @Override
+    public void absorb(Rows other, HelperRun helper) {
+      for (Batch batch : other.held) {
+        int[][] columns = batch.columns().clone();
+        for (int slot = 0; slot < columns.length; slot++) {
+          if (columns[slot] != null) {
+            columns[slot] =
+                Arrays.stream(columns[slot], 0, batch.size()).map(helper::inMain).toArray();
+          }
+        }
+        accept(new Batch(columns, batch.size()));
+      }
     }
 
     private void cut() {

@@ -50,6 +50,7 @@ public abstract class Run implements Scope {
   private IdentityHashMap<Object, Object> locals = new IdentityHashMap<>(8);
   private @Nullable StepClock clock;
   private @Nullable FirstMatches firstMatches;
+  private @Nullable Split split;
   private long rowsPassed;
   private long effort;
   private long reservedBytes;
@@ -72,6 +73,17 @@ public abstract class Run implements Scope {
     this.memoryLimitBytes = memoryLimitBytes;
     rowsIn = new long[items];
     rowsOut = new long[items];
+  }
+
+  /** For a part of another run's work. */
+  Run(Run main, long memoryLimitBytes) {
+    this(
+        main.parameters,
+        main.nowMillis,
+        main.rowsIn.length,
+        main.batchRows,
+        memoryLimitBytes,
+        main.memory.account());
   }
 
   /** Called every thousand rows or so: the time to stop, or to let other work run. */
@@ -294,6 +306,34 @@ public abstract class Run implements Scope {
       rowsIn[item] += in;
       rowsOut[item] += out;
     }
+  }
+
+  /** Counts the rows that go into a step, unless they have been through it before. */
+  final void countInput(int item, Batch input) {
+    count(item, split != null && split.repeats(input) ? 0 : input.size(), 0);
+  }
+
+  /** Runs a plan for one part of its driving scan. */
+  final boolean within(Split part, BooleanSupplier plan) {
+    split = part;
+    try {
+      return plan.getAsBoolean();
+    } finally {
+      split = null;
+    }
+  }
+
+  /** The split that is under way, if its scan is this plan's on this batch. */
+  final @Nullable Split splitOf(Plan plan, Batch input) {
+    return split != null && split.isOf(plan, input) ? split : null;
+  }
+
+  /** Counts another run's rows as its own. */
+  final void absorbCounts(Run other) {
+    for (int item = 0; item < rowsIn.length; item++) {
+      count(item, other.rowsIn[item], other.rowsOut[item]);
+    }
+    rowsPassed += other.rowsPassed;
   }
 
   protected final void timeStepsOn(@Nullable StepClock stepClock) {

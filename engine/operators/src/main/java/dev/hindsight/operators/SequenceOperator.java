@@ -47,7 +47,7 @@ final class SequenceOperator implements Operator {
     }
     Plan.Stage stage = stages[at];
     prefetchFollowers(at, run, input);
-    run.count(stage.item(), input.size(), 0);
+    run.countInput(stage.item(), input);
     int outer = run.enter(stage.item());
     boolean wanted =
         operators[at].run(

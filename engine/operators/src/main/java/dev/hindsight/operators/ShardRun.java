@@ -72,6 +72,26 @@ public abstract class ShardRun extends Run implements TermValues.Source {
     namedGraphs = present(view, dataset.namedGraphs());
   }
 
+  /** For a part of another run's work, on a fork of its view. */
+  ShardRun(ShardRun main, ShardView view, long memoryLimitBytes) {
+    super(main, memoryLimitBytes);
+    this.view = view;
+    footprint = null;
+    defaultGraphs = main.defaultGraphs;
+    namedGraphs = main.namedGraphs;
+  }
+
+  /** Counts the work of a helper that has done so many parts of a scan. */
+  final void absorb(ShardRun helper, int parts) {
+    absorbCounts(helper);
+    probes += helper.probes;
+    entries += helper.entries;
+    // The scan itself is in the footprint, but not the keys that the helper went on to look up.
+    if (footprint != null && helper.probes > parts) {
+      footprint.overflow();
+    }
+  }
+
   @Override
   public final Terms terms() {
     return this;

@@ -95,6 +95,7 @@ final class SideJoin implements MatchOperator.Watch {
                 isLast ? NONE_DEAD : leg.dead(),
                 left,
                 this,
+                null,
                 found -> follow(at + 1, found));
   }
 

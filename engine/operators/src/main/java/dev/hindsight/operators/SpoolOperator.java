@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * Passes rows on until the terms computed from them take too much memory. Its source holds ids, so
  * those terms cannot be forgotten while that runs: the remaining rows wait on disk until it ends.
  */
-record SpoolOperator(Operator source) implements Operator {
+record SpoolOperator(Plan plan, Operator source) implements Split.Wrapper {
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
     try (Spool spool = new Spool(run, sink)) {

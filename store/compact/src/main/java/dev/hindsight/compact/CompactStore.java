@@ -264,8 +264,14 @@ public final class CompactStore implements AutoCloseable {
         root, dictionary.snapshot(), new Sight(tables.sources, version, stores), this);
   }
 
+  /** For a root that the caller holds already. */
+  void retain(Root root) {
+    users.incrementAndGet();
+    root.tryRetain();
+  }
+
   void release(Root root) {
-    tables.release(root);
+    root.release();
     leave();
   }
 

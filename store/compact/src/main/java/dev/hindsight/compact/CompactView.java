@@ -59,6 +59,13 @@ final class CompactView implements ShardView {
     return new PatternCursor(root, sight);
   }
 
+  @Override
+  public ShardView fork() {
+    checkOpen();
+    store.retain(root);
+    return new CompactView(root, terms, sight.fork(), store);
+  }
+
   /** Its memory may have been freed. */
   private void checkOpen() {
     if (closed) {

@@ -13,11 +13,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -273,6 +276,41 @@ class CompactStoreModelTest {
     seek.run();
     cursor.skip(pick(1, 70, 400));
     assertTrue(expected.containsAll(reads.rest(cursor, withGraphs, 5)));
+    checkParts(reads, cursor, seek, withGraphs, found);
+    seek.run();
+    checkObjectCounts(reads, cursor, found);
+  }
+
+  private void checkParts(
+      Reads reads, ShardView.Cursor cursor, Runnable seek, boolean withGraphs, List<Quad> all) {
+    seek.run();
+    long[] parts = cursor.split(pick(1, 10, 200));
+    cursor.skipObjects(
+        (objects, count) -> IntStream.range(0, count).forEach(i -> objects[i] *= objects[i] % 2));
+    List<Quad> found = new ArrayList<>();
+    for (long part : parts) {
+      seek.run();
+      cursor.restrict(part);
+      found.addAll(reads.rest(cursor, withGraphs, 40));
+    }
+    cursor.skipObjects((_, _) -> {});
+    assertEquals(found.size(), Set.copyOf(found).size());
+    assertTrue(Set.copyOf(all).containsAll(found));
+    Predicate<Quad> wanted = quad -> parts.length > 0 && reads.id(quad.object()) % 2 == 1;
+    assertEquals(all.stream().filter(wanted).count(), found.stream().filter(wanted).count());
+  }
+
+  private void checkObjectCounts(Reads reads, ShardView.Cursor cursor, List<Quad> all) {
+    Map<Term, Long> counted = new HashMap<>();
+    int[] objects = new int[pick(1, 100)];
+    int[] counts = new int[objects.length];
+    for (int size; (size = cursor.nextObjects(objects, counts)) > 0; ) {
+      for (int i = 0; i < size; i++) {
+        counted.merge(reads.term(objects[i]), (long) counts[i], Long::sum);
+      }
+    }
+    assertEquals(
+        all.stream().collect(Collectors.groupingBy(Quad::object, Collectors.counting())), counted);
   }
 
   private void checkProbes(Reads reads, ShardView.Cursor cursor, Set<Quad> quads) {

@@ -1,6 +1,7 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,11 @@ public interface ShardView extends AutoCloseable {
   /** A new cursor. Cursors are cheap, and are meant to be positioned many times. */
   Cursor cursor();
 
+  /** The same view, with the same ids, for another thread. Only one whose cursors split has it. */
+  default ShardView fork() {
+    throw new UnsupportedOperationException("this view is for one thread");
+  }
+
   @Override
   void close();
 
@@ -68,6 +74,12 @@ public interface ShardView extends AutoCloseable {
     int entriesRead();
   }
 
+  /** Says which objects a scan may pass over. */
+  interface ObjectTest {
+    /** Sets to {@link #ANY} those of the first so many whose matches are not needed. */
+    void dropUnwanted(int[] objects, int count);
+  }
+
   /** Reads the matches of a pattern into columns. */
   interface Cursor {
     /** How many rows are {@linkplain #prepare prepared} at a time. */
@@ -78,6 +90,30 @@ public interface ShardView extends AutoCloseable {
      * it before any seek.
      */
     void preferObjectOrder();
+
+    /** Lets such scans leave out the objects that fail a test, where that pays. They need not. */
+    default void skipObjects(ObjectTest test) {}
+
+    /** Right after a seek: parts of about so many matches each, or none if it cannot be split. */
+    default long[] split(int matchesEach) {
+      return new long[0];
+    }
+
+    /** Right after the same seek, here or in a {@link ShardView#fork}: reads just one such part. */
+    default void restrict(long part) {
+      throw new UnsupportedOperationException("this cursor does not split");
+    }
+
+    /**
+     * In place of {@link #next}: some more objects, each with a count of its matches. An object may
+     * come again, with more.
+     *
+     * @return how many, or 0 once the matches have run out
+     */
+    default int nextObjects(int[] objects, int[] counts) {
+      Arrays.fill(counts, 1);
+      return next(null, null, objects, null, 0, objects.length);
+    }
 
     /**
      * Runs a task after every few hundred rows or predicates that the cursor examines, matching or

@@ -51,7 +51,7 @@ final class SubqueryModifiers {
       case Algebra.Group(_, var keys, var aggregates) ->
           new RowDemand(
               Slots.of(keys).plus(read),
-              aggregates.stream().allMatch(SubqueryModifiers::ignoresRepeats),
+              aggregates.stream().allMatch(Aggregate::ignoresRepeats),
               Long.MAX_VALUE,
               above.forgets());
       default -> throw new IllegalArgumentException("not a modifier: " + modifier);
@@ -78,13 +78,5 @@ final class SubqueryModifiers {
             || modifier instanceof Plan.Distinct
         ? new Plan.External(Operators.spilling(modifier))
         : modifier;
-  }
-
-  private static boolean ignoresRepeats(Aggregate aggregate) {
-    return aggregate.distinct()
-        || switch (aggregate.kind()) {
-          case MIN, MAX, SAMPLE -> true;
-          default -> false;
-        };
   }
 }

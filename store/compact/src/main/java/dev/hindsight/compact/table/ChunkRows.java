@@ -1,5 +1,6 @@
 package dev.hindsight.compact.table;
 
+import dev.hindsight.storage.ShardView;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,7 @@ final class ChunkRows {
   private static final int KEYS_AT_A_TIME = 256;
   private static final int MOST_WALKED = 256;
   private static final int AT_ONCE = 4;
+  private static final int ROWS_PER_TESTED_KEY = 3;
 
   private Chunk chunk;
   private int slot;
@@ -17,6 +19,7 @@ final class ChunkRows {
   private int[] keys = new int[1];
   private int keysFrom;
   private int keysEnd;
+  private ShardView.@Nullable ObjectTest keyTest;
 
   // The list of the slot before the next.
   private long list;
@@ -30,6 +33,7 @@ final class ChunkRows {
   void seek(Chunk sought, int lowKey, int highKey) {
     chunk = sought;
     index = count = 0;
+    keyTest = null;
     if (lowKey == highKey) {
       slot = keysFrom = Math.max(0, chunk.keys.slotOf(lowKey));
       endSlot = keysEnd = chunk.keys.slotOf(lowKey) + 1;
@@ -38,6 +42,54 @@ final class ChunkRows {
       slot = keysFrom = keysEnd = chunk.keys.ceiling(lowKey);
       endSlot = chunk.keys.ceiling(highKey + 1L);
     }
+  }
+
+  /**
+   * Right after a seek: keeps one of some equal shares, and lets a test drop lists that pay for it.
+   */
+  void narrow(int share, int shares, ShardView.@Nullable ObjectTest test) {
+    keyTest = chunk.rows >= ROWS_PER_TESTED_KEY * chunk.keys.slots ? test : null;
+    if (shares > 1 && endSlot - slot == 1) {
+      keyOf(slot);
+      list = chunk.list(slot++);
+      long all = keys[0] == ShardView.ANY ? 0 : chunk.count(list);
+      index = (int) (all * share / shares);
+      count = (int) (all * (share + 1) / shares);
+    } else if (shares > 1) {
+      int first = slotAfter(share, shares);
+      endSlot = slotAfter(share + 1, shares);
+      slot = keysFrom = keysEnd = first;
+    }
+  }
+
+  /** The slot at which so many shares of the fields that are left end. */
+  private int slotAfter(int share, int shares) {
+    int start = chunk.startOf(slot);
+    return share == 0
+        ? slot
+        : lastSlotUpTo(start + (chunk.startOf(endSlot) - (long) start) * share / shares);
+  }
+
+  private int lastSlotUpTo(long field) {
+    int low = slot;
+    for (int size = endSlot - slot + 1; size > 1; size -= size >>> 1) {
+      low += chunk.startOf(low + (size >>> 1)) <= field ? size >>> 1 : 0;
+    }
+    return low;
+  }
+
+  /**
+   * In place of {@link #read}: writes the next keys with their lists' lengths, and returns their
+   * end.
+   */
+  int readKeys(int[] keysInto, int[] counts, int from) {
+    int at = from;
+    for (; at < keysInto.length && slot < endSlot; slot++) {
+      keysInto[at] = keyOf(slot);
+      counts[at] = chunk.count(chunk.list(slot));
+      at += Math.min(1, counts[at]);
+    }
+    return at;
   }
 
   /** Writes rows from one index and below another, and returns the index after the last. */
@@ -83,7 +135,8 @@ final class ChunkRows {
     int[] keyColumn = keysInto == null ? values : keysInto;
     while (slot < keysEnd) {
       int key = keys[slot - keysFrom];
-      long next = chunk.list(slot++);
+      long next = chunk.list(key == ShardView.ANY ? -1 : slot);
+      slot++;
       int length = (int) (next >>> Integer.SIZE);
       if (length >= LongLists.LEAST_ROWS || length + AT_ONCE > to - at) {
         list = next;
@@ -113,6 +166,9 @@ final class ChunkRows {
       int size = Math.min(KEYS_AT_A_TIME, endSlot - wanted);
       keys = keys.length < size ? new int[size] : keys;
       chunk.keys.read(wanted, keys, size);
+      if (keyTest != null) {
+        keyTest.dropUnwanted(keys, size);
+      }
       keysFrom = wanted;
       keysEnd = wanted + size;
     }
@@ -155,10 +211,7 @@ final class ChunkRows {
     }
     double rowsPerField = (double) chunk.rows / chunk.startOf(chunk.keys.slots);
     int start = chunk.startOf(slot);
-    int low = slot;
-    for (int size = endSlot - slot + 1; size > 1; size -= size >>> 1) {
-      low += (chunk.startOf(low + (size >>> 1)) - start) * rowsPerField <= ahead ? size >>> 1 : 0;
-    }
+    int low = lastSlotUpTo(start + (long) (ahead / rowsPerField));
     long passed = most - ahead + (long) ((chunk.startOf(low) - start) * rowsPerField);
     slot = low;
     index = count;

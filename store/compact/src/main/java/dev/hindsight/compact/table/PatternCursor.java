@@ -24,6 +24,7 @@ public final class PatternCursor implements ShardView.Cursor {
   private @Nullable Probes probes;
   private Runnable pause = () -> {};
   private boolean byObject;
+  private ShardView.@Nullable ObjectTest objectTest;
   private int knownPredicate;
   private int knownNumber = -1;
 
@@ -54,6 +55,28 @@ public final class PatternCursor implements ShardView.Cursor {
   @Override
   public void preferObjectOrder() {
     byObject = true;
+  }
+
+  @Override
+  public void skipObjects(ShardView.ObjectTest test) {
+    objectTest = test;
+  }
+
+  @Override
+  public long[] split(int matchesEach) {
+    return steps == 1 ? scan.split(matchesEach) : new long[0];
+  }
+
+  @Override
+  public void restrict(long part) {
+    scan.restrict(part);
+  }
+
+  @Override
+  public int nextObjects(int[] objects, int[] counts) {
+    return backward && steps == 1 && !quads
+        ? scan.readKeys(objects, counts)
+        : ShardView.Cursor.super.nextObjects(objects, counts);
   }
 
   @Override
@@ -168,6 +191,7 @@ public final class PatternCursor implements ShardView.Cursor {
       predicateAtHand = table.predicate;
       scan.seek(
           table, key, key == ANY ? Integer.MAX_VALUE : key, backward ? ANY : object, quads, graphs);
+      scan.keyTest = backward && key == ANY ? objectTest : null;
     }
   }
 

@@ -66,12 +66,12 @@ public final class Root {
   }
 
   /** Fails only if every holder has let go. */
-  boolean tryRetain() {
+  public boolean tryRetain() {
     return holders.getAndUpdate(held -> held == 0 ? 0 : held + 1) != 0;
   }
 
   /** Returns whether that was the last holder. */
-  boolean release() {
+  public boolean release() {
     return holders.decrementAndGet() == 0;
   }
 

@@ -32,6 +32,10 @@ public final class Sight {
     lastClear = sources.lastClear();
   }
 
+  public Sight fork() {
+    return new Sight(sources, version, stores);
+  }
+
   public Sources sources() {
     return sources;
   }

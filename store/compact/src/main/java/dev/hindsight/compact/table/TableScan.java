@@ -1,6 +1,8 @@
 package dev.hindsight.compact.table;
 
+import dev.hindsight.storage.ShardView;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,14 @@ public final class TableScan {
   private long high;
   private boolean quads;
   private int @Nullable [] graphs;
+
+  /** Set after a seek, it lets lists be passed over. */
+  ShardView.@Nullable ObjectTest keyTest;
+
+  /** Of each chunk's rows it reads one share out of so many. */
+  private int share;
+
+  private int shares;
 
   // The chunk at hand.
   private int index;
@@ -91,6 +101,9 @@ public final class TableScan {
             ? table.indexOf(high)
             : index;
     entered = false;
+    keyTest = null;
+    share = 0;
+    shares = 1;
     rowAt = rowEnd = graphAt = graphEnd = 0;
   }
 
@@ -174,8 +187,11 @@ public final class TableScan {
       chunk.silent.collect(low, high, named);
     }
     hasRows = low != high && !sight.seesNone(chunk, graphs);
+    // The changed rows belong to the first share.
+    nextResolved = share == 0 ? 0 : named.size;
     if (hasRows) {
       rows.seek(chunk, Pairs.key(low), Pairs.key(high));
+      rows.narrow(share, shares, keyTest);
     } else if (low == high && named.size == 0) {
       take(
           low,
@@ -291,6 +307,67 @@ public final class TableScan {
       unpaused = 0;
       pause.run();
     }
+  }
+
+  /** Right after a seek: for each part, {@code chunk << 32 | share << 16 | shares}. */
+  long[] split(int rowsEach) {
+    LongStream.Builder parts = LongStream.builder();
+    for (int at = index; at <= lastIndex && low != high; at++) {
+      rows.seek(table.chunks[at], Pairs.key(low), Pairs.key(high));
+      long count =
+          Math.clamp(Math.ceilDiv(rows.skip(Long.MAX_VALUE), rowsEach), 1, Short.MAX_VALUE);
+      for (long each = 0; each < count; each++) {
+        parts.add((long) at << Integer.SIZE | each << Short.SIZE | count);
+      }
+    }
+    return parts.build().toArray();
+  }
+
+  void restrict(long part) {
+    index = lastIndex = (int) (part >>> Integer.SIZE);
+    share = (int) part >>> Short.SIZE;
+    shares = (short) part;
+  }
+
+  /**
+   * In place of {@link #read}: some more keys with counts of their rows, or 0 of them at the end.
+   */
+  int readKeys(int[] keysInto, int[] counts) {
+    int at = 0;
+    while (at < keysInto.length) {
+      int waiting = rowEnd - rowAt + graphEnd - graphAt;
+      if (waiting > 0) {
+        int end = read(keysInto, null, null, at, Math.min(at + waiting, keysInto.length));
+        Arrays.fill(counts, at, end, 1);
+        at = end;
+      } else if (entered && hasRows && seesAll) {
+        int end = rows.readKeys(keysInto, counts, at);
+        hasRows = end == keysInto.length;
+        at = withoutNamed(keysInto, counts, at, end);
+      } else if (!advance(BATCH)) {
+        break;
+      }
+    }
+    return at;
+  }
+
+  /**
+   * Takes the rows that changes name out of some keys' counts, and keeps the keys that have more.
+   */
+  private int withoutNamed(int[] someKeys, int[] counts, int from, int to) {
+    int kept = from;
+    for (int i = from; i < to; i++) {
+      int left = counts[i];
+      for (long own = droppedFrom(Pairs.of(someKeys[i], 0));
+          own < Pairs.of(someKeys[i], Integer.MAX_VALUE);
+          own = droppedFrom(own + 1)) {
+        left -= chunk.find(own) == Chunk.NO_MEMBER ? 0 : 1;
+      }
+      someKeys[kept] = someKeys[i];
+      counts[kept] = left;
+      kept += left > 0 ? 1 : 0;
+    }
+    return kept;
   }
 
   /** Right after a seek: about how many rows there are, and for triples no fewer. */

@@ -95,10 +95,6 @@ public final class Tables {
     return null;
   }
 
-  public void release(Root held) {
-    held.release();
-  }
-
   /** The number of a predicate's forward table, which is new if it had none. */
   public synchronized int numberFor(int predicate) {
     int number = root.numberOf(predicate);
