@@ -31,8 +31,13 @@ The first draws are the same as before: checksums of the data, queries and expec
 | CPU for a one-off shape | 573, 491 µs | 346 µs | The same |
 | CPU to invent the shapes | 21, 20 s | 14 s | The same |
 
-So 6 million draws take about 12 minutes of CPU, on all cores, and 0.8 GB. Ten minutes at 120,000 a second also need 2.2 million one-off shapes: as much CPU again, and 2 GB. Both are extrapolated.
+At 6 billion edges, 600,000 draws took 123 µs and 119 bytes each. So 6 million draws take about 12 minutes of CPU, on all cores, and 0.8 GB. Ten minutes at 120,000 a second also need 2.2 million one-off shapes: as much CPU again, and 2 GB. Both are extrapolated.
 
 ## Loading
 
-One thread of `bench load` generates and sends 4.5 million triples a second into a socket that discards them. It has eight, and a cluster on 32 cores takes 3.7 million, so the generator is not the limit and was left alone.
+One thread of `bench load` generates and sends 4.5 million triples a second into a socket that discards them. A cluster on 32 cores took 3.7 million from eight threads, so the generator is not the limit.
+The number of loads at once may be: one alone ran at 0.72 million a second, and eight at 1.17 million on three cores. So the default is now one for each two cores, and at least eight. Its gain on 32 cores was not measured.
+
+## The pause of `bench thrash`
+
+The listener that ends a pause also read `/metrics`, which can wait for the paused store. That read now has its own thread. The first three pauses of a run lasted 1.99, 2.01 and 2.00 s by the process's state; the run was then stopped.

@@ -87,8 +87,10 @@ public final class BenchCommand {
               defaultValue = "1/1",
               description = "Load only part I of N, for one of N machines.")
           String part,
-      @Option(names = "--parallel", defaultValue = "8", description = "Loads at once. Default: 8.")
-          int parallel,
+      @Option(
+              names = "--parallel",
+              description = "Loads at once. Default: one for each 2 cores, and at least 8.")
+          @Nullable Integer atOnce,
       @Option(
               names = "--slice",
               paramLabel = "UNITS",
@@ -96,6 +98,8 @@ public final class BenchCommand {
               description = "Each load is one store's share of so many million edges. Default: 50.")
           int units)
       throws IOException {
+    int parallel =
+        atOnce != null ? atOnce : Math.max(8, Runtime.getRuntime().availableProcessors() / 2);
     int[] fraction =
         part.matches("\\d{1,5}/\\d{1,5}")
             ? Stream.of(part.split("/")).mapToInt(Integer::parseInt).toArray()
