@@ -1,12 +1,10 @@
 // Serving copies: the groups, what each gateway holds, and where answers came from.
 
 import { json } from "./api.js";
-import { bar, brief, byId, card, chip, count, html, note, roughly, table } from "./dom.js";
+import { bar, brief, byId, card, chip, count, html, note, size, table } from "./dom.js";
 import { show } from "./redraw.js";
 
 const STATES = { serving: "good", building: "pinned", outdated: "pinned", silent: "bad" };
-
-const size = (bytes) => (bytes >= 2 ** 30 ? `${roughly(bytes / 2 ** 30)} GiB` : `${roughly(bytes / 2 ** 20)} MiB`);
 
 const groupLink = (number) => (number > 0 ? html("a", { href: `#copies/${number}` }, `group ${number}`) : "none");
 

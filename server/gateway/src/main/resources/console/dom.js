@@ -66,3 +66,6 @@ export const clock = (time) => new Date(time).toLocaleTimeString("en-GB");
 
 /** A pattern with only the last segment of each IRI. */
 export const brief = (pattern) => pattern.replace(/<[^<>\s]*[/#:]([^<>\s/#:]+)>/g, ":$1");
+
+export const size = (bytes) =>
+  bytes >= 2 ** 30 ? `${roughly(bytes / 2 ** 30)} GiB` : `${roughly(bytes / 2 ** 20)} MiB`;

@@ -2,6 +2,7 @@
 
 import { bar, card, chip, count, html, millis, note, shapeLink, shortId } from "./dom.js";
 import { plan } from "./plan.js";
+import { viewTable } from "./views.js";
 
 function planCard(report, title = "Plan") {
   const { actual, predictedWorkMicros: predicted } = report;
@@ -14,6 +15,7 @@ function planCard(report, title = "Plan") {
     ),
     note(`Why this plan: ${report.why}.`),
     note(`Served (${report.served.by}): ${report.served.why}.`),
+    report.served.kept.used && viewTable(report.served.kept.views),
     actual &&
       note(
         `Ran in ${millis(actual.millis)}. Rows: ${count(actual.rows)}. Work: ${millis(actual.workMicros / 1000)}. `,

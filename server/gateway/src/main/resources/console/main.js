@@ -12,6 +12,7 @@ import { redraw } from "./redraw.js";
 import { runningPage } from "./running.js";
 import { shapesPage } from "./shapes.js";
 import { storesPage } from "./stores.js";
+import { viewsPage } from "./views.js";
 
 const REFRESH_MILLIS = 2000;
 
@@ -22,6 +23,7 @@ const pages = {
   shapes: shapesPage,
   stores: storesPage,
   copies: copiesPage,
+  views: viewsPage,
   running: runningPage,
   clients: clientsPage,
 };

@@ -73,6 +73,7 @@ final class DemoCommand implements Callable<Integer> {
     cluster.up(_ -> {});
     load(showcase, gateway);
     stream(showcase, gateway);
+    DemoDashboard.show(gateway);
     finished = true;
     if (keep) {
       System.out.printf(

@@ -229,7 +229,7 @@ class ConsoleTest extends InBrowser {
       assertFits("results");
       submit("Analyze", "SELECT * { ?s ?p ?o OPTIONAL { ?o ?q ?r } } LIMIT 20", "Rows: 20");
       assertFits("plan");
-      for (String page : List.of("Data", "Shapes", "Stores", "Copies", "Running")) {
+      for (String page : List.of("Data", "Shapes", "Stores", "Copies", "Views", "Running")) {
         browser.click(page);
         browser.awaitText("#" + page.toLowerCase(Locale.ROOT) + " .card", "");
         assertFits(page);

@@ -148,6 +148,10 @@ public final class Workload implements AutoCloseable {
     if (others.contains(Client.HOMES)) {
       streams.writes(1, random -> () -> homes.step(random));
     }
+    streams.reads(
+        readsPerSecond / 20,
+        random ->
+            ask(new View(Shape.PANEL, 1 + random.nextInt(Entries.PANEL_BOUNDS)), Mode.DEFAULT));
   }
 
   private void keepTokens(boolean writes) throws IOException, InterruptedException {

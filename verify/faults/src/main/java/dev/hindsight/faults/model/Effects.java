@@ -111,7 +111,7 @@ public final class Effects {
     return switch (view.shape()) {
       case JOIN, PARTS, ENTRY, SCAN, ROLL, HOMES, REACH, BALLAST, STOCK, NOTHING, MEMO ->
           Digest.ofRow(row);
-      case COUNT, COUNT_EXISTS, UNCITED, CELL, FORK, RARE_FORK, NARROW_FORK, TAGS ->
+      case COUNT, COUNT_EXISTS, PANEL, UNCITED, CELL, FORK, RARE_FORK, NARROW_FORK, TAGS ->
           Digest.ofNumber(Long.parseLong(row));
       case GRAPH, GRAPH_GET -> Graphs.ofRow(row);
       case BALANCES -> {
@@ -152,6 +152,11 @@ public final class Effects {
     boolean hasNote = homes.shows(hidden, Homes.ofNote(entry));
     if (hidden == 0) {
       row(View.SCAN, name + "," + note, sign);
+      for (int bound = 1; bound <= Entries.PANEL_BOUNDS; bound++) {
+        if (Entries.label(source).compareTo(Entries.label(bound)) < 0) {
+          add(new View(Shape.PANEL, bound), Digest.ofNumber((long) sign * note.length()));
+        }
+      }
     }
     if (Homes.ofTopic(entry).stream().noneMatch(place -> homes.shows(hidden, place))) {
       return;

@@ -16,6 +16,10 @@ public final class Entries {
   public static final int ACCOUNTS = 24;
   public static final int COUNTERS = 4;
   public static final int FIRST_GROUP = ACCOUNTS + COUNTERS;
+
+  /** The bounds that panels have are the labels of sources 1 to this. */
+  public static final int PANEL_BOUNDS = 9;
+
   static final int OPENING_BALANCE = 20;
 
   private Entries() {}

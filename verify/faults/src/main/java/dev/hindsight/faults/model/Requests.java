@@ -67,6 +67,12 @@ public final class Requests {
           expand(
               "SELECT (COUNT(*) AS ?n) {?e <~about> <~topic/%d> FILTER NOT EXISTS {?e <~cites> ?s}}"
                   .formatted(key));
+      case PANEL ->
+          expand(
+              """
+              SELECT (SUM(STRLEN(?note)) AS ?n) {?e <~about> ?t; <~cites> ?s; <~note> ?note.
+                ?s <~label> ?label FILTER(?label < "%s")}"""
+                  .formatted(Entries.label(key)));
       case HOMES -> expand("SELECT ?g ?p {GRAPH ?g {<~entry/%d> ?p ?o}}".formatted(key));
       case REACH ->
           expand("SELECT ?o {<~entry/%d> (<~about>|<~cites>|<~note>)+ ?o}".formatted(key));

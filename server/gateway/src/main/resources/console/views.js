@@ -1,0 +1,50 @@
+// Views: the aggregates that this gateway keeps, why, and what they cost and save.
+
+import { json } from "./api.js";
+import { bar, byId, card, chip, count, millis, note, shapeLink, size, table } from "./dom.js";
+import { show } from "./redraw.js";
+
+const time = (seconds) => millis(1000 * seconds);
+
+const cost = (view) => view.fillSeconds + view.upkeepSeconds + view.readSeconds;
+
+function constants({ keyedBy, testedOnRead, oneViewForEach }) {
+  return [
+    ["keyed by", keyedBy],
+    ["tests", testedOnRead],
+    ["one view for each", oneViewForEach],
+  ]
+    .filter(([, names]) => names.length > 0)
+    .map(([role, names]) => `${role} ${names.join(", ")}`)
+    .join("; ");
+}
+
+/** A token with few rights is told no figures. */
+const figures = (view) =>
+  "why" in view
+    ? [view.why, count(view.partitions), size(view.bytes), count(view.answers), time(cost(view)), time(view.savedSeconds)]
+    : Array(6).fill("");
+
+export const viewTable = (views) =>
+  table(
+    ["Shape", "Keeps", "Constants", "Why", "Partitions", "Memory", "Answers", "Cost", "Saved"],
+    views.map((view) => [shapeLink(view.shape), view.keeps, constants(view), ...figures(view)]),
+  );
+
+export async function viewsPage() {
+  const { gateway, views } = await json("views");
+  const total = (of) => views.reduce((sum, view) => sum + of(view), 0);
+  return () =>
+    show(
+      byId("views"),
+      card(
+        bar(
+          `Views on ${gateway}`,
+          chip(size(total((view) => view.bytes))),
+          chip(`cost ${time(total(cost))}`),
+          chip(`saved ${time(total((view) => view.savedSeconds))}`),
+        ),
+        views.length > 0 ? viewTable(views) : note("None yet. A heavy aggregate gets a view when it recurs."),
+      ),
+    );
+}
