@@ -30,9 +30,11 @@ record Comparison(Formula left, Formula right, int outcomes, Formula general)
     if (Scalar.family(first) != Scalar.family(second) || first == Scalar.NONE) {
       return UNDECIDED;
     }
-    double one = Scalar.real(first);
-    double other = Scalar.real(second);
-    return (one < other ? LESS : 0) | (one > other ? GREATER : 0) | (one == other ? EQUAL : 0);
+    int sign =
+        Scalar.scale(first) == Scalar.scale(second)
+            ? Long.signum(Scalar.unscaled(first) - Scalar.unscaled(second))
+            : (int) Math.signum(Scalar.real(first) - Scalar.real(second));
+    return 1 << (sign + 1);
   }
 
   @Override

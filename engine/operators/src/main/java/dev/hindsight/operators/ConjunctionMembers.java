@@ -29,7 +29,6 @@ final class ConjunctionMembers {
   // The unions of those, for any set of members.
   private final Unions allMentions;
   private final Unions allBinds;
-  private final Unions allAfter;
 
   ConjunctionMembers(Plan.Conjunction plan) {
     this.plan = plan;
@@ -56,7 +55,6 @@ final class ConjunctionMembers {
     after = members.stream().mapToLong(Plan.Member::after).toArray();
     allMentions = new Unions(mentions);
     allBinds = new Unions(binds);
-    allAfter = new Unions(after);
   }
 
   private Plan.Member get(int member) {
@@ -93,9 +91,10 @@ final class ConjunctionMembers {
   /** The members that may run next. */
   long ready(long placed) {
     long ready = 0;
+    long bound = bound(placed);
     for (long rest = all & ~placed; rest != 0; rest &= rest - 1) {
       int member = Long.numberOfTrailingZeros(rest);
-      ready |= isReady(member, placed) ? 1L << member : 0;
+      ready |= ((after[member] & ~placed) | (needs[member] & ~bound)) == 0 ? 1L << member : 0;
     }
     return ready;
   }
@@ -105,11 +104,24 @@ final class ConjunctionMembers {
         && (needs[member] == 0 || (needs[member] & ~bound(placed)) == 0);
   }
 
-  /** Whether no other member gains anything from this one's running next, but fewer rows. */
-  boolean isLeaf(int member, long placed) {
-    long others = all & ~placed & ~(1L << member);
-    return (fresh(member, placed) & allMentions.of(others)) == 0
-        && (allAfter.of(others) >>> member & 1) == 0;
+  /** The members from whose running next no other gains anything, but fewer rows. */
+  long leaves(long placed) {
+    long once = 0;
+    long shared = 0;
+    long awaited = 0;
+    for (long rest = all & ~placed; rest != 0; rest &= rest - 1) {
+      int member = Long.numberOfTrailingZeros(rest);
+      shared |= once & mentions[member];
+      once |= mentions[member];
+      awaited |= after[member];
+    }
+    shared &= ~bound(placed);
+    long leaves = 0;
+    for (long rest = all & ~placed & ~awaited; rest != 0; rest &= rest - 1) {
+      int member = Long.numberOfTrailingZeros(rest);
+      leaves |= (mentions[member] & shared) == 0 ? 1L << member : 0;
+    }
+    return leaves;
   }
 
   /**

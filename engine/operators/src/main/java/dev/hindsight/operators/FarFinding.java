@@ -37,7 +37,7 @@ final class FarFinding extends Finding {
     this.member = member;
     firsts =
         IntStream.iterate(0, first -> first < scouts, this::endOfEqualKeys)
-            .filter(first -> Scouts.isUnderWay(keys, first))
+            .filter(first -> isUnderWay(keys, first))
             .toArray();
     lists = ask(willDraw);
     for (int list = 0; list < firsts.length; list++) {
@@ -99,5 +99,15 @@ final class FarFinding extends Finding {
               });
     }
     return found;
+  }
+
+  /** Whether a scout has a value in each of some columns that it has any for. */
+  private static boolean isUnderWay(int[][] columns, int scout) {
+    for (int[] column : columns) {
+      if (column != null && column[scout] == LOST) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -50,7 +50,9 @@ abstract sealed class Finding permits NearFinding, FarFinding {
           Arrays.fill(drawn[place], LOST);
         }
       }
-      draw(drawn);
+      if (drawn[0] != null || drawn[1] != null || drawn[2] != null || drawn[3] != null) {
+        draw(drawn);
+      }
     }
     int[][] longer = columns.clone();
     for (int place = 0; place < PLACES; place++) {
@@ -78,7 +80,8 @@ abstract sealed class Finding permits NearFinding, FarFinding {
 
   /** Scouts that share a list take evenly spaced matches. Where they lie varies by list. */
   final long placeInList(int scout, int first, int end) {
-    double offset = ((first + 1) * 0.618_034) % 1;
+    double turns = (first + 1) * 0.618_034;
+    double offset = turns - (int) turns;
     return (long) ((scout - first + offset) * degrees[first] / (end - first));
   }
 }

@@ -264,7 +264,7 @@ final class Lookahead {
     Prospect leaf = null;
     for (long rest = sensible(end.placed, present, true); rest != 0; rest &= rest - 1) {
       int member = Long.numberOfTrailingZeros(rest);
-      if (members.isLeaf(member, end.placed)) {
+      if (end.isLeaf(member)) {
         Prospect longer = end.then(member);
         leaf = leaf == null || urgency(longer) > urgency(leaf) ? longer : leaf;
       } else {
@@ -335,7 +335,7 @@ final class Lookahead {
   /** The earlier step that this one should follow directly, if any, of those not moved. */
   private @Nullable Prospect narrowest(Prospect step, long moved) {
     Prospect before = step.previous;
-    if (before == null || step.fanOut > NEUTRAL || !members.isLeaf(step.member, before.placed)) {
+    if (before == null || step.fanOut > NEUTRAL || !before.isLeaf(step.member)) {
       return null;
     }
     long fresh = members.fresh(step.member, before.placed);

@@ -293,10 +293,8 @@ final class MatchOperator implements Operator {
 
   /** About how many matches it has by itself. */
   long estimate(ShardRun run) {
-    ShardView.Cursor cursor = run.borrowCursor();
-    long matches = run.peek(cursor, constants(run), named) ? cursor.estimate() : 0;
-    run.giveBack(cursor);
-    return matches;
+    ShardView.Cursor cursor = run.briefCursor();
+    return run.peek(cursor, constants(run), named) ? cursor.estimate() : 0;
   }
 
   /** The operator of a {@link Plan.Count}, which runs on the unit batch. */

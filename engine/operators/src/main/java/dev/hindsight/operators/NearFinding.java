@@ -10,6 +10,7 @@ final class NearFinding extends Finding {
   private final ShardRun run;
   private final ShardView.Cursor cursor;
   private final int[] ids;
+  private final boolean isPlain;
   private int preparedTo;
 
   NearFinding(
@@ -18,20 +19,25 @@ final class NearFinding extends Finding {
     this.run = run;
     this.cursor = cursor;
     ids = pattern.constants(run);
+    isPlain = run.readsEveryGraph() && !pattern.isNamed() && hasAnEnd();
     for (int first = 0, end; first < scouts; first = end) {
       end = endOfEqualKeys(first);
       prepare(first, end);
-      Arrays.fill(degrees, first, end, seek(first) ? cursor.estimate() : 0);
+      int known = matchesOf(first);
+      Arrays.fill(degrees, first, end, known >= 0 ? known : seek(first) ? cursor.estimate() : 0);
     }
   }
 
   @Override
   void draw(int[][] values) {
     preparedTo = 0;
+    int[] lacking = values[0] != null ? values[0] : values[2];
     for (int first = 0, end; first < degrees.length; first = end) {
       end = endOfEqualKeys(first);
       prepare(first, end);
-      if (degrees[first] > 0 && seek(first)) {
+      if (degrees[first] > 0 && lacking != null && matchesOf(first) >= 0) {
+        pick(lacking, first, end);
+      } else if (degrees[first] > 0 && seek(first)) {
         spread(values, first, end);
       }
     }
@@ -41,6 +47,27 @@ final class NearFinding extends Finding {
     if (scout >= preparedTo && keys[1] == null && endOfEqual < degrees.length) {
       cursor.prepare(ids, keys[0], keys[2], scout, degrees.length);
       preparedTo = scout + ShardView.Cursor.PREPARED;
+    }
+  }
+
+  /** Negative unless the cursor has them at hand. */
+  private int matchesOf(int scout) {
+    int matches = scout < preparedTo && isPlain ? cursor.matchesOf(scout) : -1;
+    run.probed(matches < 0 ? 0 : 1);
+    return matches;
+  }
+
+  private void pick(int[] values, int first, int end) {
+    int last = -1;
+    for (int scout = first; scout < end; scout++) {
+      int wanted = (int) Math.min(degrees[first] - 1, placeInList(scout, first, end));
+      if (wanted == last) {
+        values[scout] = values[scout - 1];
+      } else {
+        cursor.readMatch(first, wanted, values, scout);
+        run.scanned(1);
+      }
+      last = wanted;
     }
   }
 
@@ -60,6 +87,10 @@ final class NearFinding extends Finding {
         }
       }
     }
+  }
+
+  private boolean hasAnEnd() {
+    return keys[0] != null || keys[2] != null;
   }
 
   private boolean seek(int scout) {

@@ -2,7 +2,6 @@ package dev.hindsight.operators;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The first members of an order, with the rows and the cost that {@link Scouts} predict. */
@@ -39,6 +38,9 @@ final class Prospect {
   private long unknown;
 
   private @Nullable Side side;
+
+  /** Negative until it is needed. */
+  private long leaves = -1;
 
   /**
    * Members that share no variable with the rows before them.
@@ -90,6 +92,12 @@ final class Prospect {
   /** What any order that begins so will cost: each row will be looked up at least once more. */
   double least() {
     return placed == members.all ? cost : cost + (side == null ? rows : rows / side.start.rows);
+  }
+
+  /** See {@link ConjunctionMembers#leaves}. */
+  boolean isLeaf(int next) {
+    leaves = leaves < 0 ? members.leaves(placed) : leaves;
+    return (leaves >>> next & 1) != 0;
   }
 
   /** The same, where its last member is known to give so many rows. */
@@ -165,7 +173,7 @@ final class Prospect {
     Operator operator = members.operators[next];
     boolean isKnown = (members.mentions(next) & unknown) == 0;
     if (isKnown && operator instanceof MatchOperator pattern) {
-      return then(next, scouts.at(next, pattern, columns, !members.isLeaf(next, placed)));
+      return then(next, scouts.at(next, pattern, columns, !isLeaf(next)));
     }
     if (isKnown && members.inlineRows(next) > 0) {
       return thenInline(next);
@@ -181,7 +189,7 @@ final class Prospect {
     long most = members.needsOneMatch(next, placed) ? 1 : Long.MAX_VALUE;
 
     Prospect longer = new Prospect(this, next, fanOut(finding.degrees, most), 1);
-    if (members.isLeaf(next, placed)) {
+    if (isLeaf(next)) {
       longer.weigh(finding.degrees, most);
     } else {
       longer.untaken = finding;
@@ -260,10 +268,16 @@ final class Prospect {
   }
 
   private void goOn(int[][] longer, long[] degrees) {
-    double[] heavier = Arrays.copyOf(weights, weights.length);
+    double[] heavier = weights.clone();
+    for (int slot = 0; slot < longer.length; slot++) {
+      int[] drawn = columns[slot] == null ? longer[slot] : null;
+      for (int scout = 0; drawn != null && scout < heavier.length; scout++) {
+        heavier[scout] = drawn[scout] == Finding.LOST ? 0 : heavier[scout];
+      }
+    }
     boolean any = false;
     for (int scout = 0; scout < heavier.length; scout++) {
-      heavier[scout] *= Scouts.isUnderWay(longer, scout) ? (double) degrees[scout] : 0;
+      heavier[scout] *= (double) degrees[scout];
       any |= heavier[scout] > 0;
     }
     if (any) {

@@ -29,7 +29,7 @@ final class Scouts {
     this.run = run;
     this.count = count;
     this.terrain = terrain;
-    cursor = run.cursor();
+    cursor = run.briefCursor();
   }
 
   boolean maySideJoin(int member) {
@@ -108,15 +108,5 @@ final class Scouts {
         longer[slot][scout] = rows.value(slot, row);
       }
     }
-  }
-
-  /** Whether a scout has a value in each of some columns that it has any for. */
-  static boolean isUnderWay(int[][] columns, int scout) {
-    for (int[] column : columns) {
-      if (column != null && column[scout] == Finding.LOST) {
-        return false;
-      }
-    }
-    return true;
   }
 }

@@ -49,6 +49,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   private int[] warmed = {};
   private long quietEntries = Long.MAX_VALUE;
   private ShardView.@Nullable Cursor spareCursor;
+  private ShardView.@Nullable Cursor briefCursor;
   private int hashedPredicate = UNBOUND;
   private long predicateHash = Footprint.ANY;
   private long probes;
@@ -279,13 +280,23 @@ public abstract class ShardRun extends Run implements TermValues.Source {
     return cursor;
   }
 
+  /** One that all may use for look-ups that end before anything else runs. */
+  final ShardView.Cursor briefCursor() {
+    briefCursor = briefCursor == null ? cursor() : briefCursor;
+    return briefCursor;
+  }
+
   final void giveBack(ShardView.Cursor cursor) {
     spareCursor = cursor;
   }
 
   /** Whether patterns of the default graph may pass over {@link #seek}. */
   final boolean readsStretches() {
-    return defaultGraphs == null && !notesFootprint() && !announces();
+    return readsEveryGraph() && !notesFootprint() && !announces();
+  }
+
+  final boolean readsEveryGraph() {
+    return defaultGraphs == null;
   }
 
   private boolean notesFootprint() {
@@ -345,6 +356,11 @@ public abstract class ShardRun extends Run implements TermValues.Source {
     probes += stretch.lookUps();
     entries += stretch.entriesRead();
     spend((long) PROBE_EFFORT * stretch.lookUps() + stretch.entriesRead());
+  }
+
+  final void probed(int count) {
+    probes += count;
+    spend((long) PROBE_EFFORT * count);
   }
 
   final void scanned(int count) {

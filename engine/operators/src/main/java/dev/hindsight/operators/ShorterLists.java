@@ -29,7 +29,7 @@ final class ShorterLists {
     this.members = members;
     this.leg = leg;
     this.rows = rows;
-    cursor = run.cursor();
+    cursor = run.briefCursor();
     for (long rest = leg.rivals(); rest != 0; rest &= rest - 1) {
       int member = Long.numberOfTrailingZeros(rest);
       MatchOperator pattern = (MatchOperator) members.operators[member];

@@ -142,6 +142,16 @@ public interface ShardView extends AutoCloseable {
       return null;
     }
 
+    /** How many triples in every graph a prepared row has. Negative if that row must be sought. */
+    default int matchesOf(int row) {
+      return -1;
+    }
+
+    /** Writes the end that the pattern lacks, of one of the {@link #matchesOf} a row. */
+    default void readMatch(int row, int index, int[] values, int at) {
+      throw new IllegalStateException("the row must be sought");
+    }
+
     /**
      * Starts on the distinct triples that match in any of some graphs.
      *

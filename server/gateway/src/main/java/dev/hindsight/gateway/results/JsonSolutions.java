@@ -14,7 +14,7 @@ final class JsonSolutions implements SolutionWriter {
   private static final String[] OPENINGS =
       Stream.of(TermKind.values()).map(JsonSolutions::opening).toArray(String[]::new);
 
-  private static final byte[] VALUE = Output.encode("\",\"value\":\"");
+  private static final byte[] VALUE = Output.encode(",\"value\":\"");
 
   private static final byte[] END = Output.encode("\n]}}\n");
 
@@ -73,13 +73,15 @@ final class JsonSolutions implements SolutionWriter {
 
   @Override
   public void row(Output out, int[][] columns, int row, Terms terms, Slice term, boolean first) {
-    (first ? out : out.put(',')).put('\n');
-    char before = '{';
+    (first ? out : out.put(',')).put('\n').put('{');
+    boolean empty = true;
     for (int column = 0; column < columns.length; column++) {
       int id = columns[column][row];
       if (id != Terms.UNBOUND) {
-        out.put(before);
-        before = ',';
+        if (!empty) {
+          out.put(',');
+        }
+        empty = false;
         if (!out.repeat(column, id)) {
           int start = out.length();
           terms.read(id, term);
@@ -88,16 +90,18 @@ final class JsonSolutions implements SolutionWriter {
         }
       }
     }
-    (before == '{' ? out.put('{') : out).put('}');
+    out.put('}');
   }
 
   private void binding(Output out, int variable, Slice term) {
     TermKind kind = term.kind();
     out.put(opening(variable, kind));
+    int text = term.offset() + 1;
     if (kind.isQualified()) {
-      out.qualifier(term, Escapes.QUOTED).put(VALUE);
+      text = term.textOffset();
+      out.quoted(term.array(), term.offset() + 1, text - 1).put(VALUE);
     }
-    out.quotedRest(term).put('}');
+    out.quoted(term.array(), text, term.end()).put('}');
   }
 
   private byte[] opening(int variable, TermKind kind) {

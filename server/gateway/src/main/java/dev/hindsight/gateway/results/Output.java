@@ -100,14 +100,17 @@ final class Output {
    * The rest of a string of JSON or N-Triples that is open: a term's text, and the closing quote.
    */
   Output quotedRest(Slice term) {
-    int start = term.textOffset();
-    reserve(term.end() - start + Long.BYTES);
-    if (Escapes.copyIfPlain(term.array(), start, term.end(), bytes, length)) {
-      length += term.end() - start;
-    } else {
-      escaped(term.array(), start, term.end(), Escapes.QUOTED);
+    return quoted(term.array(), term.textOffset(), term.end());
+  }
+
+  Output quoted(byte[] text, int start, int end) {
+    reserve(end - start + Long.BYTES);
+    if (!Escapes.copyIfPlain(text, start, end, bytes, length)) {
+      return escaped(text, start, end, Escapes.QUOTED).put('"');
     }
-    return put('"');
+    length += end - start;
+    bytes[length++] = '"';
+    return this;
   }
 
   /** A term's language tag or datatype. */

@@ -26,6 +26,19 @@ public final class Memory {
     return (word(address + (bit >>> 3)) >>> (bit & 7)) & ((1L << width) - 1);
   }
 
+  /**
+   * Brings the first so many addresses into the cache, and returns a sum that the caller must keep.
+   * With so few instructions between them, many more misses overlap than in a loop that also works
+   * out where to read.
+   */
+  public static long touch(long[] addresses, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += word(addresses[i]);
+    }
+    return sum;
+  }
+
   /** One of an array of ints. */
   public static int intAt(long address, int index) {
     return (int) word(address + (long) Integer.BYTES * index);

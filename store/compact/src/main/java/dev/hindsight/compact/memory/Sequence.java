@@ -31,12 +31,15 @@ public record Sequence(long address, long directory) {
         + Memory.bits(address, (place >>> WIDTH_BITS) + (long) inBlock * width, width);
   }
 
-  /** Reads the first of the two places that {@link #get} will. */
-  public long touch(int index) {
-    return Memory.word(entryOf(index));
+  /** The second place that {@link #get} reads. */
+  public long addressOf(int index) {
+    long place = Memory.word(entryOf(index) + Long.BYTES);
+    long width = place & ((1 << WIDTH_BITS) - 1);
+    return address + (((place >>> WIDTH_BITS) + (index & (BLOCK - 1)) * width) >>> 3);
   }
 
-  private long entryOf(int index) {
+  /** The first. */
+  public long entryOf(int index) {
     return directory + 2L * Long.BYTES * (index >>> BLOCK_BITS);
   }
 

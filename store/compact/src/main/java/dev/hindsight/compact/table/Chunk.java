@@ -93,6 +93,16 @@ public final class Chunk {
     return list & (-(list >>> Integer.SIZE) >> 63);
   }
 
+  /** Where {@link #list} will read. */
+  long addressOfSlot(int slot) {
+    return starts == null ? addressOfList(Math.max(0, slot)) : starts.addressOf(Math.max(0, slot));
+  }
+
+  /** Where {@link #first} will read. */
+  long addressOfList(long list) {
+    return fields + (bitOf(list) >>> 3);
+  }
+
   int count(long list) {
     int length = (int) (list >>> Integer.SIZE);
     return length < LongLists.LEAST_ROWS ? length : longLists.count(bitOf(list));
@@ -150,7 +160,15 @@ public final class Chunk {
 
   /** The member's code of the row with a value in a list, or {@link #NO_MEMBER}. */
   int find(long list, int value) {
-    int code = list == 0 ? -1 : values.code(value);
+    return list == 0 ? NO_MEMBER : findCode(list, codeOf(value));
+  }
+
+  int codeOf(int value) {
+    return values.code(value);
+  }
+
+  /** The same for a list that is not empty, and a value's {@linkplain #codeOf code}. */
+  int findCode(long list, int code) {
     if (code < 0) {
       return NO_MEMBER;
     }

@@ -29,9 +29,17 @@ record ListStarts(long lines, long spilled, int width, int perLine, long inverse
         Math.ceilDiv(1L << INVERSE_BITS, perLine));
   }
 
+  private int lineOf(int slot) {
+    return (int) ((slot * inverse) >>> INVERSE_BITS);
+  }
+
+  long addressOf(int slot) {
+    return lines + (long) Allocator.LINE_BYTES * lineOf(slot);
+  }
+
   /** {@code length << 32 | start} */
   long get(int slot) {
-    int number = (int) ((slot * inverse) >>> INVERSE_BITS);
+    int number = lineOf(slot);
     int place = slot - number * perLine;
     long line = lines + (long) Allocator.LINE_BYTES * number;
     int base = (int) Memory.word(line);

@@ -1,5 +1,7 @@
 package dev.hindsight.compact.table;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.storage.ShardView;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -114,6 +116,16 @@ public final class PatternCursor implements ShardView.Cursor {
   @Override
   public ShardView.@Nullable Stretch stretch(int from, boolean oneEach, int mostMatches) {
     return probes == null ? null : probes.stretch(from, oneEach, mostMatches);
+  }
+
+  @Override
+  public int matchesOf(int row) {
+    return probes == null ? -1 : probes.matchesOf(row);
+  }
+
+  @Override
+  public void readMatch(int row, int index, int[] values, int at) {
+    requireNonNull(probes).readMatch(row, index, values, at);
   }
 
   @Override

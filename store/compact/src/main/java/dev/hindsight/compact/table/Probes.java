@@ -2,7 +2,9 @@ package dev.hindsight.compact.table;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.compact.memory.Memory;
 import dev.hindsight.storage.ShardView;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,16 @@ public final class Probes implements ShardView.Stretch {
   private long[] lists = {};
   private int[] counts = {};
   private int[] firstValues = {};
+  private long[] addresses = {};
+
+  /** Keeps the compiler from dropping the reads that only warm the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
+
+  // The last value that was sought, which is mostly a constant.
+  private @Nullable Chunk codedIn;
+  private int codedValue;
+  private int code;
 
   /** By row, its entry; or -1 for a row with a term that is unbound or unknown. */
   private int[] entries = {};
@@ -81,31 +93,38 @@ public final class Probes implements ShardView.Stretch {
     }
     findChunks(in, count, valued);
     for (int entry = 0; entry < count; entry++) {
-      lists[entry] = chunks[entry].keys.slotOf(keys[entry]);
-      counts[entry] |= chunks[entry].mayBeChanged(keys[entry]) ? IRREGULAR : 0;
+      Chunk chunk = chunks[entry];
+      int slot = chunk.keys.slotOf(keys[entry]);
+      lists[entry] = slot;
+      addresses[entry] = chunk.addressOfSlot(slot);
+      counts[entry] |= chunk.mayBeChanged(keys[entry]) ? IRREGULAR : 0;
     }
+    touched += Memory.touch(addresses, count);
     for (int entry = 0; entry < count; entry++) {
       lists[entry] = chunks[entry].list((int) lists[entry]);
+      addresses[entry] = chunks[entry].addressOfList(lists[entry]);
     }
+    touched += Memory.touch(addresses, count);
     for (int entry = 0; entry < count; entry++) {
       firstValues[entry] = lists[entry] == 0 ? 0 : chunks[entry].first(lists[entry]);
-    }
-    for (int entry = 0; entry < count; entry++) {
       counts[entry] |= valued ? holds(entry) : chunks[entry].count(lists[entry]);
     }
   }
 
   private void findChunks(Table in, int count, boolean valued) {
-    Chunk last = null;
-    boolean seesAll = false;
+    if (in.chunks.length == 1) {
+      Arrays.fill(chunks, 0, count, in.chunks[0]);
+      Arrays.fill(counts, 0, count, sight.seesAll(in.chunks[0]) ? 0 : IRREGULAR);
+      return;
+    }
+    // Of the first 64 chunks, those that are known to be seen whole.
+    long seen = 0;
     for (int entry = 0; entry < count; entry++) {
       int index = in.indexOf(Pairs.of(keys[entry], values[entry]));
-      Chunk chunk = in.chunks[index];
-      if (chunk != last) {
-        last = chunk;
-        seesAll = sight.seesAll(chunk);
-      }
-      chunks[entry] = chunk;
+      long bit = index < Long.SIZE ? 1L << index : 0;
+      chunks[entry] = in.chunks[index];
+      boolean seesAll = (seen & bit) != 0 || sight.seesAll(chunks[entry]);
+      seen |= seesAll ? bit : 0;
       counts[entry] = seesAll && (valued || !in.continues(index, keys[entry])) ? 0 : IRREGULAR;
     }
   }
@@ -113,11 +132,22 @@ public final class Probes implements ShardView.Stretch {
   private int holds(int entry) {
     boolean isFirst = firstValues[entry] == values[entry];
     firstValues[entry] = values[entry];
-    return isFirst
-            || (lists[entry] >>> Integer.SIZE > 1
-                && chunks[entry].find(lists[entry], values[entry]) != Chunk.NO_MEMBER)
-        ? 1
-        : 0;
+    if (lists[entry] >>> Integer.SIZE > 1 && !isFirst) {
+      return chunks[entry].findCode(lists[entry], codeOf(chunks[entry], values[entry]))
+              == Chunk.NO_MEMBER
+          ? 0
+          : 1;
+    }
+    return isFirst ? 1 : 0;
+  }
+
+  private int codeOf(Chunk chunk, int value) {
+    if (chunk != codedIn || value != codedValue) {
+      codedIn = chunk;
+      codedValue = value;
+      code = chunk.codeOf(value);
+    }
+    return code;
   }
 
   private void makeRoom(int rows) {
@@ -130,6 +160,7 @@ public final class Probes implements ShardView.Stretch {
       counts = new int[room];
       firstValues = new int[room];
       entries = new int[room];
+      addresses = new long[room];
     }
   }
 
@@ -161,6 +192,23 @@ public final class Probes implements ShardView.Stretch {
     return row == from ? null : this;
   }
 
+  /** See {@link ShardView.Cursor#matchesOf}. */
+  int matchesOf(int row) {
+    return row < firstRow || row >= endRow || entries[row - firstRow] < 0
+        ? IRREGULAR
+        : counts[entries[row - firstRow]];
+  }
+
+  /** See {@link ShardView.Cursor#readMatch}. */
+  void readMatch(int row, int index, int[] into, int at) {
+    int entry = entries[row - firstRow];
+    if (index == 0) {
+      into[at] = firstValues[entry];
+    } else {
+      chunks[entry].read(lists[entry], index, into, null, at, at + 1);
+    }
+  }
+
   private TableScan scanOf(int entry) {
     TableScan scan = scans.get();
     scan.seek(requireNonNull(table), keys[entry], keys[entry], values[entry], false, null);
@@ -180,24 +228,34 @@ public final class Probes implements ShardView.Stretch {
   @Override
   public int read(int @Nullable [] into, int[] rows, int from) {
     int at = from;
-    lookUps = 0;
-    entriesRead = 0;
+    int limit = from + mostMatches;
+    int sought = 0;
+    int found = 0;
     for (int row = stretchStart, previous = -1, own = 0; row < stretchEnd; row++) {
       int entry = entries[row - firstRow];
-      if (entry != previous) {
-        previous = entry;
-        own = readList(entry, into, at, from + mostMatches);
-        lookUps++;
-        entriesRead += own;
-      } else {
-        for (int i = at; into != null && i < at + own; i++) {
-          into[i] = into[i - own];
-        }
-      }
-      for (int end = at + own; at < end; at++) {
+      int isNew = Integer.signum(entry - previous);
+      previous = entry;
+      if (counts[entry] >>> 1 == 0 && at < limit) {
+        // Whether a row has its one match is hard to predict, so it is written either way.
+        own = counts[entry];
         rows[at] = row;
+        if (into != null) {
+          into[at] = firstValues[entry];
+        }
+      } else {
+        if (isNew != 0) {
+          own = readList(entry, into, at, limit);
+        } else if (into != null) {
+          System.arraycopy(into, at - own, into, at, own);
+        }
+        Arrays.fill(rows, at, at + own, row);
       }
+      at += own;
+      sought += isNew;
+      found += isNew * own;
     }
+    lookUps = sought;
+    entriesRead = found;
     return at;
   }
 
@@ -208,7 +266,7 @@ public final class Probes implements ShardView.Stretch {
     }
     if (into != null && count == 1) {
       into[at] = firstValues[entry];
-    } else if (into != null) {
+    } else if (into != null && count > 0) {
       chunks[entry].read(lists[entry], 0, into, null, at, at + count);
     }
     return count;

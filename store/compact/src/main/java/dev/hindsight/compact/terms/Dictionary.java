@@ -27,7 +27,6 @@ public final class Dictionary {
 
   private static final int RECENT_TERMS = 1 << 12;
   private static final int MOST_RECENT_BYTES = 256;
-  private static final int TOUCH_STEPS = 3;
 
   private final AddedTerms added;
   private volatile SortedRun[] runs;
@@ -196,15 +195,12 @@ public final class Dictionary {
 
     /** Reads what reading some terms will, so that the misses overlap, and returns a sum of it. */
     public long warm(int[] ids, int count) {
-      long sum = 0;
-      for (int step = 0; step < TOUCH_STEPS; step++) {
-        for (int i = 0; i < count; i++) {
-          if (Integer.compareUnsigned(ids[i] - 1, base.count) < 0) {
-            sum += base.touch(ids[i] - 1, step);
-          }
-        }
+      int inBase = 0;
+      for (int i = 0; i < count; i++) {
+        ids[inBase] = ids[i] - 1;
+        inBase += Integer.compareUnsigned(ids[inBase], base.count) < 0 ? 1 : 0;
       }
-      return sum;
+      return base.warm(ids, inBase);
     }
 
     public void save(ImageWriter out) throws IOException {

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,12 @@ final class NumberPiece extends Piece {
 
   /** In an alphabet: the term has ended. No text in UTF-8 has this byte. */
   private static final byte END = (byte) 0xFF;
+
+  /** By radix from 2 on: 2^64 over it, rounded up. It divides any number below 2^56 exactly. */
+  private static final long[] INVERSES =
+      LongStream.range(0, 256)
+          .map(radix -> radix < 2 ? 0 : Long.divideUnsigned(-1L, radix) + 1)
+          .toArray();
 
   /** The longest term's length, with the bytes that do not vary. */
   private final byte[] template;
@@ -54,7 +61,7 @@ final class NumberPiece extends Piece {
     for (int at = 0; at < digits.length; ) {
       int place = Byte.toUnsignedInt(digits[at]);
       int radix = Byte.toUnsignedInt(digits[at + 1]);
-      long rest = number / radix;
+      long rest = Math.unsignedMultiplyHigh(number, INVERSES[radix]);
       byte letter = digits[at + 2 + (int) (number - rest * radix)];
       term[place] = letter;
       length = letter == END ? place : length;
@@ -108,8 +115,10 @@ final class NumberPiece extends Piece {
   }
 
   @Override
-  long touch(int index, int step) {
-    return numbers == null || step > 1 ? 0 : step == 0 ? numbers.touch(index) : numbers.get(index);
+  long addressOf(int index, int step) {
+    return numbers == null || step > 1
+        ? 0
+        : step == 0 ? numbers.entryOf(index) : numbers.addressOf(index);
   }
 
   /** Finds how many terms fit one template, and writes them. For one thread. */

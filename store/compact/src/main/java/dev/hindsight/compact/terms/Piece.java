@@ -24,6 +24,9 @@ abstract sealed class Piece permits NumberPiece, TextPiece {
   /** A term's number, or -1. The scratch slice is overwritten. */
   abstract int find(byte[] array, int offset, int length, Slice scratch);
 
-  /** Reads what {@link #read} will read at one step of its chain of cache misses, from 0 to 2. */
-  abstract long touch(int index, int step);
+  /**
+   * Where {@link #read} reads at one step of its chain of cache misses, from 0 on; 0 if the chain
+   * has ended. It reads what the earlier steps do.
+   */
+  abstract long addressOf(int index, int step);
 }

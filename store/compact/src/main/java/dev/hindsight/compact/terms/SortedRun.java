@@ -7,6 +7,7 @@ import dev.hindsight.compact.memory.BitBuffer;
 import dev.hindsight.compact.memory.Blob;
 import dev.hindsight.compact.memory.ImageReader;
 import dev.hindsight.compact.memory.ImageWriter;
+import dev.hindsight.compact.memory.Memory;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Terms in the order of their bytes, numbered from 0. Immutable. */
 public final class SortedRun {
   private static final int PAGE_BITS = 10;
+  private static final int WARMED = 32;
   private static final int MOST_FENCE_BYTES = 256;
 
   final int count;
@@ -68,9 +70,36 @@ public final class SortedRun {
     pieces[piece].read(index - starts[piece], into);
   }
 
-  long touch(int index, int step) {
-    int piece = pieceOf(index);
-    return pieces[piece].touch(index - starts[piece], step);
+  /**
+   * Brings what reading some terms will read into the cache, and returns a sum of it. It overwrites
+   * their numbers.
+   */
+  long warm(int[] indexes, int count) {
+    Piece[] own = new Piece[Math.min(count, WARMED)];
+    long[] addresses = new long[own.length];
+    long sum = 0;
+    for (int next = 0; next < count; ) {
+      int left = 0;
+      for (; next < count && left < own.length; next++) {
+        int piece = pieceOf(indexes[next]);
+        own[left] = pieces[piece];
+        indexes[left] = indexes[next] - starts[piece];
+        addresses[left] = own[left].addressOf(indexes[left], 0);
+        left += addresses[left] == 0 ? 0 : 1;
+      }
+      for (int step = 1; left > 0; step++) {
+        sum += Memory.touch(addresses, left);
+        int goOn = 0;
+        for (int i = 0; i < left; i++) {
+          own[goOn] = own[i];
+          indexes[goOn] = indexes[i];
+          addresses[goOn] = own[i].addressOf(indexes[i], step);
+          goOn += addresses[goOn] == 0 ? 0 : 1;
+        }
+        left = goOn;
+      }
+    }
+    return sum;
   }
 
   /** A term's number, or -1. The scratch slice is overwritten. */

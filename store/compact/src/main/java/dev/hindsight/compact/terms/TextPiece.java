@@ -93,25 +93,21 @@ final class TextPiece extends Piece {
   }
 
   @Override
-  long touch(int index, int step) {
-    long block = blockOf(index);
+  long addressOf(int index, int step) {
     if (step == 0) {
-      return block;
+      return directory + (((long) (index >>> BLOCK_BITS) * positionWidth) >>> 3);
     }
+    if (step != 2) {
+      return step == 1 ? blockOf(index) : 0;
+    }
+    long block = blockOf(index);
     int widths = (int) Memory.word(block);
-    if (step == 1) {
-      return widths;
-    }
     int sharedWidth = widths & ((1 << SHARED_WIDTH_BITS) - 1);
     int width = sharedWidth + ((widths >>> SHARED_WIDTH_BITS) & ((1 << END_WIDTH_BITS) - 1));
     long end =
         Memory.bits(block, WIDTHS_BITS + (long) (index & (BLOCK - 1)) * width, width)
             >>> sharedWidth;
-    long head = WIDTHS_BITS + (long) BLOCK * width;
-    long last = head + end * symbols.codeBits;
-    return Memory.bits(block, head, 1)
-        + Memory.bits(block, last, 1)
-        + Memory.bits(block, Math.max(head, last - 2 * Long.SIZE), 1);
+    return block + ((WIDTHS_BITS + (long) BLOCK * width + end * symbols.codeBits) >>> 3);
   }
 
   static Blob write(
