@@ -30,6 +30,24 @@ final class ExtremeAccumulator extends ScalarAccumulator {
     return take(row.id(slot), scalar, group);
   }
 
+  /** Mostly a value is plainly worse than its group's best, in the same type and scale. */
+  @Override
+  int takeUsual(long[] offered, int first, int[] groups, int from, int to) {
+    long sign = better == Comparison.LESS ? 1 : -1;
+    int row = from;
+    for (; row < to; row++) {
+      long scalar = offered[row - first];
+      long best = scalars[groups[row]];
+      if (best == Scalar.NONE
+          || Scalar.type(scalar) != Scalar.type(best)
+          || Scalar.scale(scalar) != Scalar.scale(best)
+          || sign * (scalar - best) <= 0) {
+        break;
+      }
+    }
+    return row;
+  }
+
   @Override
   boolean takeFrom(ScalarAccumulator accumulator, int theirGroup, int group) {
     ExtremeAccumulator other = (ExtremeAccumulator) accumulator;

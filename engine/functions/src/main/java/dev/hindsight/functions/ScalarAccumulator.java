@@ -22,6 +22,13 @@ abstract class ScalarAccumulator implements Accumulator {
   /** Adds a row's value, or says that it cannot. */
   abstract boolean take(Row row, long scalar, int group);
 
+  /**
+   * Adds rows from one on for as long as that takes no thought, and returns the first that does.
+   *
+   * @param first the row of the first scalar
+   */
+  abstract int takeUsual(long[] scalars, int first, int[] groups, int from, int to);
+
   /** Adds what it has of a group to a fold. */
   abstract void handOver(Scope scope, int group, Fold fold);
 
@@ -46,16 +53,26 @@ abstract class ScalarAccumulator implements Accumulator {
   public final void addAll(Scope scope, int[][] columns, int[] groups) {
     int[] left = null;
     int leftCount = 0;
+    long[] scalars = new long[Math.min(ROWS_PER_STEP, groups.length)];
     int[] slots = argument instanceof Formula.Column(int slot) ? new int[] {slot} : new int[0];
     for (int from = 0; from < groups.length; from += ROWS_PER_STEP) {
       int to = Math.min(groups.length, from + ROWS_PER_STEP);
       Row row = Row.over(scope, columns, slots, null, to);
       int[] ids = slots.length == 0 ? null : row.column(slots[0]);
+      int most = 0;
+      for (int index = from; index < to; index++) {
+        most = Math.max(most, groups[index]);
+      }
+      reach(most);
       for (int index = from; index < to; index++) {
         row.moveTo(index, index);
-        reach(groups[index]);
-        if (!take(
-            row, ids == null ? argument.scalar(row) : row.scalar(ids[index]), groups[index])) {
+        scalars[index - from] = ids == null ? argument.scalar(row) : row.scalar(ids[index]);
+      }
+      for (int index = takeUsual(scalars, from, groups, from, to);
+          index < to;
+          index = takeUsual(scalars, from, groups, index + 1, to)) {
+        row.moveTo(index, index);
+        if (!take(row, scalars[index - from], groups[index])) {
           left = left == null ? new int[groups.length - index] : left;
           left[leftCount++] = index;
         }

@@ -48,6 +48,25 @@ final class SumAccumulator extends ScalarAccumulator {
     return taken;
   }
 
+  /** Mostly a number has the type and the scale of its group's sum. */
+  @Override
+  int takeUsual(long[] scalars, int first, int[] groups, int from, int to) {
+    int row = from;
+    for (; row < to; row++) {
+      long scalar = scalars[row - first];
+      int group = groups[row];
+      if (!Scalar.isExact(scalar)
+          || Scalar.type(scalar) != types[group]
+          || Scalar.scale(scalar) != scales[group]
+          || !isSafeToAdd(sums[group])) {
+        break;
+      }
+      sums[group] += Scalar.unscaled(scalar);
+      counts[group]++;
+    }
+    return row;
+  }
+
   @Override
   boolean takeFrom(ScalarAccumulator accumulator, int theirGroup, int group) {
     SumAccumulator other = (SumAccumulator) accumulator;

@@ -8,9 +8,18 @@ public final class TupleSet {
   /** The tuples that are expected may well be repeats, so room is made for no more than this. */
   private static final int MAX_EXPECTED = 511;
 
+  /** Past so many buckets they leave the processor's cache, so misses are made to overlap. */
+  private static final int MOST_CACHED = 1 << 15;
+
+  private static final int AT_A_TIME = 128;
+
   private final int[][] columns;
   private int[] buckets = new int[16];
   private int size;
+
+  /** Keeps the compiler from dropping the reads that only warm the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private int touched;
 
   public TupleSet(int width) {
     columns = new int[width][];
@@ -45,17 +54,50 @@ public final class TupleSet {
 
   /** Likewise for some neighbouring rows, each into its place among the numbers. */
   public void addAll(int[][] source, int from, int to, int[] numbers) {
-    if (columns.length != 1) {
+    if (buckets.length > MOST_CACHED) {
+      warm(source, from, to, numbers);
+    }
+    if (columns.length == 1) {
+      int[] values = source[0];
+      for (int row = from; row < to; row++) {
+        int found = buckets[bucket(mix(0, values[row]))] - 1;
+        numbers[row] = found >= 0 && columns[0][found] == values[row] ? found : add(source, row);
+      }
+    } else if (columns.length == 2) {
+      int[] firsts = source[0];
+      int[] seconds = source[1];
+      for (int row = from; row < to; row++) {
+        int found = buckets[bucket(mix(mix(0, firsts[row]), seconds[row]))] - 1;
+        numbers[row] =
+            found >= 0 && columns[0][found] == firsts[row] && columns[1][found] == seconds[row]
+                ? found
+                : add(source, row);
+      }
+    } else {
       for (int row = from; row < to; row++) {
         numbers[row] = add(source, row);
       }
-      return;
     }
-    int[] values = source[0];
+  }
+
+  /** Reads each row's bucket, and the tuples there and in the next. */
+  private void warm(int[][] source, int from, int to, int[] places) {
     for (int row = from; row < to; row++) {
-      int found = buckets[bucket(mix(0, values[row]))] - 1;
-      numbers[row] = found >= 0 && columns[0][found] == values[row] ? found : add(source, row);
+      places[row] = bucket(hash(source, row));
     }
+    int sum = 0;
+    for (int row = from; row < to; row++) {
+      sum += buckets[places[row]];
+    }
+    int mask = buckets.length - 1;
+    for (int[] column : columns) {
+      for (int row = from; row < to; row++) {
+        sum +=
+            column[Math.max(0, buckets[places[row]] - 1)]
+                + column[Math.max(0, buckets[(places[row] + 1) & mask] - 1)];
+      }
+    }
+    touched = sum;
   }
 
   /**
@@ -142,6 +184,13 @@ public final class TupleSet {
     }
     int mask = buckets.length - 1;
     for (int tuple = 0; tuple < size; tuple++) {
+      for (int ahead = tuple;
+          length > MOST_CACHED
+              && tuple % AT_A_TIME == 0
+              && ahead < Math.min(size, tuple + AT_A_TIME);
+          ahead++) {
+        touched += buckets[bucket(hash(columns, ahead))];
+      }
       int bucket = bucket(hash(columns, tuple));
       while (buckets[bucket] != 0) {
         bucket = (bucket + 1) & mask;

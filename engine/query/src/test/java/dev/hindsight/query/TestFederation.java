@@ -226,6 +226,11 @@ public final class TestFederation implements Network, AutoCloseable {
                 .build(new WriteId(catalog.version(), 0, 0)));
   }
 
+  /** Folds the copy's changes into its tables. */
+  public void settleCopy() {
+    merged.settle();
+  }
+
   /** A serving copy that has all rows, but claims to cover only so much. */
   public ServingCopy copy(Coverage coverage) {
     return at ->

@@ -1,5 +1,7 @@
 package dev.hindsight.compact.table;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.compact.memory.Blob;
 import dev.hindsight.compact.memory.Memory;
 import dev.hindsight.core.Clock;
@@ -117,6 +119,40 @@ public final class Chunk {
     }
     long list = starts.get(Math.min(slot, keys.slots - 1));
     return (int) list + (slot < keys.slots ? 0 : (int) (list >>> Integer.SIZE));
+  }
+
+  /** Finds the list, the first value and the length of each of some keys. */
+  void lookUp(int[] someKeys, int size, long[] lists, int[] firsts, int[] counts) {
+    for (int i = 0; i < size; i++) {
+      counts[i] = keys.slotOf(someKeys[i]);
+    }
+    if (starts != null) {
+      for (int i = 0; i < size; i++) {
+        long list = list(counts[i]);
+        lists[i] = list;
+        firsts[i] = list == 0 ? 0 : first(list);
+        counts[i] = count(list);
+      }
+      return;
+    }
+    for (int i = 0; i < size; i++) {
+      int slot = counts[i];
+      int code = (int) (field(Math.max(0, slot)) >>> memberWidth) - bias;
+      int present = ~(code | slot) >> 31;
+      lists[i] = (1L << Integer.SIZE | slot) & present;
+      firsts[i] = values.number(code & present) & present;
+      counts[i] = -present;
+    }
+  }
+
+  /** Whether it can {@link #readStarts}. */
+  boolean hasStarts() {
+    return starts != null;
+  }
+
+  /** Writes the first fields of some neighbouring slots, and then the end of the last. */
+  void readStarts(int slot, int[] into, int count) {
+    requireNonNull(starts).read(slot, into, count);
   }
 
   /** The first value of a list that is not empty. */

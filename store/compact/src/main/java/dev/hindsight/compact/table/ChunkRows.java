@@ -17,6 +17,8 @@ final class ChunkRows {
 
   // The keys of the slots at hand.
   private int[] keys = new int[1];
+  private int[] starts = {};
+  private boolean hasStarts;
   private int keysFrom;
   private int keysEnd;
   private ShardView.@Nullable ObjectTest keyTest;
@@ -38,6 +40,7 @@ final class ChunkRows {
       slot = keysFrom = Math.max(0, chunk.keys.slotOf(lowKey));
       endSlot = keysEnd = chunk.keys.slotOf(lowKey) + 1;
       keys[0] = lowKey;
+      hasStarts = false;
     } else {
       slot = keysFrom = keysEnd = chunk.keys.ceiling(lowKey);
       endSlot = chunk.keys.ceiling(highKey + 1L);
@@ -86,7 +89,7 @@ final class ChunkRows {
     int at = from;
     for (; at < keysInto.length && slot < endSlot; slot++) {
       keysInto[at] = keyOf(slot);
-      counts[at] = chunk.count(chunk.list(slot));
+      counts[at] = chunk.count(listAtHand());
       at += Math.min(1, counts[at]);
     }
     return at;
@@ -135,7 +138,7 @@ final class ChunkRows {
     int[] keyColumn = keysInto == null ? values : keysInto;
     while (slot < keysEnd) {
       int key = keys[slot - keysFrom];
-      long next = chunk.list(key == ShardView.ANY ? -1 : slot);
+      long next = key == ShardView.ANY ? 0 : listAtHand();
       slot++;
       int length = (int) (next >>> Integer.SIZE);
       if (length >= LongLists.LEAST_ROWS || length + AT_ONCE > to - at) {
@@ -161,11 +164,24 @@ final class ChunkRows {
     return at;
   }
 
+  /** The list of the next slot, whose key is at hand. An empty one need not be 0. */
+  private long listAtHand() {
+    int at = slot - keysFrom;
+    return hasStarts
+        ? (long) (starts[at + 1] - starts[at]) << Integer.SIZE | starts[at]
+        : chunk.list(slot);
+  }
+
   private int keyOf(int wanted) {
     if (wanted >= keysEnd) {
       int size = Math.min(KEYS_AT_A_TIME, endSlot - wanted);
       keys = keys.length < size ? new int[size] : keys;
       chunk.keys.read(wanted, keys, size);
+      hasStarts = chunk.hasStarts();
+      if (hasStarts) {
+        starts = starts.length <= size ? new int[size + 1] : starts;
+        chunk.readStarts(wanted, starts, size);
+      }
       if (keyTest != null) {
         keyTest.dropUnwanted(keys, size);
       }

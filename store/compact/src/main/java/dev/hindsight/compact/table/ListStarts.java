@@ -56,6 +56,26 @@ record ListStarts(long lines, long spilled, int width, int perLine, long inverse
     return (long) (((int) (both >>> width) & mask) - start) << Integer.SIZE | (base + start);
   }
 
+  /** Writes the starts of some neighbouring slots, and then the end of the last. */
+  void read(int slot, int[] into, int count) {
+    int number = lineOf(slot);
+    int place = slot - number * perLine;
+    into[0] = (int) get(slot);
+    for (int at = 1; at <= count; number++, place = 0) {
+      long line = lines + (long) Allocator.LINE_BYTES * number;
+      int base = (int) Memory.word(line);
+      int end = Math.min(count + 1, at + perLine - place);
+      for (long bit = Integer.SIZE + (long) place * width;
+          base >= 0 && at < end;
+          at++, bit += width) {
+        into[at] = base + (int) Memory.bits(line, bit, width);
+      }
+      for (int spill = ~base + place + 1; at < end; at++, spill++) {
+        into[at] = Memory.intAt(spilled, spill);
+      }
+    }
+  }
+
   /** Writes the start of each of so many slots, and the end that follows them. */
   static void write(int[] starts, int slots, BitBuffer out, Encoder header) {
     int width = bestWidth(starts, slots);

@@ -20,6 +20,9 @@ public final class Probes implements ShardView.Stretch {
   /** In place of a count: the list needs a scan. */
   private static final int IRREGULAR = -1;
 
+  private static final int NEAR_FROM = 16;
+  private static final int MOST_NEAR_GAP = 64;
+
   private final Sight sight;
   private final Supplier<TableScan> scans;
   private @Nullable Table table;
@@ -91,6 +94,38 @@ public final class Probes implements ShardView.Stretch {
       }
       entries[row - from] = known ? count - 1 : -1;
     }
+    if (count < NEAR_FROM || !lookUpNear(in, count, valued)) {
+      lookUpApart(in, count, valued);
+    }
+  }
+
+  /**
+   * Keys that lie close together, as those of a scan do, share their chunk and their cache lines.
+   */
+  private boolean lookUpNear(Table in, int count, boolean valued) {
+    int least = Integer.MAX_VALUE;
+    int most = 0;
+    for (int entry = 0; entry < count; entry++) {
+      least = Math.min(least, keys[entry]);
+      most = Math.max(most, keys[entry]);
+    }
+    int index = in.indexOf(Pairs.of(least, 0));
+    Chunk chunk = in.chunks[index];
+    if (most - least > MOST_NEAR_GAP * count || !in.reaches(index, most) || !sight.seesAll(chunk)) {
+      return false;
+    }
+    Arrays.fill(chunks, 0, count, chunk);
+    chunk.lookUp(keys, count, lists, firstValues, counts);
+    for (int entry = 0; valued && entry < count; entry++) {
+      counts[entry] = holds(entry);
+    }
+    for (int entry = chunk.loud.size() > 0 ? 0 : count; entry < count; entry++) {
+      counts[entry] |= chunk.mayBeChanged(keys[entry]) ? IRREGULAR : 0;
+    }
+    return true;
+  }
+
+  private void lookUpApart(Table in, int count, boolean valued) {
     findChunks(in, count, valued);
     for (int entry = 0; entry < count; entry++) {
       Chunk chunk = chunks[entry];

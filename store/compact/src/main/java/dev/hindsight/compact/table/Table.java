@@ -39,6 +39,11 @@ public final class Table {
     return index + 1 < fences.length && Pairs.key(fences[index + 1]) == key;
   }
 
+  /** Whether a chunk has all that is left of the lists up to a key. */
+  boolean reaches(int index, int key) {
+    return index + 1 == fences.length || Pairs.key(fences[index + 1]) > key;
+  }
+
   /** With others, or none, in the place of one chunk. */
   Table with(int index, Span span) {
     int count = span.chunks.length;
