@@ -73,6 +73,7 @@ final class Anchor {
       new IdentityHashMap<>();
   private double rowsPerValue = 1;
   private int blindPatterns;
+  private boolean inPath;
   private boolean sound = true;
 
   private Anchor(int slot, Algebra body, Numbering numbering, Catalog catalog) {
@@ -336,6 +337,12 @@ final class Anchor {
     watching.add(new Watch(bySubject, stop));
     if (stop == null) {
       blindPatterns++;
+      // It multiplies the rest, so keeping all values of a filter's dimension might never end.
+      Algebra.Triple triple = (Algebra.Triple) pattern;
+      sound &=
+          inPath
+              || !(triple.subject() instanceof Operand.Variable
+                  && triple.object() instanceof Operand.Variable);
     } else {
       stop.use();
     }
@@ -366,6 +373,9 @@ final class Anchor {
       step.towardsAnchor.add(new Link(steps, far.slot(), near.slot(), stop));
       known.put(bySubject ? path.from() : path.to(), step);
     }
+    boolean before = inPath;
+    inPath = true;
     visit(path.step(), known);
+    inPath = before;
   }
 }

@@ -55,6 +55,10 @@ final class Balance {
     credit(-fillNanos * 3 / 2);
   }
 
+  void failed() {
+    creditNanos.set(-MOST_CREDIT_NANOS);
+  }
+
   void answered(long savedNanos, long readNanos) {
     for (Totals totals : books) {
       totals.answers.increment();

@@ -54,7 +54,9 @@ final class DerivedQuery {
   void run(Runner runner, ResultSink sink) {
     Outline outline = outline();
     Query query = runner.query(outline.shape(), runner.like().dataset());
-    runner.engine().run(query, plan(outline, query), Double.POSITIVE_INFINITY, sink);
+    if (!runner.engine().run(query, plan(outline, query), runner.budgetMicros(), sink).finished()) {
+      throw new Runner.OverBudget();
+    }
   }
 
   /** Hands over each row as terms, once all have come. */

@@ -14,7 +14,18 @@ import java.util.Arrays;
  *
  * @param parameters in place of that query's
  */
-record Runner(QueryEngine engine, Query like, Term[] parameters) {
+record Runner(QueryEngine engine, Query like, Term[] parameters, double budgetMicros) {
+  /** A run has done more work than its budget allows. */
+  static final class OverBudget extends RuntimeException {
+    OverBudget() {
+      super(null, null, false, false);
+    }
+  }
+
+  Runner(QueryEngine engine, Query like, Term[] parameters) {
+    this(engine, like, parameters, Double.POSITIVE_INFINITY);
+  }
+
   Catalog catalog() {
     return like.catalog();
   }
@@ -22,7 +33,7 @@ record Runner(QueryEngine engine, Query like, Term[] parameters) {
   Runner with(int parameter, Term value) {
     Term[] more = parameters.clone();
     more[parameter] = value;
-    return new Runner(engine, like, more);
+    return new Runner(engine, like, more, budgetMicros);
   }
 
   Runner inAllGraphs() {

@@ -3,16 +3,19 @@ package dev.hindsight.views;
 import dev.hindsight.core.Sightings;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.run.QueryEngine;
+import java.util.concurrent.Semaphore;
 import java.util.function.ToDoubleFunction;
 
 /**
  * What all views of a gateway have in common.
  *
  * @param predictedMicros what history says that a query takes without views
+ * @param lateFills bounds the fills that run for no request
  */
 record Shared(
     QueryEngine engine,
     ViewSettings settings,
     ToDoubleFunction<Query> predictedMicros,
     Balance.Totals totals,
-    Sightings sightings) {}
+    Sightings sightings,
+    Semaphore lateFills) {}

@@ -1,12 +1,15 @@
 package dev.hindsight.views;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.cache.SharedWork;
 import dev.hindsight.wire.Fiber;
+import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -14,7 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +28,11 @@ final class View {
 
   /** More than the terms of any partition take. */
   private static final int TERM_BYTES_PER_BYTE = 16;
+
+  /** Of a query's time, the part that a fill with residual filters may be expected to take. */
+  private static final double FILL_SHARE = 0.25;
+
+  private static final long LATE_FILL_MILLIS = TimeUnit.MINUTES.toMillis(1);
 
   /** A partition, and what it is worth. */
   static final class Kept {
@@ -67,6 +77,7 @@ final class View {
   private final Dictionary dictionary = new Dictionary();
   private final Map<List<Term>, Kept> partitions = new ConcurrentHashMap<>();
   private final SharedWork<List<Term>> fills = new SharedWork<>();
+  private final Set<List<Term>> fillingLate = ConcurrentHashMap.newKeySet();
   private final Turn turn = new Turn();
   private final Balance balance;
   private final AtomicLong partitionBytes = new AtomicLong();
@@ -140,29 +151,99 @@ final class View {
   /** The subquery's rows at a query's version, or null if the query must find them itself. */
   @Nullable Rows rows(Runner query, List<List<Term>> keys) {
     askedAtNanos = System.nanoTime();
-    Map<List<Term>, Kept> filled = new HashMap<>();
     var _ = isFilling() && awaitFill(query.like(), keys);
     List<Term> missing = firstMissing(keys);
-    if (missing != null) {
-      try (SharedWork<List<Term>>.Lead lead = fills.lead(missing, query.like());
-          MemoryAccount.Holding memory =
-              query.like().congestion().memory(MemoryAccount.PROCESS).open()) {
-        for (List<Term> key : keys) {
-          if (!partitions.containsKey(key) && !filled.containsKey(key)) {
-            filled.put(
-                key,
-                fill(key, new Runner(query.engine(), lead.query(), query.parameters()), memory));
-          }
-        }
-        boolean alone = filled.keySet().containsAll(keys);
-        Rows rows = alone ? read(keys, filled, filled, query) : null;
-        keep(filled, query.catalog());
-        if (alone) {
-          return rows;
+    if (missing == null) {
+      return readInTurn(query, keys, Map.of());
+    }
+    // Without its residual filters a fill may take far longer than the query would.
+    double budgetMicros =
+        definition.tested().isEmpty()
+            ? Double.POSITIVE_INFINITY
+            : 1000 * FILL_SHARE * (double) query.like().deadline().remainingMillis();
+    SharedWork<List<Term>>.Lead lead = fills.lead(missing, query.like());
+    Map<List<Term>, Kept> filled = new HashMap<>();
+    try (lead;
+        MemoryAccount.Holding memory =
+            query.like().congestion().memory(MemoryAccount.PROCESS).open()) {
+      fillMissing(
+          keys,
+          new Runner(query.engine(), lead.query(), query.parameters(), budgetMicros),
+          memory,
+          filled);
+      boolean alone = filled.keySet().containsAll(keys);
+      Rows rows = alone ? read(keys, filled, filled, query) : null;
+      keep(filled, query.catalog());
+      if (alone) {
+        return rows;
+      }
+    } catch (Runner.OverBudget _) {
+      fillLate(keys, query.parameters());
+      return null;
+    } catch (HindsightException failure) {
+      if (failure.code() == ErrorCode.DEADLINE || failure.code() == ErrorCode.CANCELLED) {
+        if (lead.wasAwaited()) {
+          fillLate(keys, query.parameters());
+        } else {
+          balance.wasted(Fiber.usedNanos());
         }
       }
+      throw failure;
     }
+    return readInTurn(query, keys, filled);
+  }
+
+  private @Nullable Rows readInTurn(
+      Runner query, List<List<Term>> keys, Map<List<Term>, Kept> filled) {
     return turn.take(() -> moveTo(query.catalog()) ? read(keys, partitions, filled, query) : null);
+  }
+
+  private void fillMissing(
+      List<List<Term>> keys,
+      Runner runner,
+      MemoryAccount.Holding memory,
+      Map<List<Term>, Kept> into) {
+    for (List<Term> key : keys) {
+      if (!partitions.containsKey(key) && !into.containsKey(key)) {
+        into.put(key, fill(key, runner, memory));
+      }
+    }
+  }
+
+  /**
+   * Fills partitions for no request, if few others are. A fill that takes longer than its queries
+   * wait would otherwise begin again and again, and never end.
+   */
+  private void fillLate(List<List<Term>> keys, Term[] parameters) {
+    EventExecutor loop = Fiber.currentLoop();
+    List<Term> missing = firstMissing(keys);
+    if (loop == null || missing == null || !shared.lateFills().tryAcquire()) {
+      return;
+    }
+    if (!fillingLate.add(missing)) {
+      shared.lateFills().release();
+      return;
+    }
+    Query query = model.forUpkeep(log.latest(), LATE_FILL_MILLIS).like();
+    SharedWork<List<Term>>.Lead lead = fills.lead(missing, query);
+    var _ =
+        Fiber.start(
+            loop,
+            () -> {
+              try (lead;
+                  MemoryAccount.Holding memory = MemoryAccount.PROCESS.open()) {
+                Map<List<Term>, Kept> filled = new HashMap<>();
+                fillMissing(
+                    keys, new Runner(model.engine(), lead.query(), parameters), memory, filled);
+                keep(filled, query.catalog());
+              } catch (HindsightException _) {
+                balance.failed();
+              } finally {
+                fillingLate.remove(missing);
+                shared.lateFills().release();
+              }
+              return true;
+            });
   }
 
   /** Takes in new partitions. After a long fill they do most of their catching up out of turn. */

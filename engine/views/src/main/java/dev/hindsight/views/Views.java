@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
@@ -68,7 +69,14 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
       ToDoubleFunction<Query> predictedMicros,
       ViewSettings settings) {
     this.next = next;
-    shared = new Shared(engine, settings, predictedMicros, new Balance.Totals(), new Sightings());
+    shared =
+        new Shared(
+            engine,
+            settings,
+            predictedMicros,
+            new Balance.Totals(),
+            new Sightings(),
+            new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 3)));
     MemoryAccount.PROCESS.include(this);
   }
 

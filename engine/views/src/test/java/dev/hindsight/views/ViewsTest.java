@@ -6,15 +6,22 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
+import dev.hindsight.query.Congestion;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -225,6 +232,55 @@ final class ViewsTest {
     }
     assertEquals(1, federation.metric("views_dropped_total"));
     assertFalse(federation.ask(COUNT).fromView());
+  }
+
+  @Test
+  void aFillOutlivesItsQueryIfAnotherWaitsForIt() {
+    federation.write(
+        0,
+        IntStream.range(0, 50_000)
+            .mapToObj(i -> quad(0, "r" + i, "value", Term.integer(i % 7)))
+            .toList(),
+        true,
+        true);
+    String text = "SELECT (SUM(?v + 1) AS ?sum) { ?r :value ?v }";
+    federation.ask(text);
+    CompletableFuture<Boolean> working = new CompletableFuture<>();
+    CompletableFuture<Boolean> awaited = new CompletableFuture<>();
+    Query first =
+        federation
+            .query(text, federation.stores.catalog(), Query.ALL_STORES)
+            .heldBy(
+                new Congestion() {
+                  @Override
+                  public boolean mayRefuse() {
+                    return false;
+                  }
+
+                  @Override
+                  public boolean worked(long remoteNanos) {
+                    working.complete(true);
+                    Fiber.await(awaited);
+                    throw new HindsightException(ErrorCode.DEADLINE, "it has no more time");
+                  }
+                });
+    var loop = federation.stores.loops().next();
+    CompletableFuture<Boolean> answered =
+        Fiber.start(
+            loop,
+            () -> {
+              federation.views.run(first, ResultSink.DISCARD);
+              return true;
+            });
+    working.join();
+    CompletableFuture<Boolean> waited =
+        Fiber.start(loop, () -> federation.views.awaitOthers(first));
+    var _ = Fiber.start(loop, () -> awaited.complete(true));
+
+    assertFalse(answered.exceptionally(_ -> false).join());
+    assertTrue(waited.join());
+    federation.views.awaitOthers(first);
+    kept(text);
   }
 
   private static List<Quad> report(String name, int day, SplittableRandom random) {

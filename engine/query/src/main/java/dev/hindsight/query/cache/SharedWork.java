@@ -34,9 +34,16 @@ public final class SharedWork<K> {
     /** Counts the signs of life of its run. */
     private final AtomicLong beats = new AtomicLong();
 
+    private volatile boolean awaited;
+
     private Lead(K key, Query query) {
       this.key = key;
       this.query = query;
+    }
+
+    /** Whether another query has waited for it. */
+    public boolean wasAwaited() {
+      return awaited;
     }
 
     /** The query as it must run, so that waiters see it at work. */
@@ -105,6 +112,7 @@ public final class SharedWork<K> {
     if (lead == null || !useful.test(lead.query)) {
       return false;
     }
+    lead.awaited = true;
     for (int still = 0; still < MOST_STILL_LOOKS; ) {
       long before = lead.beats.get();
       if (Fiber.await(
