@@ -234,6 +234,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Behind a balancer, a DELETE whose body had no length dropped the whole graph](proxied-delete-drops-whole-graph.md)
 - [The command line did not say that a write behind a proxy was in doubt](proxy-failure-not-explained.md)
 - [Loads of quads for a silent store hold up uploads to the first store](quad-loads-wait-in-first-stores-lane.md)
+- [A quick query with few cache hits was slower than its baseline](quick-results-recorded-in-vain.md)
 - [A quiet gateway refused one of two quick updates](quiet-gateway-refuses-second-update.md)
 - [A filter with RAND() ran after the join around its group](random-filter-after-the-join.md)
 - [ORDER BY RAND() LIMIT n sampled the end of the data](random-sample-from-the-end.md)

@@ -7,6 +7,7 @@ import dev.hindsight.query.plan.ShapeClass;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** A shape that this gateway has seen, with a cell for each class of its constants. */
 final class KnownShape {
@@ -21,6 +22,7 @@ final class KnownShape {
   }
 
   private static final int MAX_FINE_CELLS = 64;
+  private static final int LATEST_BITS = 3;
 
   /** Past that many cells, further classes go by their first two constants alone. */
   private static final long COARSE_KEY = 0x7F | ShapeClass.ON_COPY << 1;
@@ -40,6 +42,11 @@ final class KnownShape {
 
   /** Its queries that the result cache answered. They are no part of its traffic. */
   final LongAdder cached = new LongAdder();
+
+  /**
+   * Some of the cells, four reads of memory nearer. It needs no lock, since they have final keys.
+   */
+  private final @Nullable Cell[] latest = new Cell[1 << LATEST_BITS];
 
   private volatile int weighedCells;
 
@@ -75,6 +82,16 @@ final class KnownShape {
   }
 
   private Cell cell(long key) {
+    int slot = (int) ((key * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - LATEST_BITS));
+    Cell cell = latest[slot];
+    if (cell == null || cell.key != key) {
+      cell = keptCell(key);
+      latest[slot] = cell;
+    }
+    return cell;
+  }
+
+  private Cell keptCell(long key) {
     Cell cell = cells.get(key);
     if (cell != null) {
       return cell;

@@ -4,7 +4,6 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.functions.Evaluator;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The members of a conjunction, and the orders in which they may run. A set of members is a mask,
@@ -34,12 +33,7 @@ final class ConjunctionMembers {
     this.plan = plan;
     List<Plan.Member> members = plan.members();
     count = members.size();
-    slots =
-        members.stream()
-            .flatMapToInt(it -> IntStream.of(it.mentions()))
-            .sorted()
-            .distinct()
-            .toArray();
+    slots = slotsOf(members);
     if (count == 0
         || count > Plan.Conjunction.MAX_MEMBERS
         || slots.length > Plan.Conjunction.MAX_VARIABLES) {
@@ -49,12 +43,39 @@ final class ConjunctionMembers {
     operators = Operators.compileInTurn(members.stream().map(Plan.Member::plan).toList());
     given = mask(plan.given());
     kept = mask(plan.kept());
-    mentions = members.stream().mapToLong(it -> mask(it.mentions())).toArray();
-    binds = members.stream().mapToLong(it -> mask(it.binds())).toArray();
-    needs = members.stream().mapToLong(it -> mask(it.needs())).toArray();
-    after = members.stream().mapToLong(Plan.Member::after).toArray();
+    mentions = new long[count];
+    binds = new long[count];
+    needs = new long[count];
+    after = new long[count];
+    for (int at = 0; at < count; at++) {
+      Plan.Member member = members.get(at);
+      mentions[at] = mask(member.mentions());
+      binds[at] = mask(member.binds());
+      needs[at] = mask(member.needs());
+      after[at] = member.after();
+    }
     allMentions = new Unions(mentions);
     allBinds = new Unions(binds);
+  }
+
+  /** In order, each once. */
+  private static int[] slotsOf(List<Plan.Member> members) {
+    int length = 0;
+    for (Plan.Member member : members) {
+      length += member.mentions().length;
+    }
+    int[] all = new int[length];
+    for (Plan.Member member : members) {
+      length -= member.mentions().length;
+      System.arraycopy(member.mentions(), 0, all, length, member.mentions().length);
+    }
+    Arrays.sort(all);
+    for (int slot : all) {
+      if (length == 0 || all[length - 1] != slot) {
+        all[length++] = slot;
+      }
+    }
+    return Arrays.copyOf(all, length);
   }
 
   private Plan.Member get(int member) {

@@ -4,11 +4,9 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.query.plan.Outline;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,12 +61,15 @@ public final class ForeignFeatures {
 
   /** The predicates of a shape that name such a feature. */
   public static List<Term> in(Outline outline) {
-    return IntStream.range(0, outline.items())
-        .mapToObj(outline::pattern)
-        .filter(Objects::nonNull)
-        .flatMap(pattern -> Stream.ofNullable(pattern.fixedPredicate()))
-        .filter(ForeignFeatures::isForeign)
-        .toList();
+    List<Term> foreign = new ArrayList<>(0);
+    for (int item = 0; item < outline.items(); item++) {
+      var pattern = outline.pattern(item);
+      Term predicate = pattern == null ? null : pattern.fixedPredicate();
+      if (predicate != null && isForeign(predicate)) {
+        foreign.add(predicate);
+      }
+    }
+    return List.copyOf(foreign);
   }
 
   private static boolean isForeign(Term predicate) {

@@ -111,8 +111,10 @@ record Part(
   }
 
   Slots mentioned(Block block) {
-    return moves.stream()
-        .map(move -> block.items().get(move.position()).variables().mentioned())
-        .reduce(Slots.NONE, Slots::plus);
+    Slots all = Slots.NONE;
+    for (Choices.Move move : moves) {
+      all = all.plus(block.items().get(move.position()).variables().mentioned());
+    }
+    return all;
   }
 }

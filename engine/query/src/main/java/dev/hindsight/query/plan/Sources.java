@@ -96,7 +96,7 @@ public final class Sources {
   }
 
   private boolean isLocal(Block block) {
-    return block.items().stream().noneMatch(item -> fetched.get(item.id()));
+    return fetched.isEmpty() || block.items().stream().noneMatch(item -> fetched.get(item.id()));
   }
 
   Catalog catalog() {
@@ -108,8 +108,8 @@ public final class Sources {
   }
 
   private long resolve(Block block, List<Bound> outer, @Nullable Proven known) {
-    List<Item> patterns =
-        block.items().stream().filter(item -> item.operation() instanceof Pattern).toList();
+    List<Item> patterns = new ArrayList<>(block.items());
+    patterns.removeIf(item -> !(item.operation() instanceof Pattern));
     for (Item item : patterns) {
       masks[item.id()] =
           known != null ? known.masks[item.id()] : allowed & holders((Pattern) item.operation());

@@ -124,8 +124,13 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes, Sl
           Slots ends = Slots.of(path.subject(), path.object());
           yield new Variables(ends, ends, ends, path.reflexive() ? Slots.NONE : ends);
         }
-        case Algebra.Join(var inputs) ->
-            inputs.stream().map(this::of).reduce(NONE, Variables::join);
+        case Algebra.Join(var inputs) -> {
+          Variables all = NONE;
+          for (Algebra input : inputs) {
+            all = all.join(of(input));
+          }
+          yield all;
+        }
         case Algebra.Union(var inputs) ->
             inputs.stream().map(this::of).reduce(Variables::union).orElse(NONE);
         case Algebra.LeftJoin(var left, _, _) -> of(left).join(added(algebra));

@@ -31,6 +31,7 @@ public final class ShapeDemand {
 
   private final Outline outline;
   private final long stores;
+  private final boolean callsService;
   private volatile Needs needs;
   private volatile @Nullable Covered covered;
   private volatile @Nullable Holding holding;
@@ -38,12 +39,13 @@ public final class ShapeDemand {
   ShapeDemand(Outline outline, long stores, Catalog catalog, boolean recurs) {
     this.recurs = recurs;
     this.outline = outline;
+    callsService = outline.callsService();
     this.stores = stores;
     needs = find(catalog);
   }
 
   public boolean callsService() {
-    return outline.callsService();
+    return callsService;
   }
 
   void update(Catalog catalog) {
