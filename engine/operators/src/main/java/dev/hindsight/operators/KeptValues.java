@@ -7,6 +7,7 @@ import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Terms;
 import dev.hindsight.functions.TermValues;
 import dev.hindsight.storage.ShardView.SortedTerms;
+import java.lang.ref.WeakReference;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ final class KeptValues implements MemoryAccount.Cache {
           .removalListener(KeptValues::drop)
           .build();
 
+  /** A gateway has one dictionary, and so spares itself the map. */
+  private volatile @Nullable Kept latest;
+
   private volatile boolean full;
   private volatile long shedNanos = System.nanoTime();
 
@@ -46,8 +50,12 @@ final class KeptValues implements MemoryAccount.Cache {
     if (full && System.nanoTime() - shedNanos > LEAST_LIFE_NANOS) {
       shed(bytes());
     }
-    Kept kept = byDictionary.getIfPresent(dictionary);
-    return kept != null ? kept : byDictionary.get(dictionary, _ -> new Kept(terms));
+    Kept kept = latest;
+    if (kept == null || kept.dropped || !kept.dictionary.refersTo(dictionary)) {
+      kept = byDictionary.get(dictionary, _ -> new Kept(dictionary, terms));
+      latest = kept;
+    }
+    return kept;
   }
 
   @Override
@@ -60,6 +68,7 @@ final class KeptValues implements MemoryAccount.Cache {
     full = false;
     shedNanos = System.nanoTime();
     byDictionary.invalidateAll();
+    latest = null;
   }
 
   private static void drop(
@@ -73,10 +82,12 @@ final class KeptValues implements MemoryAccount.Cache {
   final class Kept {
     final TermValues values;
     final RecentTerms recent;
+    private final WeakReference<SortedTerms> dictionary;
     private long ownBytes;
     private volatile boolean dropped;
 
-    Kept(Terms terms) {
+    Kept(SortedTerms of, Terms terms) {
+      dictionary = new WeakReference<>(of);
       values = new TermValues(terms, this::mayGrow);
       recent = new RecentTerms(terms.sortedIds(), this::mayGrow);
     }

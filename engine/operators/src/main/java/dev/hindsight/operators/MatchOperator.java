@@ -116,7 +116,7 @@ final class MatchOperator implements Operator {
     }
     int[] ids = constants(run);
     int most = oneIsEnough && !repeatsVariable ? 1 : Integer.MAX_VALUE;
-    Matches matches = new Matches(input, slots, dead, repeatsVariable, run.batchRows());
+    Matches matches = new Matches(run, input, slots, dead, repeatsVariable);
     long allowed = watch == null ? Long.MAX_VALUE : allowance;
     long expected = 0;
     boolean guessed = false;
@@ -184,6 +184,7 @@ final class MatchOperator implements Operator {
       if (split != null && most > 1) {
         split.narrow(cursor, run.batchRows());
       }
+      matches.expect(Math.min(most, length));
       last = matches.read(cursor, row, most);
       run.scanned(last);
       while (matches.room() == 0) {
@@ -191,7 +192,7 @@ final class MatchOperator implements Operator {
           return STOPPED;
         }
         last = Integer.MAX_VALUE;
-        matches = new Matches(input, slots, dead, repeatsVariable, run.batchRows());
+        matches = new Matches(run, input, slots, dead, repeatsVariable);
         run.scanned(most == 1 ? 0 : matches.read(cursor, row, most));
       }
     }

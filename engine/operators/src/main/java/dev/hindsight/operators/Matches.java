@@ -12,31 +12,35 @@ import java.util.Arrays;
  */
 final class Matches {
   private static final int LEAST_ROOM = 8;
+  private static final int[] NO_ROOM = {};
   private static final int GROWTH = 4;
 
+  private final ShardRun run;
   private final Batch input;
   private final int[] slots;
   private final int[] dead;
   private final boolean repeatsVariable;
   private final int mostRows;
   private final int[][] found = new int[PLACES][];
-  private int[] origins;
+  private int[] origins = NO_ROOM;
+  private int capacity;
   private int count;
 
   /** Whether each input row so far has had exactly one match, so that its columns can be shared. */
   private boolean oneEach = true;
 
-  Matches(Batch input, int[] slots, int[] dead, boolean repeatsVariable, int mostRows) {
+  Matches(ShardRun run, Batch input, int[] slots, int[] dead, boolean repeatsVariable) {
+    this.run = run;
     this.input = input;
     this.slots = slots;
     this.dead = dead;
     this.repeatsVariable = repeatsVariable;
-    this.mostRows = mostRows;
-    origins = new int[Math.min(mostRows, input.size() + LEAST_ROOM)];
+    mostRows = run.batchRows();
+
     for (int place = 0; place < PLACES; place++) {
       int slot = slots[place];
       if (slot != NO_SLOT && (repeatsVariable || !(isDead(slot) || isGiven(slot)))) {
-        found[place] = new int[origins.length];
+        found[place] = NO_ROOM;
       }
     }
   }
@@ -54,10 +58,10 @@ final class Matches {
   int read(ShardView.Cursor cursor, int row, int most) {
     int first = count;
     for (int end = first + Math.min(most, room()); count < end; ) {
-      if (count == origins.length) {
-        grow(count + 1, GROWTH);
+      if (count == capacity) {
+        grow(count + input.size() - row + LEAST_ROOM, GROWTH);
       }
-      int limit = Math.min(end, origins.length);
+      int limit = Math.min(end, capacity);
       count += cursor.next(found[0], found[1], found[2], found[3], count, limit);
       if (count < limit) {
         break;
@@ -65,6 +69,13 @@ final class Matches {
     }
     assign(row, first);
     return count - first;
+  }
+
+  /** Makes room for a row with about so many matches, and no more. */
+  void expect(long matches) {
+    if (count + matches >= capacity && capacity < mostRows) {
+      grow((int) Math.min(mostRows, count + matches + 1), 2);
+    }
   }
 
   /** Whether all that it needs of a match is the one end that the input lacks, if any. */
@@ -88,7 +99,7 @@ final class Matches {
 
   /** There must be room. */
   void read(ShardView.Stretch stretch) {
-    if (count + stretch.mostMatches() > origins.length) {
+    if (count + stretch.mostMatches() > capacity) {
       // The other rows will probably have as many.
       long likely = (long) (count + stretch.mostMatches()) * input.size() / stretch.endRow();
       grow(
@@ -103,7 +114,7 @@ final class Matches {
 
   /** Gives a row the last so many matches again. There must be room. */
   void repeat(int row, int last) {
-    if (count + last > origins.length) {
+    if (count + last > capacity) {
       grow(count + last, GROWTH);
     }
     for (int[] column : found) {
@@ -135,6 +146,7 @@ final class Matches {
         columns[slots[place]] = found[place];
       }
     }
+    run.giveBack(origins);
     Batch output = new Batch(columns, count);
     return repeatsVariable ? output.where(row -> agrees(output, row)).without(dead) : output;
   }
@@ -147,8 +159,12 @@ final class Matches {
   }
 
   private void grow(int least, int factor) {
-    int capacity = Math.min(mostRows, Math.max(least, factor * origins.length));
-    origins = Arrays.copyOf(origins, capacity);
+    capacity = Math.min(mostRows, Math.max(least, factor * capacity));
+    origins = origins.length == 0 ? run.borrowRows() : origins;
+    origins =
+        origins.length < capacity
+            ? Arrays.copyOf(origins, Math.max(capacity, 2 * origins.length))
+            : origins;
     for (int place = 0; place < PLACES; place++) {
       if (found[place] != null) {
         found[place] = Arrays.copyOf(found[place], capacity);

@@ -27,6 +27,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   public static final int MIN_WARMED = 3;
 
   private static final int NEIGHBOURS = 2;
+  private static final int[] NO_ROWS = {};
 
   /** About the most that one page of a store's rows brings. */
   private static final int PAGE_TERMS = 1 << 16;
@@ -46,7 +47,8 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   private @Nullable TermTable strangers;
 
   private KeptValues.@Nullable Kept kept;
-  private int[] warmed = {};
+  private int[] warmed = NO_ROWS;
+  private int[] spareRows = NO_ROWS;
   private long quietEntries = Long.MAX_VALUE;
   private ShardView.@Nullable Cursor spareCursor;
   private ShardView.@Nullable Cursor briefCursor;
@@ -278,6 +280,17 @@ public abstract class ShardRun extends Run implements TermValues.Source {
     ShardView.Cursor cursor = spareCursor == null ? cursor() : spareCursor;
     spareCursor = null;
     return cursor;
+  }
+
+  /** An array of any length and content, for use until it is given back. */
+  final int[] borrowRows() {
+    int[] rows = spareRows;
+    spareRows = NO_ROWS;
+    return rows;
+  }
+
+  final void giveBack(int[] rows) {
+    spareRows = rows.length > spareRows.length ? rows : spareRows;
   }
 
   /** One that all may use for look-ups that end before anything else runs. */

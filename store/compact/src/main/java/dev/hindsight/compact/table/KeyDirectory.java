@@ -60,6 +60,25 @@ final class KeyDirectory {
     return slot < end && lowOf(slot) == (distance & ((1 << shift) - 1)) ? slot : -1;
   }
 
+  /** How many cache misses in turn {@link #slotOf} may have. */
+  int steps() {
+    return kind == DIRECT ? 0 : kind == BITMAP ? 1 : 2;
+  }
+
+  /** Where it reads at one of those. At any other step, some place that may be read. */
+  long addressOf(int key, int step) {
+    int distance = key - first;
+    if (kind == DIRECT || Integer.compareUnsigned(distance, span) >= 0) {
+      return address;
+    }
+    if (kind == BITMAP) {
+      return address + (long) Long.BYTES * (distance / IDS_PER_WORD);
+    }
+    return step == 0
+        ? address + (((long) (distance >>> shift) * slotWidth) >>> 3)
+        : lows + (((long) bucketStart(distance >>> shift) * shift) >>> 3);
+  }
+
   /** The first slot whose key is not below this one, or the count of slots. */
   int ceiling(long key) {
     if (key <= first || key - first >= span) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Probes implements ShardView.Stretch {
   private static final int ANY = TableScan.ANY;
   private static final int MOST = ShardView.Cursor.PREPARED;
+  private static final int LEAST_WARMED = 3;
 
   /** In place of a count: the list needs a scan. */
   private static final int IRREGULAR = -1;
@@ -127,6 +128,13 @@ public final class Probes implements ShardView.Stretch {
 
   private void lookUpApart(Table in, int count, boolean valued) {
     findChunks(in, count, valued);
+    // A table's chunks are mostly alike.
+    for (int step = 0; count >= LEAST_WARMED && step < chunks[0].keys.steps(); step++) {
+      for (int entry = 0; entry < count; entry++) {
+        addresses[entry] = chunks[entry].keys.addressOf(keys[entry], step);
+      }
+      touched += Memory.touch(addresses, count);
+    }
     for (int entry = 0; entry < count; entry++) {
       Chunk chunk = chunks[entry];
       int slot = chunk.keys.slotOf(keys[entry]);
