@@ -61,6 +61,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Patient writes](patient-writes.md) | Independent writes wait to share syncs and Raft entries, Ratis stays, and relays form two tiers. |
 | [Long updates](long-updates.md) | Conflicts are checked by graph, and an update that keeps losing can claim a turn. |
 | [Unstaged writes](unstaged-writes.md) | A busy gateway's small writes commit first, and the ledger's leader delivers each entry to the replicas. |
+| [The feed, apart from the version](pushed-feed.md) | Blocks are compressed once and pushed by one parent, and only a short tail rides with a version. Relays form one tier. |
+| [How long ids and keys last](settled-writes.md) | For an age as well as a count, in packed arrays. |
 | [The cost of the feed](feed-cost.md) | A merged segment inherits its links, and a quick stream of writes merges less eagerly. |
 | [Reading a copy](reading-a-copy.md) | Keys go down the index together, filters skip the small layers, and sorts use ids. The format stays. |
 | [Storage layout](storage-layout.md) | A shard is layers of write-once segments, with a hashed dictionary and bitmaps that find keys. |

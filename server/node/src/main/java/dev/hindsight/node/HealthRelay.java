@@ -7,13 +7,16 @@ import dev.hindsight.gateway.routes.Fleet;
 import dev.hindsight.gateway.routes.ReplicaCensus;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.relay.SharedAnswer;
-import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.node.config.Role;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /**
  * A relay's answers to what gateways' probes and metrics would otherwise each ask of every node and
@@ -31,14 +34,18 @@ final class HealthRelay implements Network.Handler {
     REPLICAS
   }
 
-  private final ClusterConfig config;
+  private final Function<Layout, Map<String, Set<Role>>> roles;
   private final Network network;
   private final LedgerClient ledger;
   private final SharedAnswer<byte[]> nodes = new SharedAnswer<>();
   private final SharedAnswer<byte[]> replicas = new SharedAnswer<>();
 
-  HealthRelay(ClusterConfig config, Network network, LedgerClient ledger) {
-    this.config = config;
+  /**
+   * @param roles those of the nodes to ask
+   */
+  HealthRelay(
+      Function<Layout, Map<String, Set<Role>>> roles, Network network, LedgerClient ledger) {
+    this.roles = roles;
     this.network = network;
     this.ledger = ledger;
   }
@@ -52,7 +59,7 @@ final class HealthRelay implements Network.Handler {
   }
 
   private CompletableFuture<byte[]> askNodes(Layout layout) {
-    return KnownNodes.ask(network, KnownNodes.roles(config, layout))
+    return KnownNodes.ask(network, roles.apply(layout))
         .thenApply(members -> new Encoder().list(members, HealthRelay::encode).toBytes());
   }
 

@@ -158,7 +158,9 @@ public final class Node {
     }
     if (self.has(Role.RELAY)) {
       Relay.start(network, config.namesWith(Role.LEDGER), config.namesWith(Role.RELAY).size());
-      network.serve(Service.HEALTH, new HealthRelay(config, network, ledger));
+      network.serve(
+          Service.HEALTH,
+          new HealthRelay(layout -> KnownNodes.roles(config, layout), network, ledger));
     }
     if (self.has(Role.PLANNER)) {
       startPlanner(folder.of(Role.PLANNER), network, ledger);

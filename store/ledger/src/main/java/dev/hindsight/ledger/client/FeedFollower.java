@@ -186,6 +186,11 @@ final class FeedFollower {
     return want;
   }
 
+  /** A round waits for a relay that is itself behind, which is as bad as waiting for the feed. */
+  void parentIsBehind() {
+    home.execute(observer::awaited);
+  }
+
   void close() {
     closed = true;
   }

@@ -95,6 +95,13 @@ final class RelayedRounds {
     long confirmedBefore = follower.confirmed();
     return relays
         .call(relay.node(), FeedFollower.question(offset, true, News.NONE), CALL_TIMEOUT_MILLIS)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null
+                  && HindsightException.of(failure).code() == ErrorCode.OVERLOADED) {
+                follower.parentIsBehind();
+              }
+            })
         .thenApply(
             reply -> {
               Answer answer = follower.answer(relay, offset, reply);

@@ -46,6 +46,8 @@ final class ReadService {
     }
   }
 
+  private record Ahead(long version, News news, List<Change> changes) {}
+
   private final Setup setup;
   private final Machine machine;
   private final Feed feed;
@@ -56,6 +58,7 @@ final class ReadService {
   /** Counted apart, or gateways that had given up on relays would keep those slow. */
   private final Pacer relayPacer = new Pacer();
 
+  private volatile Ahead ahead = new Ahead(0, News.NONE, List.of());
   private volatile boolean closed;
 
   ReadService(Setup setup, Machine machine) {
@@ -140,7 +143,7 @@ final class ReadService {
           int carriedBytes = 0;
           long last = applied.lastCommit();
           long version = state.catalog().version();
-          for (Change change : feed.after(version).after(version)) {
+          for (Change change : changesAfter(version)) {
             version++;
             if (change instanceof CommitRecord record
                 && Arrays.binarySearch(record.shards(), shard) >= 0) {
@@ -164,6 +167,17 @@ final class ReadService {
               applied.history(),
               carried);
         });
+  }
+
+  /** Every watch asks this at every advance, so the blocks are inflated only for the first. */
+  private List<Change> changesAfter(long version) {
+    News news = feed.after(version);
+    Ahead known = ahead;
+    if (known.version != version || !known.news.equals(news)) {
+      known = new Ahead(version, news, news.after(version));
+      ahead = known;
+    }
+    return known.changes;
   }
 
   CompletableFuture<byte[]> keys(long version) {

@@ -199,9 +199,10 @@ class FeedFollowerTest {
     }
   }
 
-  @Test
-  void aReaderThatIsBehindRefusesOnlyThoseWhoWouldRatherNotWait() {
-    connect(false);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReaderThatIsBehindRefusesOnlyThoseWhoWouldRatherNotWait(boolean relayed) {
+    connect(relayed);
     withholding.addAll(MEMBERS);
     commit(100);
     CompletableFuture<Catalog> patient = reader.snapshot();
