@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.core.Sightings;
+import dev.hindsight.query.HotReads;
 import java.util.Collection;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -58,7 +59,7 @@ final class KnownShapes {
   /** The state of a query's shape. Call {@link #done} when the query starts. */
   KnownShape of(Shape shape) {
     String id = shape.id();
-    KnownShape known = kept.getIfPresent(id);
+    KnownShape known = HotReads.get(kept, id);
     if (known != null) {
       if (known.hasGrown()) {
         kept.asMap().replace(id, known, known);

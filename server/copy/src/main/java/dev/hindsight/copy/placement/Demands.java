@@ -6,6 +6,7 @@ import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.copy.CopyScope;
 import dev.hindsight.core.Sightings;
+import dev.hindsight.query.HotReads;
 import dev.hindsight.query.plan.Outline;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,7 @@ public final class Demands {
   /** It is kept only from a shape's second sighting, so that most of what is made dies young. */
   public ShapeDemand of(Shape shape, long stores, Catalog catalog) {
     Key key = new Key(shape.id(), stores);
-    Entry entry = entries.getIfPresent(key);
+    Entry entry = HotReads.get(entries, key);
     if (entry != null) {
       entry.demand.update(catalog);
       return entry.demand;
