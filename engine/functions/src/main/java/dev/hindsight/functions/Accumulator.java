@@ -55,8 +55,8 @@ public interface Accumulator {
   }
 
   /**
-   * The same for rows that each stand for several. It is for a count of what every row binds, and
-   * for aggregates that ignore repeats.
+   * The same for rows that each stand for several. It is for a count of what every row binds, a
+   * sum, or an aggregate that ignores repeats.
    */
   default void addCounted(Scope scope, int[][] columns, int[] groups, int[] times) {
     addAll(scope, columns, groups);

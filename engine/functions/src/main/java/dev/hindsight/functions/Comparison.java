@@ -59,16 +59,27 @@ record Comparison(Formula left, Formula right, int outcomes, Formula general)
     if (ids == null || !takes(fixed)) {
       return Condition.super.keep(row, rows, count);
     }
+    long[] scalars = row.scalars(ids, rows, 0, count);
     int kept = 0;
-    for (int at = 0; at < count; at++) {
-      int index = rows[at];
-      row.moveTo(at, index);
-      int outcome = outcome(row.scalar(ids[index]), fixed);
-      rows[kept] = index;
-      if (outcome == UNDECIDED) {
-        kept += Boolean.TRUE.equals(general.truth(row)) ? 1 : 0;
-      } else {
-        kept += Integer.signum(outcome & outcomes);
+    for (int at = 0; at < count; ) {
+      // Values of one form are compared as they are, with no division.
+      long bound = Scalar.inFormOf(scalars[at], fixed);
+      for (;
+          bound != Scalar.NONE && at < count && Scalar.form(scalars[at]) == Scalar.form(bound);
+          at++) {
+        rows[kept] = rows[at];
+        kept += outcomes >>> (1 + Long.signum(scalars[at] - bound)) & 1;
+      }
+      if (bound == Scalar.NONE) {
+        int index = rows[at];
+        row.moveTo(at, index);
+        int outcome = outcome(scalars[at++], fixed);
+        boolean holds =
+            outcome == UNDECIDED
+                ? Boolean.TRUE.equals(general.truth(row))
+                : (outcome & outcomes) != 0;
+        rows[kept] = index;
+        kept += holds ? 1 : 0;
       }
     }
     return kept;

@@ -2,6 +2,7 @@ package dev.hindsight.functions;
 
 import dev.hindsight.core.Terms;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * MIN or MAX of a variable. It keeps the id of each group's best {@link Scalar}, and leaves what
@@ -32,15 +33,14 @@ final class ExtremeAccumulator extends ScalarAccumulator {
 
   /** Mostly a value is plainly worse than its group's best, in the same type and scale. */
   @Override
-  int takeUsual(long[] offered, int first, int[] groups, int from, int to) {
+  int takeUsual(long[] offered, int first, int[] groups, int @Nullable [] times, int from, int to) {
     long sign = better == Comparison.LESS ? 1 : -1;
     int row = from;
     for (; row < to; row++) {
       long scalar = offered[row - first];
       long best = scalars[groups[row]];
       if (best == Scalar.NONE
-          || Scalar.type(scalar) != Scalar.type(best)
-          || Scalar.scale(scalar) != Scalar.scale(best)
+          || Scalar.form(scalar) != Scalar.form(best)
           || sign * (scalar - best) <= 0) {
         break;
       }

@@ -45,6 +45,14 @@ final class FoldAccumulator implements Accumulator {
     grew(scope, fold);
   }
 
+  /** Adds a row so many times, to a {@link Fold.Repeating}. */
+  void add(Scope scope, int[][] columns, int row, int group, int times) {
+    Fold.Repeating fold = (Fold.Repeating) fold(group);
+    heldBytes -= fold.heldBytes();
+    fold.add(argument.term(Row.of(scope, columns, row)), times);
+    grew(scope, fold);
+  }
+
   /** One batch of long values can outgrow the heap before its operator looks. */
   private void grew(Scope scope, Fold fold) {
     heldBytes += fold.heldBytes();

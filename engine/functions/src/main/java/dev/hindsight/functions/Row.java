@@ -38,6 +38,8 @@ final class Row {
 
   private Formula[] fixed = {};
   private long[] fixedScalars = {};
+  private long[] scalars = {};
+  private int[] picked = {};
 
   private Row(Scope scope) {
     this.scope = scope;
@@ -115,6 +117,28 @@ final class Row {
     }
     long known = values.known(id);
     return known != TermValues.UNREAD ? known : values.learn(id, read(id));
+  }
+
+  /**
+   * The scalars of a column in some rows, or places of a selection, from index 0 until it is next
+   * asked.
+   */
+  long[] scalars(int[] column, int @Nullable [] rows, int from, int to) {
+    if (scalars.length < to - from) {
+      scalars = new long[to - from];
+      picked = new int[to - from];
+    }
+
+    for (int at = from; at < to; at++) {
+      picked[at - from] = column[rows == null ? at : rows[at]];
+    }
+    if (values == null || values.known(picked, to - from, scalars)) {
+      for (int at = from; at < to; at++) {
+        moveTo(at, rows == null ? at : rows[at]);
+        scalars[at - from] = scalar(picked[at - from]);
+      }
+    }
+    return scalars;
   }
 
   /** See {@link TermValues#signature}. */

@@ -147,6 +147,18 @@ final class Scalar {
     return (int) scalar >> TYPE_BITS & (1 << SCALE_BITS) - 1;
   }
 
+  /** Its type and scale together. Scalars of one form are in the order of their values. */
+  static int form(long scalar) {
+    return (int) scalar & ((1 << (TYPE_BITS + SCALE_BITS)) - 1);
+  }
+
+  /** The same value in the form of another scalar, or {@link #NONE}. */
+  static long inFormOf(long other, long scalar) {
+    return family(other) != family(scalar) || scale(other) < scale(scalar)
+        ? NONE
+        : of(type(other), shifted(unscaled(scalar), scale(other) - scale(scalar)), scale(other));
+  }
+
   static long unscaled(long scalar) {
     return scalar >> (TYPE_BITS + SCALE_BITS);
   }
@@ -171,7 +183,8 @@ final class Scalar {
     return digits > MAX_SCALE ? Long.MAX_VALUE : times(unscaled, POWERS[digits]);
   }
 
-  private static long times(long left, long right) {
+  /** A product, or {@link Long#MAX_VALUE} if that does not fit. */
+  static long times(long left, long right) {
     long product = left * right;
     return Math.multiplyHigh(left, right) == product >> (Long.SIZE - 1) ? product : Long.MAX_VALUE;
   }

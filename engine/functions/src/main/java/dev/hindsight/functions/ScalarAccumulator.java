@@ -1,5 +1,7 @@
 package dev.hindsight.functions;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * An aggregate that keeps what it can of each group as {@link Scalar}s, in arrays. The other values
  * go to general folds, and the two parts meet when a result is taken.
@@ -27,7 +29,8 @@ abstract class ScalarAccumulator implements Accumulator {
    *
    * @param first the row of the first scalar
    */
-  abstract int takeUsual(long[] scalars, int first, int[] groups, int from, int to);
+  abstract int takeUsual(
+      long[] scalars, int first, int[] groups, int @Nullable [] times, int from, int to);
 
   /** Adds what it has of a group to a fold. */
   abstract void handOver(Scope scope, int group, Fold fold);
@@ -51,28 +54,29 @@ abstract class ScalarAccumulator implements Accumulator {
 
   @Override
   public final void addAll(Scope scope, int[][] columns, int[] groups) {
+    add(scope, columns, groups, null);
+  }
+
+  /** Each row stands for so many, or with null for one. */
+  final void add(Scope scope, int[][] columns, int[] groups, int @Nullable [] times) {
     int[] left = null;
     int leftCount = 0;
-    long[] scalars = new long[Math.min(ROWS_PER_STEP, groups.length)];
     int[] slots = argument instanceof Formula.Column(int slot) ? new int[] {slot} : new int[0];
     for (int from = 0; from < groups.length; from += ROWS_PER_STEP) {
       int to = Math.min(groups.length, from + ROWS_PER_STEP);
-      Row row = Row.over(scope, columns, slots, null, to);
-      int[] ids = slots.length == 0 ? null : row.column(slots[0]);
       int most = 0;
       for (int index = from; index < to; index++) {
         most = Math.max(most, groups[index]);
       }
       reach(most);
-      for (int index = from; index < to; index++) {
-        row.moveTo(index, index);
-        scalars[index - from] = ids == null ? argument.scalar(row) : row.scalar(ids[index]);
-      }
-      for (int index = takeUsual(scalars, from, groups, from, to);
-          index < to;
-          index = takeUsual(scalars, from, groups, index + 1, to)) {
-        row.moveTo(index, index);
-        if (!take(row, scalars[index - from], groups[index])) {
+      long[] scalars = scalars(Row.over(scope, columns, slots, null, to), from, to);
+      for (int index = from;
+          (index = takeUsual(scalars, from, groups, times, index, to)) < to;
+          index++) {
+        long scalar = scalars[index - from];
+        if (times != null) {
+          addRepeated(scope, columns, index, scalar, groups[index], times[index]);
+        } else if (!take(Row.of(scope, columns, index), scalar, groups[index])) {
           left = left == null ? new int[groups.length - index] : left;
           left[leftCount++] = index;
         }
@@ -81,6 +85,26 @@ abstract class ScalarAccumulator implements Accumulator {
     }
     if (left != null) {
       rest.addSome(scope, columns, groups, left, leftCount);
+    }
+  }
+
+  private long[] scalars(Row row, int from, int to) {
+    int[] ids = argument instanceof Formula.Column(int slot) ? row.column(slot) : null;
+    if (ids != null) {
+      return row.scalars(ids, null, from, to);
+    }
+    long[] scalars = new long[to - from];
+    for (int index = from; index < to; index++) {
+      row.moveTo(index, index);
+      scalars[index - from] = argument.scalar(row);
+    }
+    return scalars;
+  }
+
+  private void addRepeated(
+      Scope scope, int[][] columns, int index, long scalar, int group, int times) {
+    if (times > 1 || !take(Row.of(scope, columns, index), scalar, group)) {
+      rest.add(scope, columns, index, group, times);
     }
   }
 

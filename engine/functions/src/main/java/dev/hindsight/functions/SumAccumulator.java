@@ -3,6 +3,7 @@ package dev.hindsight.functions;
 import dev.hindsight.core.Term;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * SUM or AVG. It adds {@link Scalar}s exactly in a few words for each group. Any other value, and
@@ -48,21 +49,33 @@ final class SumAccumulator extends ScalarAccumulator {
     return taken;
   }
 
-  /** Mostly a number has the type and the scale of its group's sum. */
   @Override
-  int takeUsual(long[] scalars, int first, int[] groups, int from, int to) {
+  public void addCounted(Scope scope, int[][] columns, int[] groups, int[] times) {
+    add(scope, columns, groups, times);
+  }
+
+  /** Mostly a number is exact, and has the scale of its group's sum. */
+  @Override
+  int takeUsual(long[] scalars, int first, int[] groups, int @Nullable [] times, int from, int to) {
     int row = from;
     for (; row < to; row++) {
       long scalar = scalars[row - first];
       int group = groups[row];
-      if (!Scalar.isExact(scalar)
-          || Scalar.type(scalar) != types[group]
-          || Scalar.scale(scalar) != scales[group]
-          || !isSafeToAdd(sums[group])) {
+      int count = times == null ? 1 : times[row];
+      long more =
+          count == 1 ? Scalar.unscaled(scalar) : Scalar.times(Scalar.unscaled(scalar), count);
+      if (!Scalar.isExact(scalar)) {
         break;
       }
-      sums[group] += Scalar.unscaled(scalar);
-      counts[group]++;
+      if (Scalar.scale(scalar) == scales[group] && isSafeToAdd(more) && isSafeToAdd(sums[group])) {
+        sums[group] += more;
+      } else if (!addExact(more, Scalar.scale(scalar), group)) {
+        break;
+      }
+      counts[group] += count;
+      if (Scalar.type(scalar) > types[group]) {
+        types[group] = (byte) Scalar.type(scalar);
+      }
     }
     return row;
   }

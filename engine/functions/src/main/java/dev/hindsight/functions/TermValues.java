@@ -85,6 +85,25 @@ public final class TermValues {
             0);
   }
 
+  /**
+   * The same for the first so many ids, which mostly lie side by side. It says if any is unread.
+   */
+  boolean known(int[] ids, int size, long[] into) {
+    boolean lacksSome = false;
+    for (int at = 0; at < size; ) {
+      int page = (ids[at] - firstString) >>> PAGE_BITS;
+      int first = firstString + (page << PAGE_BITS);
+      long[] words = first >= firstValue && page < pages.length ? pages[page] : null;
+      into[at] = known(ids[at]);
+      lacksSome |= into[at++] == UNREAD;
+      for (; words != null && at < size && (ids[at] - first) >>> PAGE_BITS == 0; at++) {
+        into[at] = ~(long) LONGS.getOpaque(words, ids[at] - first);
+        lacksSome |= into[at] == UNREAD;
+      }
+    }
+    return lacksSome;
+  }
+
   /** The scalar of a term that had to be read. */
   long learn(int id, Slice term) {
     long scalar = Scalar.of(term);

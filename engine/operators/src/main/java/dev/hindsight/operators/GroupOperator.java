@@ -19,7 +19,6 @@ final class GroupOperator implements Operator {
   private final List<Supplier<Accumulator>> factories;
   private final boolean spills;
   private final Gathering gathering;
-  private final @Nullable ObjectCounts counts;
 
   GroupOperator(Plan.Group group, boolean maySpill) {
     keys = group.keys();
@@ -28,35 +27,32 @@ final class GroupOperator implements Operator {
         aggregates.stream()
             .flatMap(each -> each.arguments().stream())
             .flatMapToInt(Expression::slots);
+    Operator counts = ObjectCounts.inputOf(group);
     source =
-        Operators.compileFor(
-            group.input(), IntStream.concat(Arrays.stream(keys), arguments).toArray());
+        counts != null
+            ? counts
+            : Operators.compileFor(
+                group.input(), IntStream.concat(Arrays.stream(keys), arguments).toArray());
     factories = aggregates.stream().map(Accumulator::compile).toList();
     gathering =
         new Gathering(group.input(), source, aggregates.stream().allMatch(Accumulator::merges));
-    counts = ObjectCounts.of(group);
+
     // One group of plain aggregates holds no ids.
     spills = maySpill && (keys.length > 0 || aggregates.stream().anyMatch(Aggregate::distinct));
   }
 
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
-    try (Groups groups = new Groups(run)) {
+    int width = input.columns().length;
+    try (Groups groups = new Groups(run, width)) {
       if (spills) {
-        run.holding(groups, () -> gather(run, input, groups));
+        run.holding(
+            groups, () -> gathering.run(run, input, groups, helper -> new Groups(helper, width)));
       } else {
-        gather(run, input, groups);
+        gathering.run(run, input, groups, helper -> new Groups(helper, width));
       }
-      return groups.pushTo(sink, input.columns().length);
+      return groups.pushTo(sink);
     }
-  }
-
-  private boolean gather(Run run, Batch input, Groups groups) {
-    if (counts == null || !counts.takes(input)) {
-      return gathering.run(run, input, groups, Groups::new);
-    }
-    counts.run((ShardRun) run, input, groups::accept);
-    return true;
   }
 
   @Override
@@ -66,6 +62,7 @@ final class GroupOperator implements Operator {
 
   private final class Groups implements Gathering.Gatherer<Groups>, IdHolder {
     private final Run run;
+    private final int width;
     private final Accumulator[] accumulators = new Accumulator[factories.size()];
     private TupleSet groups = new TupleSet(keys.length);
     private long reservedBytes;
@@ -73,8 +70,9 @@ final class GroupOperator implements Operator {
     private boolean shrinks = true;
     private @Nullable SpilledGroups spilled;
 
-    Groups(Run run) {
+    Groups(Run run, int width) {
       this.run = run;
+      this.width = width;
       Arrays.setAll(accumulators, i -> factories.get(i).get());
     }
 
@@ -82,18 +80,14 @@ final class GroupOperator implements Operator {
     public boolean accept(Batch batch) {
       int[] numbers = numbersOf(batch.columns(keys), batch.size());
       for (Accumulator accumulator : accumulators) {
-        accumulator.addAll(run, batch.columns(), numbers);
+        if (batch.columns().length > width) {
+          accumulator.addCounted(run, batch.columns(), numbers, batch.columns()[width]);
+        } else {
+          accumulator.addAll(run, batch.columns(), numbers);
+        }
       }
       took(batch.size());
       return true;
-    }
-
-    void accept(Batch batch, int[] times) {
-      int[] numbers = numbersOf(batch.columns(keys), batch.size());
-      for (Accumulator accumulator : accumulators) {
-        accumulator.addCounted(run, batch.columns(), numbers, times);
-      }
-      took(batch.size());
     }
 
     @Override
@@ -157,7 +151,7 @@ final class GroupOperator implements Operator {
       }
     }
 
-    boolean pushTo(Sink sink, int width) {
+    boolean pushTo(Sink sink) {
       SpilledGroups onDisk = spilled;
       if (onDisk != null) {
         giveUpIds();

@@ -2,25 +2,22 @@ package dev.hindsight.operators;
 
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.functions.Evaluator;
 import dev.hindsight.storage.ShardView;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The input of groups that need only the objects of one pattern, and how often each occurs. An
- * index in the order of objects knows that without reading its lists.
+ * A scan for groups that need only its objects, and how often each occurs. An index in the order of
+ * objects knows that without reading its lists. The counts are one more column, after the last
+ * slot, and an object may come more than once.
  */
-record ObjectCounts(MatchOperator pattern, int item) {
-  /** Hears of objects, each with a count. One may come more than once. */
-  interface Receiver {
-    void accept(Batch objects, int[] counts);
-  }
-
-  /** Null unless the groups are of that kind. */
-  static @Nullable ObjectCounts of(Plan.Group group) {
-    if (group.input() instanceof Plan.Sequence(var stages)
-        && stages.size() == 1
+record ObjectCounts(Plan.Match match, MatchOperator pattern, int item) implements Operator {
+  /** The input of groups, if it is such a scan and filters of its objects. Otherwise null. */
+  static @Nullable Operator inputOf(Plan.Group group) {
+    if (!(group.input() instanceof Plan.Sequence(var stages)
+        && !stages.isEmpty()
         && stages.getFirst().plan() instanceof Plan.Match match
         && match.subject() instanceof Operand.Variable subject
         && match.object() instanceof Operand.Variable object
@@ -28,52 +25,76 @@ record ObjectCounts(MatchOperator pattern, int item) {
         && match.graph() == null
         && !match.firstOnly()
         && !subject.equals(object)
+        && stages.stream().skip(1).allMatch(stage -> isFilterOf(object, stage.plan()))
         && Arrays.stream(group.keys()).allMatch(key -> key == object.slot())
-        && group.aggregates().stream().allMatch(each -> needsNoMore(each, subject, object))) {
-      return new ObjectCounts(new MatchOperator(match, true), stages.getFirst().item());
+        && group.aggregates().stream().allMatch(each -> needsNoMore(each, subject, object)))) {
+      return null;
     }
-    return null;
+    Operator[] operators =
+        stages.stream().map(stage -> Operators.compile(stage.plan())).toArray(Operator[]::new);
+    operators[0] =
+        new ObjectCounts(match, new MatchOperator(match, true), stages.getFirst().item());
+    return new SequenceOperator(stages, operators);
+  }
+
+  private static boolean isFilterOf(Operand.Variable object, Plan plan) {
+    return plan instanceof Plan.Filter(var test)
+        && Evaluator.isDeterministic(test)
+        && test.slots().allMatch(slot -> slot == object.slot());
   }
 
   private static boolean needsNoMore(Aggregate aggregate, Operand subject, Operand object) {
-    if (aggregate.kind() == Aggregate.Kind.COUNT && !aggregate.distinct()) {
-      return aggregate.star()
-          || aggregate.arguments().equals(List.of(subject))
-          || aggregate.arguments().equals(List.of(object));
+    boolean counts = aggregate.kind() == Aggregate.Kind.COUNT && !aggregate.distinct();
+    if (aggregate.star() || aggregate.arguments().equals(List.of(subject))) {
+      return counts;
     }
-    return aggregate.ignoresRepeats()
-        && !aggregate.star()
-        && aggregate.arguments().equals(List.of(object));
+    return aggregate.arguments().equals(List.of(object))
+        && (counts
+            || aggregate.ignoresRepeats()
+            || aggregate.kind() == Aggregate.Kind.SUM
+            || aggregate.kind() == Aggregate.Kind.AVG);
   }
 
-  boolean takes(Batch input) {
-    return input.size() == 1
-        && input.column(pattern.slot(0)) == null
-        && input.column(pattern.slot(2)) == null;
-  }
-
-  void run(ShardRun run, Batch unit, Receiver receiver) {
+  @Override
+  public boolean run(Run any, Batch input, Sink sink) {
+    if (input.size() > 1
+        || input.column(pattern.slot(0)) != null
+        || input.column(pattern.slot(2)) != null) {
+      return pattern.run(any, input, sink);
+    }
+    ShardRun run = (ShardRun) any;
     ShardView.Cursor cursor = run.cursor();
     cursor.preferObjectOrder();
-    run.count(item, 1, 0);
     if (!run.seek(cursor, pattern.constants(run), false)) {
-      return;
+      return true;
     }
     run.expect(run.announces() ? cursor.estimate() : 0);
-    int outer = run.enter(item);
+    Split split = run.splitOf(match, input);
+    if (split != null) {
+      split.narrow(cursor, run.batchRows());
+    }
     for (int room = Math.min(ShardRun.WARMED, run.batchRows());
         ;
-        room = Math.min(4 * room, run.batchRows())) {
+        room = Math.min(8 * room, run.batchRows())) {
       int[] objects = new int[room];
       int[] counts = new int[room];
       int size = cursor.nextObjects(objects, counts);
-      if (size == 0) {
-        run.leave(outer);
-        return;
+      long more = -size;
+      for (int row = 0; row < size; row++) {
+        more += counts[row];
       }
       run.scanned(size);
-      run.count(item, 0, Arrays.stream(counts, 0, size).asLongStream().sum());
-      receiver.accept(new Batch(unit.with(pattern.slot(2), objects).columns(), size), counts);
+      // History learns the pattern's matches.
+      run.count(item, 0, more);
+      int[][] columns = new int[input.columns().length + 1][];
+      columns[pattern.slot(2)] = objects;
+      columns[input.columns().length] = counts;
+      if (!new Batch(columns, size).pushTo(sink)) {
+        return false;
+      }
+      if (size < room) {
+        return true;
+      }
     }
   }
 }

@@ -277,8 +277,7 @@ class CompactStoreModelTest {
     cursor.skip(pick(1, 70, 400));
     assertTrue(expected.containsAll(reads.rest(cursor, withGraphs, 5)));
     checkParts(reads, cursor, seek, withGraphs, found);
-    seek.run();
-    checkObjectCounts(reads, cursor, found);
+    checkObjectCounts(reads, cursor, seek, found);
   }
 
   private void checkParts(
@@ -300,13 +299,23 @@ class CompactStoreModelTest {
     assertEquals(all.stream().filter(wanted).count(), found.stream().filter(wanted).count());
   }
 
-  private void checkObjectCounts(Reads reads, ShardView.Cursor cursor, List<Quad> all) {
+  private void checkObjectCounts(
+      Reads reads, ShardView.Cursor cursor, Runnable seek, List<Quad> all) {
     Map<Term, Long> counted = new HashMap<>();
     int[] objects = new int[pick(1, 100)];
     int[] counts = new int[objects.length];
-    for (int size; (size = cursor.nextObjects(objects, counts)) > 0; ) {
-      for (int i = 0; i < size; i++) {
-        counted.merge(reads.term(objects[i]), (long) counts[i], Long::sum);
+    seek.run();
+    long[] parts = cursor.split(pick(2, 1000));
+    for (int part = 0; part < Math.max(1, parts.length); part++) {
+      seek.run();
+      if (parts.length > 0) {
+        cursor.restrict(parts[part]);
+      }
+      for (int size = objects.length; size == objects.length; ) {
+        size = cursor.nextObjects(objects, counts);
+        for (int i = 0; i < size; i++) {
+          counted.merge(reads.term(objects[i]), (long) counts[i], Long::sum);
+        }
       }
     }
     assertEquals(

@@ -108,7 +108,7 @@ public interface ShardView extends AutoCloseable {
      * In place of {@link #next}: some more objects, each with a count of its matches. An object may
      * come again, with more.
      *
-     * @return how many, or 0 once the matches have run out
+     * @return how many: fewer than there was room for only if the matches have run out
      */
     default int nextObjects(int[] objects, int[] counts) {
       Arrays.fill(counts, 1);

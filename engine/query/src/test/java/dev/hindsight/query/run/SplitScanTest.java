@@ -83,6 +83,7 @@ class SplitScanTest {
         "SELECT ?k (COUNT(DISTINCT ?d) AS ?n) (MAX(STR(?r)) AS ?m) { ?r :drug ?d; :age ?a BIND(CONCAT('k', STR(FLOOR(?a / 10))) AS ?k) } GROUP BY ?k",
         "SELECT (COUNT(DISTINCT ?k) AS ?n) { ?r :drug ?d BIND(UCASE(STR(?d)) AS ?k) }",
         "SELECT (SUM(?a) AS ?s) (COUNT(*) AS ?n) { ?r :age ?a FILTER(?a >= 20) FILTER(?a < 200) }",
+        "SELECT (AVG(?a) AS ?m) (MAX(?a) AS ?x) (SUM(DISTINCT ?a) AS ?s) { ?r :age ?a }",
         "SELECT ?d (COUNT(?r) AS ?n) { ?r :drug ?d } GROUP BY ?d",
         "SELECT ?r (COUNT(?a) AS ?n) { ?r :type :Report OPTIONAL { ?r :age ?a } FILTER NOT EXISTS { ?r :drug :d0 } } GROUP BY ?r",
         "SELECT ?r ?k { ?r :type :Report; :age ?a BIND(?a + 1000 AS ?k) } ORDER BY DESC(?k) ?r LIMIT 70"

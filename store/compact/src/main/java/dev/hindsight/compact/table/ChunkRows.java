@@ -87,10 +87,24 @@ final class ChunkRows {
    */
   int readKeys(int[] keysInto, int[] counts, int from) {
     int at = from;
-    for (; at < keysInto.length && slot < endSlot; slot++) {
-      keysInto[at] = keyOf(slot);
-      counts[at] = chunk.count(listAtHand());
-      at += Math.min(1, counts[at]);
+    // Of a list that is shared out, whoever has its first row counts all.
+    if (index == 0 && count > 0) {
+      keysInto[at] = keyOf(slot - 1);
+      counts[at++] = chunk.count(list);
+    }
+    index = count;
+    while (at < keysInto.length && slot < endSlot) {
+      keyOf(slot);
+      int first = slot - keysFrom;
+      int end = Math.min(keysEnd - keysFrom, first + keysInto.length - at);
+      for (int i = first; i < end; i++) {
+        int length = hasStarts ? starts[i + 1] - starts[i] : LongLists.LEAST_ROWS;
+        length = length < LongLists.LEAST_ROWS ? length : chunk.count(chunk.list(keysFrom + i));
+        keysInto[at] = keys[i];
+        counts[at] = length;
+        at += -length >>> 31;
+      }
+      slot = keysFrom + end;
     }
     return at;
   }
