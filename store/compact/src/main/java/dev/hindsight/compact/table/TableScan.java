@@ -343,7 +343,7 @@ public final class TableScan {
       } else if (entered && hasRows && seesAll) {
         int end = rows.readKeys(keysInto, counts, at);
         hasRows = end == keysInto.length;
-        at = withoutNamed(keysInto, counts, at, end);
+        at = named.size == 0 ? end : withoutNamed(keysInto, counts, at, end);
       } else if (!advance(BATCH)) {
         break;
       }
