@@ -97,8 +97,9 @@ One file for each key decision: the problem, the options with their numbers, and
 | Entry | Decided |
 |---|---|
 | [Admission](admission.md) | Overload is refused on arrival, not expired in a queue. |
+| [One scheduler](scheduler.md) | Each resource has one fair queue of permits, and a query sinks by the CPU that it has used. |
 | [Writes in flight](writes-in-flight.md) | The lane of writes widens while they end briskly, and only bytes bound them. |
-| [Time slicing](time-slicing.md) | Long queries share a tenth of an event loop while short ones are running. |
+| [Time slicing](time-slicing.md) | Long queries give way in slices. Their fixed tenth of a loop has since been [replaced](scheduler.md). |
 | [Held loops](held-loops.md) | A watch finds code that holds an event loop, and cursors give way. |
 | [Transport](transport.md) | Each event loop has its own connection to each peer, over Unix sockets on one machine. |
 | [Cluster levels](cluster-levels.md) | The ledger logs one level, and connections carry it ahead of any message that needs it. |

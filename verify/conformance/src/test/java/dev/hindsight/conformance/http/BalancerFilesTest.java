@@ -1,4 +1,9 @@
 package dev.hindsight.conformance.http;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.Executors;
+import java.util.concurrent.CompletableFuture;
 
 import static dev.hindsight.conformance.http.SmallCluster.await;
 import static java.nio.charset.StandardCharsets.US_ASCII;
@@ -48,6 +53,8 @@ class BalancerFilesTest extends OnSmallCluster {
                     .replace("https://gateways", "http://gateways")
                     // Stalled clients get seconds for minutes.
                     .replace(" 5m", " 2s")
+// So do silent gateways.
+.replace("read_timeout 15s", "read_timeout 2s").replace("check 10s", "check 1s").replace("fall 5", "fall 2")
                     .replaceAll("db\\d:7070", "127.0.0.1:" + gatewayPort));
     await(() -> listens(port));
     return balancer;
@@ -96,8 +103,47 @@ class BalancerFilesTest extends OnSmallCluster {
     }
   }
 
-  @Test
-  void haproxySpeaksNoHttp2InWhichABrokenAnswerCouldLookWhole() throws IOException {
+  /** Passes on the status that {@code ready} has, and holds queries until {@code answer} gives one. */
+  private static HttpServer standIn(AtomicReference<CompletableFuture<Integer>> ready, CompletableFuture<Integer> answer, Semaphore asked) throws IOException {
+    HttpServer server = HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0, "/",
+            each -> {
+              boolean probe = each.getRequestURI().getPath().equals("/ready");
+              asked.release(probe ? 0 : 1);
+              each.sendResponseHeaders((probe ? ready.get() : answer).join(), -1);
+              each.close();
+            });
+    server.setExecutor(Thread::startVirtualThread);
+    server.start();
+    return server;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"nginx, true, 502", "haproxy, true, 502", "haproxy, false, 200"})
+  void aPausedGatewaysRequestsFailAndADrainingOnesDoNot(String program, boolean paused, String expected) throws Exception {
+    var ready = new AtomicReference<>(CompletableFuture.completedFuture(200));
+    CompletableFuture<Integer> answer = new CompletableFuture<>();
+    Semaphore asked = new Semaphore(0);
+    HttpServer gateway = standIn(ready, answer, asked);
+    int port = TestCluster.freePorts();
+    String request = "POST /sparql?timeout=1 HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n";
+    try (var _ = start(program, port, gateway.getAddress().getPort());
+        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var inFlight = threads.submit(() -> status(port, request));
+      asked.acquire();
+      ready.set(paused ? answer : CompletableFuture.completedFuture(503));
+      if (!paused) {
+        Thread.sleep(4000);
+        assertEquals("503", status(port, request));
+        answer.complete(200);
+      }
+      assertEquals(expected, inFlight.get());
+    } finally {
+      answer.complete(200);
+      gateway.stop(0);
+    }
+  }
+
+  @Test void haproxySpeaksNoHttp2InWhichABrokenAnswerCouldLookWhole() throws IOException {
     int port = TestCluster.freePorts();
     try (var _ = start("haproxy", port, URI.create(client.url()).getPort());
         Socket socket = new Socket(LOOPBACK, port)) {
