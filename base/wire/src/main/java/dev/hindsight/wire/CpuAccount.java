@@ -1,5 +1,6 @@
 package dev.hindsight.wire;
 
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -8,6 +9,8 @@ import java.util.concurrent.atomic.LongAdder;
 public class CpuAccount {
   /** A client with a limit may run ahead of it by what it has left unused for this long. */
   private static final long CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  final int number = ThreadLocalRandom.current().nextInt(1, 1 << 14);
 
   private final LongAdder usedNanos = new LongAdder();
   private final AtomicLong paidUntilNanos = new AtomicLong(System.nanoTime() - CREDIT_NANOS);

@@ -100,6 +100,11 @@ public final class Fiber extends Continuation {
     }
   }
 
+  /** A positive number for the caller's client, which few others have. */
+  public static int clientNumber() {
+    return getCurrentContinuation(SCOPE) instanceof Fiber fiber ? fiber.share.account.number : 1;
+  }
+
   /** Makes the caller a long fiber that its loop does not count as work of its own. */
   static void borrowFor(CpuAccount account) {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {

@@ -3,6 +3,7 @@ package dev.hindsight.wire;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -48,12 +49,14 @@ public final class RunQueue {
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** Long fibers leave light ones so many times what those take of the loop itself. */
-  private static final double HEADROOM = 3;
+  private static final double HEADROOM = 6;
 
   private static final double LEAST_LONG_SHARE = 0.1;
 
   /** With more light work than this, a loop has no core to lend. */
   private static final double MOST_IDLE_LOAD = 0.2;
+
+  private static final int MOST_GUESTS = 1024;
 
   private static final FastThreadLocal<RunQueue> OWN = new FastThreadLocal<>();
   private static final Map<EventExecutor, RunQueue> ALL = new ConcurrentHashMap<>();
@@ -61,6 +64,7 @@ public final class RunQueue {
   /** Of the fibers that belong to no client. */
   final Share common = new Share(new CpuAccount());
 
+  private final Map<Integer, Share> guests = new HashMap<>();
   private final EventExecutor loop;
   private final LongPredicate contended;
   private final Runnable drain = this::drain;
@@ -125,6 +129,11 @@ public final class RunQueue {
         : usedNanos < LONG_NANOS / 10 ? 1 : usedNanos < LONG_NANOS ? 2 : LONG;
   }
 
+  /** The share of another node's client, by its {@link Fiber#clientNumber}. */
+  public Share shareOf(int client) {
+    return guests.computeIfAbsent(client % MOST_GUESTS, _ -> new Share(common.account));
+  }
+
   /** How many fibers wait for the loop, or are about to. Long ones give way, and do not count. */
   public int backlog() {
     return pending;
@@ -158,7 +167,7 @@ public final class RunQueue {
   }
 
   long sliceNanos(int level, long now) {
-    return level == LONG && hasLightWork(now) ? CROWDED_SLICE_NANOS : SLICE_NANOS;
+    return level >= LONG - 1 && hasLightWork(now) ? CROWDED_SLICE_NANOS : SLICE_NANOS;
   }
 
   boolean mayRunNow(Fiber fiber) {

@@ -93,7 +93,7 @@ class RunQueueTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 1, 0.99", "true, 1, 0.97", "false, 40, 0.6", "true, 40, 0.1"})
+  @CsvSource({"false, 1, 0.99", "true, 1, 0.94", "false, 40, 0.6", "true, 40, 0.1"})
   void longFibersRestOnlyBesideMuchLightWorkWithNoCoreIdle(
       boolean contended, int lightPercent, double expected) {
     Callable<Double> share =

@@ -34,7 +34,8 @@ public final class FragmentRequests {
    * @param quietEntries a pattern with more matches ends the page, and is announced before it is
    *     read
    * @param footprint whether to report what the fragment read
-   * @param ofLongQuery whether the query has computed for long, so that its work gives way
+   * @param longClient 0, unless the query has computed for long. Its work then gives way, and takes
+   *     turns by this number of its client
    */
   public record Header(
       int shard,
@@ -46,7 +47,7 @@ public final class FragmentRequests {
       long millisLeft,
       long nowMillis,
       boolean footprint,
-      boolean ofLongQuery) {
+      int longClient) {
     /** Reads what follows the kind of request. */
     public static Header read(Decoder in) {
       return new Header(
@@ -59,7 +60,7 @@ public final class FragmentRequests {
           in.number(),
           in.number(),
           in.bool(),
-          in.bool());
+          in.natural());
     }
 
     /** Writes the kind of request, and then this. */
@@ -71,7 +72,7 @@ public final class FragmentRequests {
         out.number(quietEntries);
       }
       out.number(Math.max(0, millisLeft)).number(nowMillis);
-      return out.bool(footprint).bool(ofLongQuery);
+      return out.bool(footprint).number(longClient);
     }
   }
 

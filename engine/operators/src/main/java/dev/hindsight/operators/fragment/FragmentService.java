@@ -20,6 +20,7 @@ import dev.hindsight.storage.ShardView;
 import dev.hindsight.storage.ShardViews;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
+import dev.hindsight.wire.RunQueue;
 import dev.hindsight.wire.Service;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.Arrays;
@@ -105,7 +106,8 @@ public final class FragmentService implements Network.Handler {
     Fiber.start(
         loop,
         () -> {
-          if (header.ofLongQuery()) {
+          if (header.longClient() != 0) {
+            Fiber.join(RunQueue.of(loop).shareOf(header.longClient()));
             Fiber.becomeLong();
           }
           try (entry;

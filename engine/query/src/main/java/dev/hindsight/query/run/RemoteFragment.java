@@ -111,7 +111,7 @@ final class RemoteFragment {
               run.query().deadline().remainingMillis(),
               run.nowMillis(),
               footprint != null,
-              Fiber.isLong()),
+              Fiber.isLong() ? Fiber.clientNumber() : 0),
           fragment,
           fragmentBytes,
           dataset(run),

@@ -262,7 +262,7 @@ class LostCopyTest implements Network {
             old.millisLeft(),
             old.nowMillis(),
             old.footprint(),
-            old.ofLongQuery());
+            old.longClient());
     byte[] head = header.write(new Encoder()).toBytes();
     return ByteBuffer.allocate(head.length + request.length - start)
         .put(head)

@@ -24,7 +24,7 @@ public abstract class Job implements Congestion, AutoCloseable {
 
   protected final Admission admission;
   private final LoopResources resources;
-  private final LoopResources.Seat seat;
+  private final Seat seat;
 
   /** Null until it has entered, and once it has ended. */
   private @Nullable Kind kind;
@@ -47,7 +47,7 @@ public abstract class Job implements Congestion, AutoCloseable {
     this.admission = admission;
     resources = admission.on(loop);
     seat = resources.seat(key, name);
-    seat.client().limitTo(cores);
+    seat.client.limitTo(cores);
   }
 
   /** Whether admission may still turn it away. */
@@ -70,14 +70,14 @@ public abstract class Job implements Congestion, AutoCloseable {
 
   /** Refuses a request now if it is sure to be refused, so that it need not be read or decoded. */
   public final void screen(Kind of) {
-    judge(of, Long.MAX_VALUE);
+    judge(of, Long.MAX_VALUE, false);
   }
 
   /** Lets the request in or refuses it, runs {@code placed}, and waits for the loop. */
   public final void enter(Kind as, Runnable placed) {
-    judge(as, leftNanos());
+    judge(as, leftNanos(), true);
     Fiber.join(shareOf(as));
-    seat.client().requests.increment();
+    seat.client.requests.increment();
     kind = as;
     resources.count(as, false, 1);
     placed.run();
@@ -87,24 +87,31 @@ public abstract class Job implements Congestion, AutoCloseable {
   }
 
   private Share shareOf(Kind of) {
-    return of == Kind.WRITE || of == Kind.LOAD ? seat.writes() : seat.queries();
+    return of == Kind.WRITE || of == Kind.LOAD ? seat.writes : seat.queries;
   }
 
-  private void judge(Kind of, long leftNanos) {
+  private void judge(Kind of, long leftNanos, boolean entering) {
     if (!isRefusable()) {
       return;
     }
+    long now = System.nanoTime();
     try {
-      resources.judge(shareOf(of), leftNanos);
+      boolean full = entering && of == Kind.WRITE && !seat.mayWrite(now);
+      resources.judge(shareOf(of), full, leftNanos, now);
       if (of == Kind.WRITE) {
-        resources.commits.screen(seat.client(), leftNanos);
+        resources.commits.screen(seat.client, leftNanos);
+      } else if (entering && of == Kind.LIGHT) {
+        seat.queryAdmitted();
       }
     } catch (Refusal refusal) {
+      if (of == Kind.LIGHT) {
+        seat.queryRefused(now);
+      }
       // A client that has met its own limit says nothing of the gateway.
       if (cores() == Double.POSITIVE_INFINITY) {
         admission.strained();
       }
-      refusedAtOnce(() -> resources.spacing.holdNanos(System.nanoTime()));
+      refusedAtOnce(() -> resources.spacing.holdNanos(now));
       throw admission.snapshots().explain(refusal);
     }
   }
@@ -112,7 +119,7 @@ public abstract class Job implements Congestion, AutoCloseable {
   /** Waits for a permit, or is refused. The caller gives it back. */
   public final Permit take(Permits of) {
     try {
-      return awaited(of.ask(seat.client(), leftNanos(), isRefusable()));
+      return awaited(of.ask(seat.client, leftNanos(), isRefusable()));
     } catch (Refusal refusal) {
       throw admission.snapshots().explain(refusal);
     }
@@ -120,7 +127,7 @@ public abstract class Job implements Congestion, AutoCloseable {
 
   /** The same, however long the queue. */
   public final Permit takePatiently(Permits of) {
-    return awaited(of.ask(seat.client(), leftNanos(), false));
+    return awaited(of.ask(seat.client, leftNanos(), false));
   }
 
   /** Does some work with a permit. */
@@ -163,7 +170,7 @@ public abstract class Job implements Congestion, AutoCloseable {
   public final boolean weigh(String shape, double predictedMicros) {
     Timing own =
         new Timing(
-            admission.costs.weigh(shape, (long) (1000 * predictedMicros), seat.client()),
+            admission.costs.weigh(shape, (long) (1000 * predictedMicros), seat.client),
             Fiber.chargedNanos(),
             timing);
     timing = own;
@@ -222,9 +229,9 @@ public abstract class Job implements Congestion, AutoCloseable {
     try {
       permit =
           isAnswering()
-              ? resources.heavy.overdraw(seat.client(), workNanos)
+              ? resources.heavy.overdraw(seat.client, workNanos)
               : resources.heavy.ask(
-                  seat.client(),
+                  seat.client,
                   workNanos,
                   speed,
                   own.meter.mayBeSlowedTooMuch(speed, own.usedNanos(), leftNanos),
@@ -258,8 +265,8 @@ public abstract class Job implements Congestion, AutoCloseable {
     try {
       permit =
           stores.hasAsked(store) || isAnswering()
-              ? all.overdraw(seat.client(), 1)
-              : all.ask(seat.client(), leftNanos(), isRefusable());
+              ? all.overdraw(seat.client, 1)
+              : all.ask(seat.client, leftNanos(), isRefusable());
     } catch (Refusal refusal) {
       stop(refusal);
       throw refusal;
@@ -299,7 +306,7 @@ public abstract class Job implements Congestion, AutoCloseable {
     given.abandon();
     return () -> {
       if (heavy == given) {
-        heavy = resources.heavy.overdraw(seat.client(), RunQueue.LONG_NANOS);
+        heavy = resources.heavy.overdraw(seat.client, RunQueue.LONG_NANOS);
       }
     };
   }
@@ -334,16 +341,16 @@ public abstract class Job implements Congestion, AutoCloseable {
 
   /** Infinite if its client has no limit. */
   public final double cores() {
-    return seat.client().cores();
+    return seat.client.cores();
   }
 
   public final String clientName() {
-    return seat.client().name;
+    return seat.client.name;
   }
 
   /** Counts it among its client's refusals. */
   public final void wasRefused() {
-    seat.client().refusals.increment();
+    seat.client.refusals.increment();
   }
 
   @Override

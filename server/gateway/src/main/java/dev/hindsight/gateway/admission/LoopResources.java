@@ -30,9 +30,6 @@ final class LoopResources {
   /** The writer bounds their bytes. One that takes a second may be waiting for a single store. */
   static final Capacity COMMITS = new Capacity(8, 96, 4096, 0, 4096, SECOND, Admission.WAIT_SHARE);
 
-  /** A client's queries and its other requests take their turns apart. */
-  record Seat(Client client, Share queries, Share writes) {}
-
   final EventExecutor loop;
   final Gate cpu = new Gate("requests", Admission.WAIT_SHARE, true);
   final RefusalSpacing spacing = new RefusalSpacing(System.nanoTime());
@@ -59,8 +56,7 @@ final class LoopResources {
   Seat seat(Object key, Supplier<String> name) {
     Seat seat = seats.get(key);
     if (seat == null) {
-      Client client = clients.of(key, name.get());
-      seat = new Seat(client, new Share(client), new Share(client));
+      seat = new Seat(clients.of(key, name.get()), System.nanoTime());
       seats.put(key, seat);
       if (seats.size() > MOST_CLIENTS) {
         seats.pollFirstEntry();
@@ -75,8 +71,7 @@ final class LoopResources {
   }
 
   /** Refuses a request that would wait too long for the loop. */
-  void judge(Share share, long leftNanos) {
-    long now = System.nanoTime();
+  void judge(Share share, boolean full, long leftNanos, long now) {
     RunQueue queue = RunQueue.of(loop);
     cpu.judge(
         new Gate.Outlook(
@@ -84,7 +79,7 @@ final class LoopResources {
             queue.backlogNanos(),
             queue.aheadOf(share),
             queue.waitNanos(share, now)),
-        false,
+        full,
         leftNanos,
         now);
   }

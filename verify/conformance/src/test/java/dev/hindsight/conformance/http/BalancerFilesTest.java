@@ -1,9 +1,4 @@
 package dev.hindsight.conformance.http;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.Executors;
-import java.util.concurrent.CompletableFuture;
 
 import static dev.hindsight.conformance.http.SmallCluster.await;
 import static java.nio.charset.StandardCharsets.US_ASCII;
@@ -25,13 +20,18 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The supplied balancers' files, without their TLS, when an answer is lost on its way back. */
@@ -53,8 +53,10 @@ class BalancerFilesTest extends OnSmallCluster {
                     .replace("https://gateways", "http://gateways")
                     // Stalled clients get seconds for minutes.
                     .replace(" 5m", " 2s")
-// So do silent gateways.
-.replace("read_timeout 15s", "read_timeout 2s").replace("check 10s", "check 1s").replace("fall 5", "fall 2")
+                    // So do silent gateways.
+                    .replace("read_timeout 15s", "read_timeout 2s")
+                    .replace("check 10s", "check 1s")
+                    .replace("fall 5", "fall 2")
                     .replaceAll("db\\d:7070", "127.0.0.1:" + gatewayPort));
     await(() -> listens(port));
     return balancer;
@@ -103,9 +105,19 @@ class BalancerFilesTest extends OnSmallCluster {
     }
   }
 
-  /** Passes on the status that {@code ready} has, and holds queries until {@code answer} gives one. */
-  private static HttpServer standIn(AtomicReference<CompletableFuture<Integer>> ready, CompletableFuture<Integer> answer, Semaphore asked) throws IOException {
-    HttpServer server = HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0, "/",
+  /**
+   * Passes on the status that {@code ready} has, and holds queries until {@code answer} gives one.
+   */
+  private static HttpServer standIn(
+      AtomicReference<CompletableFuture<Integer>> ready,
+      CompletableFuture<Integer> answer,
+      Semaphore asked)
+      throws IOException {
+    HttpServer server =
+        HttpServer.create(
+            new InetSocketAddress(LOOPBACK, 0),
+            0,
+            "/",
             each -> {
               boolean probe = each.getRequestURI().getPath().equals("/ready");
               asked.release(probe ? 0 : 1);
@@ -119,13 +131,15 @@ class BalancerFilesTest extends OnSmallCluster {
 
   @ParameterizedTest
   @CsvSource({"nginx, true, 502", "haproxy, true, 502", "haproxy, false, 200"})
-  void aPausedGatewaysRequestsFailAndADrainingOnesDoNot(String program, boolean paused, String expected) throws Exception {
+  void aPausedGatewaysRequestsFailAndADrainingOnesDoNot(
+      String program, boolean paused, String expected) throws Exception {
     var ready = new AtomicReference<>(CompletableFuture.completedFuture(200));
     CompletableFuture<Integer> answer = new CompletableFuture<>();
     Semaphore asked = new Semaphore(0);
     HttpServer gateway = standIn(ready, answer, asked);
     int port = TestCluster.freePorts();
-    String request = "POST /sparql?timeout=1 HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n";
+    String request =
+        "POST /sparql?timeout=1 HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n";
     try (var _ = start(program, port, gateway.getAddress().getPort());
         var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       var inFlight = threads.submit(() -> status(port, request));
@@ -143,7 +157,8 @@ class BalancerFilesTest extends OnSmallCluster {
     }
   }
 
-  @Test void haproxySpeaksNoHttp2InWhichABrokenAnswerCouldLookWhole() throws IOException {
+  @Test
+  void haproxySpeaksNoHttp2InWhichABrokenAnswerCouldLookWhole() throws IOException {
     int port = TestCluster.freePorts();
     try (var _ = start("haproxy", port, URI.create(client.url()).getPort());
         Socket socket = new Socket(LOOPBACK, port)) {

@@ -1,0 +1,50 @@
+# One scheduler
+
+## The problem
+
+A request held its place in a lane even while it only waited. So each kind of wait needed a lane of its own, or a rule for standing aside: ten kinds of lane in the end.
+A heavy query took 14 times as long beside a trickle of look-ups, because long fibers rested whenever any short one had run. One client's two long queries held both heavy places, and another's waited 27 s.
+`OVERLOADED` meant spill, start again and refuse, and an operator could swallow a refusal.
+
+## The design
+
+| Resource | Queue | A permit is held |
+|---|---|---|
+| An event loop | `RunQueue`: four levels by CPU used (1, 10, 100 ms), each with twice the time of the next, as in Trino. Clients take turns within a level. | For a slice |
+| A store, for each loop | `Permits`, 8 to 96 | From a request to its first page |
+| Commits, for each loop | `Permits`, 8 to 4,096 | During the commit |
+| Room for heavy queries, for each loop | `Permits`, 3, and 5 for clients with none | While it runs, and not while its client is slow |
+| Scarce memory, parsers, rival updates, loads | `Permits`, for the gateway | While in use |
+
+All estimate a wait alike: the least of all the work in hand, and the client's own times the number of clients. `Gate` judges that on arrival. Nothing expires in a queue, so there are no timers but for leases.
+A light query touches only its loop's state: one look-up of its client, the gate, and two counters.
+
+## Choices
+
+These were made on paper, unless a figure is given.
+
+- **Level first, then client.** The other order lets a hundred clients with a heavy query each drown one with look-ups.
+- **Resting.** [Time slicing](time-slicing.md) found that light queries need idle cores, and not only the loop. The kernel says whether there are any: `/proc/thread-self/schedstat` has the time that a thread waited for one.
+  Long fibers rest only then, and leave six times what light ones use. Work on replicas counts, so the gateway paces them too.
+- **Requests that wait for their snapshot count in the backlog.** Parsing is cheap, so the queue would otherwise empty into that wait, look drained, and come back at once.
+- **Borrowed cores are fibers on other loops** (`IdleCores`). A pool of threads would need a second scheduler to give them back, and to charge them.
+- **Moving a query to another loop** was not built. A fiber shares its loop's connections without locks. So two heavy queries on one loop share it while another is idle, unless they borrow.
+- **A new process sheds no standing queue for 30 s**, since it is about to be several times faster. It still refuses by the timeout, and at 2 s of backlog.
+
+## Wrong guesses
+
+- That a queue's age is enough to see a surge. In simulation, five times the capacity took 775 connections before it was shed. The rise in arrivals, which the lanes also used, brings that under 160.
+- That a permit's time over the number of permits gives the wait. A store that does 15 a second looked quick while permits were being added, and answers took 5 s. The time between returns is now used too.
+- That a client's writes may simply take turns with its queries. A write is cheap for the loop and dear for everything else. At 30,000 offered with 5% writes, 1,420 writes a second passed and 3,200 queries; with no writes, 14,700 queries. `Seat` now sheds the same share of both, beyond a few.
+
+## Not merged into it
+
+A replica's `Backlog`, `WriteGate`, `SnapshotDelay`, `TextQueue` and the shares of slow readers still refuse by their own rules. They judge things that no queue in the gateway shows, or bytes and not time.
+
+## Balancers
+
+HAProxy's `on-marked-down shutdown-sessions` alone would fail a draining gateway's requests, since that fails `/ready` too. `error-status L7OKC` makes an unready answer mean "no new requests", so only silence is "down".
+nginx has no checks, and its read timeout takes no variable, so the file has five locations, chosen by the URL's `timeout`.
+
+## Figures
+
