@@ -12,10 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The {@link TermValues} and {@link RecentTerms} of each dictionary, for as long as that is in use
- * and memory allows.
- */
+/** The {@link TermValues} of each dictionary, for as long as that is in use and memory allows. */
 final class KeptValues implements MemoryAccount.Cache {
   static final KeptValues PROCESS = new KeptValues(MemoryAccount.PROCESS);
 
@@ -46,7 +43,7 @@ final class KeptValues implements MemoryAccount.Cache {
   }
 
   /** The terms are those of any view with this dictionary. */
-  Kept of(SortedTerms dictionary, Terms terms) {
+  TermValues of(SortedTerms dictionary, Terms terms) {
     if (full && System.nanoTime() - shedNanos > LEAST_LIFE_NANOS) {
       shed(bytes());
     }
@@ -55,7 +52,7 @@ final class KeptValues implements MemoryAccount.Cache {
       kept = byDictionary.get(dictionary, _ -> new Kept(dictionary, terms));
       latest = kept;
     }
-    return kept;
+    return kept.values;
   }
 
   @Override
@@ -78,10 +75,9 @@ final class KeptValues implements MemoryAccount.Cache {
     }
   }
 
-  /** That of one dictionary. */
-  final class Kept {
+  private final class Kept {
     final TermValues values;
-    final RecentTerms recent;
+
     private final WeakReference<SortedTerms> dictionary;
     private long ownBytes;
     private volatile boolean dropped;
@@ -89,7 +85,6 @@ final class KeptValues implements MemoryAccount.Cache {
     Kept(SortedTerms of, Terms terms) {
       dictionary = new WeakReference<>(of);
       values = new TermValues(terms, this::mayGrow);
-      recent = new RecentTerms(terms.sortedIds(), this::mayGrow);
     }
 
     private boolean mayGrow(long more) {

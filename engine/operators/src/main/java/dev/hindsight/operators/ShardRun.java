@@ -46,7 +46,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   /** Terms that the shard lacks. Their ids here are negative. */
   private @Nullable TermTable strangers;
 
-  private KeptValues.@Nullable Kept kept;
+  private @Nullable TermValues values;
   private int[] warmed = NO_ROWS;
   private int[] spareRows = NO_ROWS;
   private long quietEntries = Long.MAX_VALUE;
@@ -115,24 +115,6 @@ public abstract class ShardRun extends Run implements TermValues.Source {
     return -strangers.intern(array, offset, length);
   }
 
-  /** For constants and computed terms, which recur far more than those of rows. */
-  @Override
-  public final int intern(Term term) {
-    byte[] bytes = term.bytes();
-    if (sortedIds() == 0 || bytes.length > RecentTerms.MAX_BYTES) {
-      return intern(bytes, 0, bytes.length);
-    }
-    int id = strangers == null ? UNBOUND : -strangers.find(bytes, 0, bytes.length);
-    id = id != UNBOUND ? id : kept().recent.find(term);
-    if (id == UNBOUND) {
-      id = intern(bytes, 0, bytes.length);
-      if (id > 0 && id <= sortedIds()) {
-        kept().recent.add(term, id);
-      }
-    }
-    return id;
-  }
-
   @Override
   public final void read(int id, Slice into) {
     if (id > 0) {
@@ -149,12 +131,8 @@ public abstract class ShardRun extends Run implements TermValues.Source {
 
   @Override
   public final TermValues values() {
-    return kept().values;
-  }
-
-  private KeptValues.Kept kept() {
-    kept = kept == null ? KeptValues.PROCESS.of(view.sortedTerms(), this) : kept;
-    return kept;
+    values = values == null ? KeptValues.PROCESS.of(view.sortedTerms(), this) : values;
+    return values;
   }
 
   /** A term's {@link Term#hash}, or {@link Footprint#ANY} for none. */

@@ -6,6 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.Terms;
+import dev.hindsight.functions.TermValues;
 import dev.hindsight.storage.ShardView;
 import java.util.List;
 import java.util.Random;
@@ -59,15 +63,31 @@ class EvaluationTest extends OnSmallShard {
   @Test
   void keptValuesAreCountedUntilTheyAreShed() {
     KeptValues kept = new KeptValues(new MemoryAccount(1 << 20));
-    ShardView.SortedTerms dictionary = new ShardView.SortedTerms(0);
-    TestRun run = new TestRun(8, Long.MAX_VALUE);
-    KeptValues.Kept first = kept.of(dictionary, run);
+    ShardView.SortedTerms dictionary = new ShardView.SortedTerms(1);
+    Terms terms =
+        new Terms() {
+          @Override
+          public int intern(byte[] array, int offset, int length) {
+            return 1;
+          }
+
+          @Override
+          public void read(int id, Slice into) {
+            into.set(Term.integer(7));
+          }
+
+          @Override
+          public int sortedIds() {
+            return 1;
+          }
+        };
+    TermValues first = kept.of(dictionary, terms);
     long ofOne = kept.bytes();
 
-    kept.of(new ShardView.SortedTerms(0), run);
+    kept.of(new ShardView.SortedTerms(1), terms);
 
     assertTrue(ofOne > 0 && kept.bytes() > ofOne);
-    assertSame(first, kept.of(dictionary, run));
+    assertSame(first, kept.of(dictionary, terms));
     kept.shed(1);
     assertEquals(0, kept.bytes());
   }
