@@ -145,15 +145,17 @@ final class Anchor {
   /**
    * The values that some commits bear on. Null if they may bear on any.
    *
+   * @param later the catalog after the commits
    * @param at runs queries at the version before the commits, or after them
    * @throws TooLarge if there are more than so many
    */
-  @Nullable Set<Term> affectedBy(List<ChangeLog.Commit> commits, int most, Runner at) {
+  @Nullable Set<Term> affectedBy(
+      List<ChangeLog.Commit> commits, Catalog later, int most, Runner at) {
     List<Set<Term>> values = new ArrayList<>(stops.size());
     stops.forEach(_ -> values.add(new HashSet<>()));
     for (ChangeLog.Commit commit : commits) {
       List<Quad> quads = commit.quads();
-      if (quads == null ? isReachedBy(commit, at.catalog()) : !note(quads, values)) {
+      if (quads == null ? isReachedBy(commit, later) : !note(quads, values)) {
         return null;
       }
     }

@@ -3,6 +3,7 @@ package dev.hindsight.views;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
@@ -45,7 +46,7 @@ final class ChangeLog {
       return quads;
     }
 
-    /** Whether it may have changed a predicate's triples, by a catalog from before or after it. */
+    /** Whether it may have changed a predicate's triples, by a catalog from after it. */
     boolean mayChange(Term predicate, Catalog catalog) {
       return record != null
           && ((record.wholeStores() & catalog.summary().stores(predicate)) != 0
@@ -98,8 +99,12 @@ final class ChangeLog {
   /** Unless it is wanted, this change and all before it are forgotten. */
   void add(Change change, Catalog after, boolean wanted) {
     long version = after.version();
-    // Graphs lose their homes outside a commit when a store is dropped.
-    boolean known = wanted && (change instanceof CommitRecord || after.homes() == latest.homes());
+    // Data goes outside a commit when a store is dropped.
+    boolean known =
+        wanted
+            && (change instanceof CommitRecord
+                || (after.homes() == latest.homes()
+                    && !(change instanceof LayoutChange.DropStore)));
     while (oldest < version
         && (!known || bytes.get() > limitBytes || version - oldest >= VERSIONS)) {
       Commit dropped = commits.getAndSet(place(oldest++), null);

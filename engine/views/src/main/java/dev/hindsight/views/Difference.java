@@ -59,7 +59,11 @@ final class Difference {
     try {
       int most = Math.clamp(worthNanos / ANCHOR_NANOS, LEAST_ANCHORS, MOST_ANCHORS);
       Set<Term> anchors =
-          commits == null ? null : definition.anchor().affectedBy(commits, most, after);
+          commits == null
+              ? null
+              : definition
+                  .anchor()
+                  .affectedBy(commits, to.version() > from.version() ? to : from, most, after);
       if (anchors == null) {
         return null;
       }

@@ -32,6 +32,9 @@ final class View {
   /** Of a query's time, the part that a fill with residual filters may be expected to take. */
   private static final double FILL_SHARE = 0.25;
 
+  /** An older query runs by itself: all others would wait for the way there and back. */
+  private static final int MOST_VERSIONS_BACK = 2048;
+
   private static final long LATE_FILL_MILLIS = TimeUnit.MINUTES.toMillis(1);
 
   /** A partition, and what it is worth. */
@@ -373,6 +376,9 @@ final class View {
 
   /** Says whether it is now at that version. What cannot be brought forward is dropped. */
   private boolean moveTo(Catalog target) {
+    if (at.version() - target.version() > MOST_VERSIONS_BACK) {
+      return false;
+    }
     if (target.version() != at.version()
         && !partitions.isEmpty()
         && !bring(partitions, at, target)) {

@@ -11,19 +11,20 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /** The demo's last part: a dashboard that is refreshed between writes, and gets faster. */
 final class DemoDashboard {
   private static final int REFRESHES = 128;
 
-  /** They are about the busiest predicate. */
+  /**
+   * The most named things, the variety of each predicate, and a histogram of triples by subject.
+   */
   private static final List<String> PANELS =
       List.of(
-          "SELECT ?o (COUNT(*) AS ?n) { ?s <%1$s> ?o } GROUP BY ?o ORDER BY DESC(?n) LIMIT 10",
-          "SELECT (COUNT(DISTINCT ?s) AS ?subjects) (COUNT(DISTINCT ?o) AS ?objects) { ?s <%1$s> ?o }",
-          "SELECT ?n (COUNT(*) AS ?subjects) { SELECT ?s (COUNT(*) AS ?n) { ?s <%1$s> ?o } GROUP BY ?s } GROUP BY ?n ORDER BY ?n");
+          "SELECT ?o (COUNT(*) AS ?n) { ?s ?p ?o FILTER(isIRI(?o)) } GROUP BY ?o ORDER BY DESC(?n) LIMIT 10",
+          "SELECT ?p (COUNT(DISTINCT ?o) AS ?n) { ?s ?p ?o } GROUP BY ?p ORDER BY DESC(?n) LIMIT 10",
+          "SELECT ?n (COUNT(*) AS ?subjects) { SELECT ?s (COUNT(?o) AS ?n) { ?s ?p ?o } GROUP BY ?s } GROUP BY ?n ORDER BY ?n LIMIT 20");
 
   private record Refresh(List<JsonNode> answers, double millis, int fromViews) {}
 
@@ -31,27 +32,27 @@ final class DemoDashboard {
 
   static void show(URI gateway) throws IOException {
     try (GatewayClient client = new GatewayClient(gateway.toString(), null, null)) {
-      String predicate = busiestPredicate(client);
+
       System.out.printf(
           """
 
-          A dashboard of %d panels about <%s>, with a write before each refresh.
+          A dashboard of %d panels over the whole graph, with a write before each refresh.
           Nobody declares a view. Each answer is compared with the baseline's.
 
           refresh   baseline, ms   usual, ms   from views
           """,
-          PANELS.size(), predicate);
+          PANELS.size());
       for (int number = 1; number <= REFRESHES; number++) {
         String update =
-            "INSERT DATA { <urn:demo:%d> <%s> <urn:demo:new> }".formatted(number / 2, predicate);
+            "INSERT DATA { <urn:demo:%d> <urn:demo:names> <urn:demo:new> }".formatted(number);
         client.json(
             client
                 .request("/update")
                 .header("Content-Type", "application/sparql-update")
                 .POST(HttpRequest.BodyPublishers.ofString(update)));
-        Refresh usual = refresh(client, predicate, "learned");
+        Refresh usual = refresh(client, "learned");
         if (Integer.bitCount(number) == 1) {
-          Refresh baseline = refresh(client, predicate, "baseline");
+          Refresh baseline = refresh(client, "baseline");
           if (!usual.answers.equals(baseline.answers)) {
             throw new HindsightException(ErrorCode.INTERNAL, "a panel's answer was wrong");
           }
@@ -63,20 +64,7 @@ final class DemoDashboard {
     }
   }
 
-  private static String busiestPredicate(GatewayClient client) throws IOException {
-    return client
-        .json(client.request("/predicates"))
-        .path("stores")
-        .valueStream()
-        .flatMap(JsonNode::valueStream)
-        .max(Comparator.comparingLong(tally -> tally.path("triples").asLong()))
-        .orElseThrow()
-        .path("predicate")
-        .asText();
-  }
-
-  private static Refresh refresh(GatewayClient client, String predicate, String planner)
-      throws IOException {
+  private static Refresh refresh(GatewayClient client, String planner) throws IOException {
     List<JsonNode> answers = new ArrayList<>();
     int fromViews = 0;
     long start = System.nanoTime();
@@ -84,7 +72,7 @@ final class DemoDashboard {
       HttpResponse<InputStream> response =
           client.send(
               client
-                  .request("/sparql", "query", panel.formatted(predicate), "planner", planner)
+                  .request("/sparql", "query", panel, "planner", planner)
                   .header("Accept", "application/sparql-results+json"));
       try (InputStream body = response.body()) {
         answers.add(ConfigJson.MAPPER.readTree(body.readAllBytes()));

@@ -22,7 +22,9 @@ public record View(Shape shape, long key, int hidden) {
     COUNT_EXISTS,
     /** The number of a topic's entries that cite nothing, which is 0 if all can be read. */
     UNCITED,
-    /** The length of all notes whose source has a label below a bound: heavy enough to be kept. */
+    /**
+     * The length of a large topic's notes whose source has a label below a bound. Views keep it.
+     */
     PANEL,
     /** The graph of each of one entry's quads. */
     HOMES,
