@@ -39,8 +39,8 @@ class RandomFaultsTest {
           "AddMirror");
 
   /** Gives how often each kind of thing happened. */
-  private static Map<String, Integer> weather(long seed) {
-    Storm storm = new Storm(seed);
+  private static Map<String, Integer> weather(long seed, boolean busy) {
+    Storm storm = new Storm(seed, busy);
     assertEquals(
         List.of(),
         storm.run(),
@@ -58,7 +58,7 @@ class RandomFaultsTest {
         LongStream.range(from, Math.min(from + USUAL_SEEDS, first + seeds))
             .forEach(
                 seed ->
-                    weather(seed)
+                    weather(seed, false)
                         .forEach((event, count) -> counts.merge(event, count, Integer::sum)));
       }
     }
@@ -69,6 +69,15 @@ class RandomFaultsTest {
     assertTrue(
         Math.min(counts.get("acknowledged"), counts.get("answered read")) > 20 * (seeds - 1),
         counts::toString);
+  }
+
+  @Test
+  void norDoesAnyUnderLoad() throws IOException {
+    long first = Long.getLong("seed", 0);
+    try (NoSurprises _ = new NoSurprises("the busy seeds from " + first)) {
+      LongStream.range(first, first + Integer.getInteger("seeds", USUAL_SEEDS) / 4)
+          .forEach(seed -> weather(seed, true));
+    }
   }
 
   @Test

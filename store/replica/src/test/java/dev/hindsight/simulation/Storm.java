@@ -40,6 +40,7 @@ final class Storm {
           "abc,d e");
 
   final SimulatedCluster cluster;
+  private final boolean busy;
   private final Simulator simulator;
   private final RandomGenerator random;
   private final DiskLosses losses;
@@ -47,6 +48,14 @@ final class Storm {
   private final List<Runnable> faults = new ArrayList<>();
 
   Storm(long seed) {
+    this(seed, false);
+  }
+
+  /**
+   * @param busy whether writes come in bursts, so that the leader mostly takes itself to be loaded
+   */
+  Storm(long seed, boolean busy) {
+    this.busy = busy;
     simulator = new Simulator(seed);
     random = simulator.random;
     String stores = simulator.pick(LAYOUTS);
@@ -96,6 +105,11 @@ final class Storm {
     simulator.run(oneIn(8) ? random.nextInt(500) : 2_000);
     for (int step = 0; step < STEPS && cluster.chronicle.broken.isEmpty(); step++) {
       request();
+      for (int burst = 0; busy && burst < 2; burst++) {
+        String gateway = simulator.pick(GATEWAYS);
+        cluster.revive(gateway);
+        write(gateway);
+      }
       if (oneIn(8)) {
         simulator.run(random.nextInt(20));
         simulator.pick(oneIn(4) ? List.<Runnable>of(this::calm) : faults).run();
