@@ -114,7 +114,9 @@ public final class RecordFile implements AutoCloseable {
     for (byte[] payload : payloads) {
       end += framedLength(payload);
     }
-    int writeTo = end <= zeroedTo ? end : end + Math.min(ZERO_AHEAD_BYTES, 4096 + end);
+    // Zeros that last for only a few appends would double the bytes, and spare few syncs anything.
+    boolean large = end - length >= ZERO_AHEAD_BYTES / 4;
+    int writeTo = end <= zeroedTo || large ? end : end + Math.min(ZERO_AHEAD_BYTES, 4096 + end);
     ByteBuffer buffer = ByteBuffer.allocate(writeTo - length);
     for (byte[] payload : payloads) {
       buffer.putInt(payload.length).putInt(Checksums.of(payload, payload.length)).put(payload);

@@ -18,6 +18,8 @@ import java.util.Map;
  * one packet with an entry, and is told to fetch what it needs sooner.
  */
 final class Mailboxes {
+  private static final long BATCH_MICROS = 600_000;
+
   /** A replica applies a batch on its event loop. */
   private static final int MOST_ITEMS = 256;
 
@@ -84,12 +86,12 @@ final class Mailboxes {
   }
 
   private static boolean mayWait(Mailbox box, Cursor cursor, long nowMicros) {
-    // A quarter early with an entry, or a quarter late without.
-    long quarters = cursor.sentMicros == nowMicros ? 3 : 5;
+    // It waits a little longer for an entry to go with.
+    long micros = BATCH_MICROS + (cursor.sentMicros == nowMicros ? 0 : 2 * Tick.SLACK_MICROS);
     return !box.awaited
         && box.items.size() < MOST_ITEMS
         && box.bytes < MOST_BYTES
-        && nowMicros - box.sentMicros < quarters * Tick.SLACK_MICROS / 4;
+        && nowMicros - box.sentMicros < micros;
   }
 
   private void send(Mailbox box, boolean batched) {
