@@ -48,7 +48,7 @@ These are of comparison B. The machine's cores waited for the host for 460 to 62
 3. **Space a sender's bunches. Kept.** Its four left within 4 ms, and later writes waited for a whole commit. Now 16 may be open, and each widens the gap by 1 ms.
    Alone, in virtual time with commits of 60 ms, the slowest write went from 122 ms to 80 or less. On a real cluster 2 and 3 were measured only together: the writes' p99 fell from over 400 ms to about 100.
 4. **Send each store's third keeper its entries only every 200 ms,** and at once if another is 25 ms late. **Not kept, though it gains.** Replicas used 0.65 cores less, and the queries' p99 was level with the old ledger's (C against D). The peak was still up to 5% lower.
-   It leaves an acknowledged write on two of its store's three disks for longer, and has not been through the fault tests on real processes. It is the next thing to take up.
+   It leaves an acknowledged write on two of its store's three disks for longer, and has not been through the fault tests on real processes. [A later form of it](write-wake-ups.md) was kept.
 5. **Gather audit lines for 10 ms. Not kept.** The audit threads used 0.07 cores where they had used 0.08. Every write waits for its line, and with 4 and 5 the median write was 4 ms slower.
 
 Not tried: sending lazily to stores that an entry does not touch, and trimming the leader's and the keepers' work for each message.
