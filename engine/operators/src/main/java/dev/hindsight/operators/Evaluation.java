@@ -3,13 +3,15 @@ package dev.hindsight.operators;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.core.Terms;
 import dev.hindsight.functions.Evaluator;
+import java.util.Arrays;
 
 /**
  * An expression over whole batches. One of a single variable is worked out once for each term, as
  * far as a small table remembers it, so most repeated values are never read.
  */
 final class Evaluation {
-  private static final int REMEMBERED = 1 << 11;
+  private static final int FIRST_REMEMBERED = 1 << 11;
+  private static final int MOST_REMEMBERED = 1 << 15;
   private static final int MIN_ROWS_TO_REMEMBER = 256;
   private static final int ROWS_PER_STEP = 256;
 
@@ -138,8 +140,9 @@ final class Evaluation {
   private static final class Memory {
     final int[] asked = new int[ROWS_PER_STEP];
     private final int[] answers = new int[ROWS_PER_STEP];
-    private final int[] ids = new int[REMEMBERED];
-    private final int[] outcomes = new int[REMEMBERED];
+    private int[] ids = new int[FIRST_REMEMBERED];
+    private int[] outcomes = new int[FIRST_REMEMBERED];
+    private int learned;
 
     /** Rows that repeat the row before them, while that awaits its outcome. */
     private final int[] repeats = new int[ROWS_PER_STEP];
@@ -152,7 +155,7 @@ final class Evaluation {
       repeatCount = 0;
       for (int row = from; row < to; row++) {
         int id = column[row];
-        int place = id & (REMEMBERED - 1);
+        int place = id & (ids.length - 1);
         if (ids[place] == id && id != Terms.UNBOUND) {
           into[row] = outcomes[place];
         } else if (row > from && id == column[row - 1]) {
@@ -164,16 +167,29 @@ final class Evaluation {
       return count;
     }
 
+    /** A place is an id's low bits, so each entry is right in one of its copies. */
+    private void grow() {
+      int length = ids.length;
+      ids = Arrays.copyOf(ids, 2 * length);
+      outcomes = Arrays.copyOf(outcomes, 2 * length);
+      System.arraycopy(ids, 0, ids, length, length);
+      System.arraycopy(outcomes, 0, outcomes, length, length);
+    }
+
     int[] copyOfAsked(int count) {
       System.arraycopy(asked, 0, answers, 0, count);
       return answers;
     }
 
     void learn(int[] column, int count, int[] found, int[] into) {
+      learned += count;
+      if (learned > ids.length / 2 && ids.length < MOST_REMEMBERED) {
+        grow();
+      }
       for (int at = 0; at < count; at++) {
         int id = column[asked[at]];
-        ids[id & (REMEMBERED - 1)] = id;
-        outcomes[id & (REMEMBERED - 1)] = found[at];
+        ids[id & (ids.length - 1)] = id;
+        outcomes[id & (ids.length - 1)] = found[at];
         into[asked[at]] = found[at];
       }
       for (int at = 0; at < repeatCount; at++) {

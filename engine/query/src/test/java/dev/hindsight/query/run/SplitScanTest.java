@@ -79,7 +79,7 @@ class SplitScanTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT ?d (COUNT(*) AS ?n) (SUM(?a) AS ?s) (AVG(?a) AS ?m) (MIN(?a) AS ?l) { ?r :type :Report; :drug ?d; :age ?a } GROUP BY ?d",
+        "SELECT ?d (COUNT(*) AS ?n) (SUM(?a) AS ?s) (AVG(IF(?a > 9, 1.5, -2)) AS ?m) (MIN(?a) AS ?l) { ?r :type :Report; :drug ?d; :age ?a } GROUP BY ?d",
         "SELECT ?k (COUNT(DISTINCT ?d) AS ?n) (MAX(STR(?r)) AS ?m) { ?r :drug ?d; :age ?a BIND(CONCAT('k', STR(FLOOR(?a / 10))) AS ?k) } GROUP BY ?k",
         "SELECT (COUNT(DISTINCT ?k) AS ?n) { ?r :drug ?d BIND(UCASE(STR(?d)) AS ?k) }",
         "SELECT (SUM(?a) AS ?s) (COUNT(*) AS ?n) { ?r :age ?a FILTER(?a >= 20) FILTER(?a < 200) }",

@@ -21,8 +21,7 @@ public final class Probes implements ShardView.Stretch {
   /** In place of a count: the list needs a scan. */
   private static final int IRREGULAR = -1;
 
-  private static final int NEAR_FROM = 16;
-  private static final int MOST_NEAR_GAP = 64;
+  private static final int LEAST_TOGETHER = 16;
 
   private final Sight sight;
   private final Supplier<TableScan> scans;
@@ -95,15 +94,13 @@ public final class Probes implements ShardView.Stretch {
       }
       entries[row - from] = known ? count - 1 : -1;
     }
-    if (count < NEAR_FROM || !lookUpNear(in, count, valued)) {
+    if (count < LEAST_TOGETHER || !lookUpTogether(in, count, valued)) {
       lookUpApart(in, count, valued);
     }
   }
 
-  /**
-   * Keys that lie close together, as those of a scan do, share their chunk and their cache lines.
-   */
-  private boolean lookUpNear(Table in, int count, boolean valued) {
+  /** Keys of one chunk, as those of a scan mostly are, need few steps each. */
+  private boolean lookUpTogether(Table in, int count, boolean valued) {
     int least = Integer.MAX_VALUE;
     int most = 0;
     for (int entry = 0; entry < count; entry++) {
@@ -112,7 +109,7 @@ public final class Probes implements ShardView.Stretch {
     }
     int index = in.indexOf(Pairs.of(least, 0));
     Chunk chunk = in.chunks[index];
-    if (most - least > MOST_NEAR_GAP * count || !in.reaches(index, most) || !sight.seesAll(chunk)) {
+    if (!in.reaches(index, most) || !sight.seesAll(chunk)) {
       return false;
     }
     Arrays.fill(chunks, 0, count, chunk);
