@@ -23,9 +23,12 @@ final class Evaluation {
   /** The slot that alone decides the outcome, if there is one. Otherwise negative. */
   private final int key;
 
+  private final boolean isConstant;
+
   Evaluation(Expression expression) {
     evaluator = Evaluator.compile(expression);
     int[] slots = expression.slots().distinct().toArray();
+    isConstant = slots.length == 0 && Evaluator.isDeterministic(expression);
     key = slots.length == 1 && Evaluator.isDeterministic(expression) ? slots[0] : -1;
   }
 
@@ -57,6 +60,11 @@ final class Evaluation {
   /** The id of its value in each row. */
   int[] values(Run run, Batch input) {
     int[] values = new int[input.size()];
+    if (isConstant && values.length > 0) {
+      evaluate(run, input, values, 1);
+      Arrays.fill(values, values[0]);
+      return values;
+    }
     if (remembers(input)) {
       outcomes(run, input, false, values);
       return values;

@@ -27,6 +27,9 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   public static final int MIN_WARMED = 3;
 
   private static final int NEIGHBOURS = 2;
+  private static final int MIN_TERMS_TO_REMEMBER = 16;
+  private static final int REMEMBERED_TERMS = 128;
+  private static final int MAX_REMEMBERED_BYTES = 128;
   private static final int[] NO_ROWS = {};
 
   /** About the most that one page of a store's rows brings. */
@@ -47,6 +50,9 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   private @Nullable TermTable strangers;
 
   private @Nullable TermValues values;
+  private @Nullable Term[] recentTerms = {};
+  private int[] recentIds = NO_ROWS;
+  private long termsInterned;
   private int[] warmed = NO_ROWS;
   private int[] spareRows = NO_ROWS;
   private long quietEntries = Long.MAX_VALUE;
@@ -113,6 +119,31 @@ public abstract class ShardRun extends Run implements TermValues.Source {
       checkRoomToGrow(strangers.bytesToGrow(1, length));
     }
     return -strangers.intern(array, offset, length);
+  }
+
+  /** Computed terms recur within a run, and a search of the dictionary is dear. */
+  @Override
+  public final int intern(Term term) {
+    byte[] bytes = term.bytes();
+    if (++termsInterned < MIN_TERMS_TO_REMEMBER || bytes.length > MAX_REMEMBERED_BYTES) {
+      return intern(bytes, 0, bytes.length);
+    }
+    if (recentIds.length == 0) {
+      recentTerms = new Term[REMEMBERED_TERMS];
+      recentIds = new int[REMEMBERED_TERMS];
+    }
+    int place = term.hashCode() & (REMEMBERED_TERMS - 1);
+    if (term.equals(recentTerms[place])) {
+      return recentIds[place];
+    }
+    int id = strangers == null ? UNBOUND : -strangers.find(bytes, 0, bytes.length);
+    id = id != UNBOUND ? id : intern(bytes, 0, bytes.length);
+    // Only the view's own ids are never forgotten.
+    if (id > 0) {
+      recentTerms[place] = term;
+      recentIds[place] = id;
+    }
+    return id;
   }
 
   @Override
