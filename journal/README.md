@@ -28,6 +28,7 @@ One file for each key decision: the problem, the options with their numbers, and
 |---|---|
 | [Shapes](shapes.md) | Text that differs from earlier queries only in its constants skips the parser. |
 | [Execution](execution.md) | Terms travel as their bytes, and a query stays on its connection's event loop. |
+| [A lean engine](lean-engine.md) | Values and signatures are kept by id, the far side of a product is hashed, and repeated cells of JSON are copied. |
 | [Round trips](round-trips.md) | Snapshots get a loop of their own; shared connections and cached replies lost. |
 | [Source selection](source-selection.md) | A store is skipped, and a result reused, only on a proof that holds while writes land. |
 | [Pushdown](pushdown.md) | Text filters, counts and the first rows of a sort are worked out in the shards. |

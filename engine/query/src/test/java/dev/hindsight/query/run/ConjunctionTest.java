@@ -17,7 +17,10 @@ import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -128,20 +131,35 @@ class ConjunctionTest {
 
   @Test
   void twoStarsThatMeetAreEachReadOnce() {
-    for (String rest :
-        List.of(
+    String third = "{ ?c :team :team3 ; :day ?d ; :kind :kind0 }";
+    IntUnaryOperator thirds =
+        b -> (int) shifts(3).filter(c -> c % 97 == b % 97 && c % 3 == 0).count();
+    Map<String, IntUnaryOperator> rowsForEachPair =
+        Map.of(
             "",
+            _ -> 1,
             "?b :kind ?k FILTER(?k != :kind1)",
-            "OPTIONAL { ?c :team :team3 ; :day ?d ; :kind :kind0 }",
-            "FILTER NOT EXISTS { ?c :team :team3 ; :day ?d ; :kind :kind0 }")) {
-      String stars = "?a :team :team1 ; :day ?d . ?b :team :team2 ; :day ?d . ";
-      Outcome outcome = run(stars + rest, true);
+            b -> b % 3 == 1 ? 0 : 1,
+            "OPTIONAL " + third,
+            b -> Math.max(1, thirds.applyAsInt(b)),
+            "FILTER NOT EXISTS " + third,
+            b -> thirds.applyAsInt(b) == 0 ? 1 : 0);
+    rowsForEachPair.forEach(
+        (rest, rows) -> {
+          Outcome outcome =
+              run("?a :team :team1 ; :day ?d . ?b :team :team2 ; :day ?d . " + rest, true);
 
-      assertEquals(run(stars + rest, false).rows, outcome.rows, rest);
-      assertTrue(outcome.reads < 6_000, rest + " read " + outcome.reads);
-    }
-    assertEquals(
-        412, run("?a :team :team1 ; :day ?d . ?b :team :team2 ; :day ?d", true).rows.size());
+          assertEquals(
+              shifts(1).flatMap(a -> shifts(2).filter(b -> a % 97 == b % 97)).map(rows).sum(),
+              outcome.rows.size(),
+              rest);
+          assertEquals(outcome.rows.size(), Set.copyOf(outcome.rows).size(), rest);
+          assertTrue(outcome.reads < 6_000, rest + " read " + outcome.reads);
+        });
+  }
+
+  private static IntStream shifts(int team) {
+    return IntStream.range(0, 200).map(i -> 100 * i + team);
   }
 
   @Test
