@@ -36,6 +36,8 @@ These were made on paper, unless a figure is given.
 - That a queue's age is enough to see a surge. In simulation, five times the capacity took 775 connections before it was shed. The rise in arrivals, which the lanes also used, brings that under 160.
 - That a permit's time over the number of permits gives the wait. A store that does 15 a second looked quick while permits were being added, and answers took 5 s. The time between returns is now used too.
 - That a client's writes may simply take turns with its queries. A write is cheap for the loop and dear for everything else. At 30,000 offered with 5% writes, 1,420 writes a second passed and 3,200 queries; with no writes, 14,700 queries. `Seat` now sheds the same share of both, beyond a few.
+- That a query which turns out heavy may wait for its permit there and then. It may hold a view's turn, for which the permits' holders wait: of 519 slow queries that were let in, one was answered. It is now refused or goes on.
+- That every wait which matters is in a queue of ours. 400 queries stood at a view's turn for 8 s, and none was refused. Such a wait now counts in the loop's backlog.
 
 ## Not merged into it
 

@@ -93,6 +93,27 @@ public final class Fiber extends Continuation {
     return result;
   }
 
+  /**
+   * Does work that others wait for in a new fiber, which starts at the first level. The caller's
+   * client is charged for it, and the caller sinks by it afterwards.
+   */
+  public static <T extends @Nullable Object> T afresh(Supplier<T> work) {
+    if (!(getCurrentContinuation(SCOPE) instanceof Fiber caller)) {
+      return work.get();
+    }
+    return await(
+        start(
+            caller.loop,
+            () -> {
+              join(caller.share);
+              try {
+                return work.get();
+              } finally {
+                caller.elsewhereNanos += chargedNanos();
+              }
+            }));
+  }
+
   /** Has the calling fiber take its turns, and be charged, as this share of its loop. */
   public static void join(Share share) {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {

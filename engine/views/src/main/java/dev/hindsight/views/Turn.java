@@ -3,7 +3,6 @@ package dev.hindsight.views;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.wire.Fiber;
-import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -24,16 +23,14 @@ final class Turn {
    * work is done by a new one.
    */
   <T extends @Nullable Object> T take(Supplier<T> work) {
-    EventExecutor loop = Fiber.currentLoop();
-    return loop == null || Fiber.usedNanos() < YOUNG_NANOS
-        ? takeHere(work)
-        : Fiber.await(Fiber.start(loop, () -> takeHere(work)));
+    return Fiber.usedNanos() < YOUNG_NANOS ? takeHere(work) : Fiber.afresh(() -> takeHere(work));
   }
 
   private <T extends @Nullable Object> T takeHere(Supplier<T> work) {
     CompletableFuture<Boolean> own = new CompletableFuture<>();
     try {
-      Fiber.await(requireNonNull(last.getAndSet(own)));
+      // Admission must see this queue, or it would grow without bound.
+      Fiber.await(Fiber.soon(requireNonNull(last.getAndSet(own))));
       return work.get();
     } finally {
       own.complete(true);

@@ -174,7 +174,7 @@ public abstract class Job implements Congestion, AutoCloseable {
             Fiber.chargedNanos(),
             timing);
     timing = own;
-    return own.meter.isHeavy() && heavy == null && becomeHeavy(own);
+    return own.meter.isHeavy() && heavy == null && becomeHeavy(own, true);
   }
 
   /** Ends the timing of the latest query. One that it ran inside of is timed on. */
@@ -207,7 +207,7 @@ public abstract class Job implements Congestion, AutoCloseable {
     long usedNanos = own.usedNanos();
     if (own.meter.provesHeavy(usedNanos) && heavy == null) {
       try {
-        becomeHeavy(own);
+        becomeHeavy(own, false);
       } catch (HindsightException refusal) {
         stop(refusal);
         throw refusal;
@@ -221,24 +221,30 @@ public abstract class Job implements Congestion, AutoCloseable {
     return false;
   }
 
-  private boolean becomeHeavy(Timing own) {
+  /**
+   * In the middle of a run it may hold what the holders of the permits wait for, so it does not
+   * wait.
+   */
+  private boolean becomeHeavy(Timing own, boolean mayWait) {
     long workNanos = own.meter.leftNanos(own.usedNanos());
     long leftNanos = leftNanos();
     double speed = Math.min(cores(), RunQueue.of(resources.loop).longShare(System.nanoTime()));
     Permit permit;
     try {
       permit =
-          isAnswering()
-              ? resources.heavy.overdraw(seat.client, workNanos)
-              : resources.heavy.ask(
-                  seat.client,
-                  workNanos,
-                  speed,
-                  own.meter.mayBeSlowedTooMuch(speed, own.usedNanos(), leftNanos),
-                  leftNanos,
-                  isRefusable());
+          resources.heavy.ask(
+              seat.client,
+              workNanos,
+              speed,
+              own.meter.mayBeSlowedTooMuch(speed, own.usedNanos(), leftNanos),
+              leftNanos,
+              isRefusable() && !isAnswering());
     } catch (Refusal refusal) {
       throw admission.snapshots().explain(refusal);
+    }
+    if (!mayWait && !permit.granted().isDone()) {
+      permit.abandon();
+      permit = resources.heavy.overdraw(seat.client, workNanos);
     }
     if (kind == Kind.LIGHT || kind == Kind.FORWARDED) {
       resources.count(kind, false, -1);

@@ -231,6 +231,20 @@ class CallTest extends OnOneCall {
     assertTrue(answer.contains("too many heavy queries"), answer);
   }
 
+  @Test
+  void anOldQueryThatTurnsOutHeavyDoesNotWaitInTheMiddleOfItsRun() throws Exception {
+    fill(heavy());
+    String answer =
+        ask(
+            call -> {
+              Query query = admit(call);
+              Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
+              query.congestion().worked(TimeUnit.SECONDS.toNanos(1));
+              return Fiber.isLong();
+            });
+    assertEquals("true", answer);
+  }
+
   private void runSlowly(int times) throws Exception {
     for (int run = 0; run < times; run++) {
       ask(call -> heavyRunningAfter(400, call));
