@@ -4,12 +4,14 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.replica.Loans;
+import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -42,12 +44,24 @@ final class Arrival {
     return offer.files().get(file).length();
   }
 
-  /** Writes chunk after chunk, until all files are whole. The caller checks them. */
+  /** Writes chunk after chunk, until all files are whole and synced. The caller checks them. */
   void fill(Supplier<byte[]> chunks) throws IOException {
     try {
+      CompletableFuture<?> synced = CompletableFuture.completedFuture(null);
       for (int file = 0; file < files.size(); file++) {
         fill(file, chunks);
+        // The disk works on one file while the next arrives.
+        Fiber.await(synced);
+        Path whole = files.get(file);
+        synced =
+            BlockingWork.call(
+                Thread::startVirtualThread,
+                () -> {
+                  Folders.sync(whole);
+                  return whole;
+                });
       }
+      Fiber.await(synced);
     } catch (IOException | RuntimeException | Error failure) {
       fail();
       throw failure;

@@ -9,6 +9,7 @@ import dev.hindsight.compact.CompactStore;
 import dev.hindsight.compact.Part;
 import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.compact.table.Load;
+import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.LedgerClient;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -65,6 +67,7 @@ final class Base {
   private final Room room;
   private final Executor threads;
   private final ReentrantLock staging = new ReentrantLock(true);
+  private final AtomicLong stagings = new AtomicLong();
 
   Base(Copy copy, Network network, LedgerClient ledger, Room room, Executor threads) {
     this.copy = copy;
@@ -84,11 +87,21 @@ final class Base {
     requireDisk(copy.folder, expectedBytes);
     LOG.info("A serving copy of about {} MiB is begun", expectedBytes >> 20);
     Position borrowed = peers.borrow(holders, expectedBytes);
-    if (borrowed == null) {
+    if (borrowed == null || !opensBorrowed(borrowed)) {
       room.makeFor(copy, (long) (BUILDING_OVERHEAD * expectedBytes));
       merge(threadCount(urgent));
-    } else {
-      open(borrowed);
+    }
+  }
+
+  /** A peer does not notice that its disk has damaged its files, and would lend them again. */
+  private boolean opensBorrowed(Position position) throws IOException {
+    try {
+      open(position);
+      return true;
+    } catch (IOException damage) {
+      LOG.warn("A peer's copy is not used: {}", damage.getMessage());
+      Folders.delete(copy.folder.resolve(CopyFiles.DATA));
+      return false;
     }
   }
 
@@ -97,7 +110,7 @@ final class Base {
     long free = Files.getFileStore(folder).getUsableSpace();
     if (free / 2 < copyBytes) {
       throw new IOException(
-          "a copy of %,d MiB would take over half of the %,d MiB of disk that are free"
+          "a copy of %,d MiB needs twice that of disk, and %,d MiB are free"
               .formatted(copyBytes >> 20, free >> 20));
     }
   }
@@ -274,6 +287,11 @@ final class Base {
     return stage(segments -> flat(all(filed, part -> segments.load(layout, part, wanted))));
   }
 
+  /** How many it has begun. */
+  long stagings() {
+    return stagings.get();
+  }
+
   boolean isStaging() {
     return staging.isLocked();
   }
@@ -285,6 +303,7 @@ final class Base {
       List<Part> parts = borrower.apply(segments);
       staging.lock();
       try {
+        stagings.incrementAndGet();
         return requireNonNull(copy.tables()).stage(parts, workers(threadCount));
       } finally {
         staging.unlock();

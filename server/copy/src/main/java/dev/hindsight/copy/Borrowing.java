@@ -21,7 +21,7 @@ final class Borrowing {
 
   /**
    * The wait for a builder that never finishes, for each holder ahead in the list. If all gave up
-   * together, their extracts would swamp the replicas.
+   * together, their builds would swamp the replicas.
    */
   static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(15);
 

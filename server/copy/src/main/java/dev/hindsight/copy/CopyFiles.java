@@ -101,6 +101,7 @@ final class CopyFiles {
     if (outdated) {
       Bookmark.erase(copy.folder);
     }
+    Base.requireDisk(copy.folder, tables.bytes());
     Set<Path> before = new HashSet<>(files);
     files = tables.save(Folders.create(copy.folder.resolve(DATA))).files();
     next.write(copy.folder);

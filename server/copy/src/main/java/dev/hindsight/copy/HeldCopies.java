@@ -3,6 +3,7 @@ package dev.hindsight.copy;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.compact.CompactStore;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.wire.Fiber;
@@ -54,6 +55,12 @@ final class HeldCopies implements CommitListener, Room {
     for (Kept kept : all()) {
       kept.copy.changed(change, after);
     }
+  }
+
+  /** The record still names its stores, and carries its change. */
+  @Override
+  public void changedVaguely(CommitRecord record, Catalog after) {
+    changed(record, after);
   }
 
   @Override

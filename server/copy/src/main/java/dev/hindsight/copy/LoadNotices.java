@@ -20,7 +20,9 @@ final class LoadNotices implements CopyHolders {
   private static final long SILENCE_MILLIS = 2_000;
   private static final long LEAST_WAIT_MILLIS = 10_000;
   private static final long MOST_WAIT_MILLIS = 120_000;
-  private static final long BYTES_PER_MILLI = 2_000;
+
+  /** A gateway rewrites every chunk that a load touches, which is far more than its files. */
+  private static final long BYTES_PER_MILLI = 200;
 
   private final Network network;
   private final List<String> gateways;

@@ -3,6 +3,7 @@ package dev.hindsight.copy;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.compact.table.Load;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.ShardBatch;
@@ -14,12 +15,16 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The bulk loads that a copy was told of, and holds unseen until they commit. For any thread. Only
  * {@link #await} blocks.
  */
 final class StagedLoads {
+  private static final Logger LOG = LoggerFactory.getLogger(StagedLoads.class);
+
   /** A load that no commit has used by then is taken to have failed. */
   private static final long KEPT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
@@ -110,7 +115,16 @@ final class StagedLoads {
   }
 
   private void discard(Staged done) {
-    done.load.thenAccept(load -> requireNonNull(copy.tables()).discard(load));
+    done.load.whenComplete(
+        (load, failure) -> {
+          if (failure == null) {
+            requireNonNull(copy.tables()).discard(load);
+          } else {
+            LOG.info(
+                "A load was not taken in before its commit: {}",
+                HindsightException.of(failure).getMessage());
+          }
+        });
   }
 
   /** A load fixes its files once, and numbers them across all shards. */

@@ -44,9 +44,6 @@ final class Upkeep implements AutoCloseable {
 
   private static final long LEAST_WORN_BYTES = 4 << 20;
 
-  /** What a load has replaced is freed, and the rows that it has cleared, within this time. */
-  private static final long OVER_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(3);
-
   private static final long MOST_REST_SECONDS = 64;
 
   /** When the next rest is this long, building anew has not helped several times in a row. */
@@ -88,7 +85,7 @@ final class Upkeep implements AutoCloseable {
   // The timer's own.
   private long askedNanos = System.nanoTime() - WANTED_NANOS;
   private long restUntilNanos = System.nanoTime();
-  private long fittedNanos = System.nanoTime();
+
   private long restSeconds;
   private CopyScope tried = CopyScope.NOTHING;
   private boolean begun;
@@ -259,15 +256,8 @@ final class Upkeep implements AutoCloseable {
     }
     Copy copy = serving.copy();
     copy.loads.expire();
-    if (copy.bytes() <= settings.limitBytes()
-        || serving.base().isStaging()
-        || !copy.loads.isEmpty()) {
-      fittedNanos = System.nanoTime();
-    }
-    if (System.nanoTime() - fittedNanos > OVER_LIMIT_NANOS
-        || copy.bytes() > 2 * held.peakBytes() - settings.limitBytes()) {
-      held.ranOutFor(copy.scope());
-      copy.end("it has outgrown its memory");
+    if (copy.bytes() > 2 * held.peakBytes() - settings.limitBytes()) {
+      endAsOutgrown(copy);
     }
     if (copy.hasEnded()) {
       held.retire(serving);
@@ -279,11 +269,29 @@ final class Upkeep implements AutoCloseable {
     }
   }
 
+  private void endAsOutgrown(Copy copy) {
+    held.ranOutFor(copy.scope());
+    copy.end("it has outgrown its memory");
+  }
+
   private void maintain(Kept kept) {
-    requireNonNull(kept.copy().tables()).maintain();
-    if (!kept.base().isStaging()) {
-      measure(kept.copy());
+    CompactStore tables = requireNonNull(kept.copy().tables());
+    tables.maintain();
+    long stagings = kept.base().stagings();
+    if (kept.base().isStaging()) {
+      return;
     }
+    if (tables.bytes() > settings.limitBytes() && kept.copy().loads.giveWay()) {
+      // What loads have replaced or cleared goes first.
+      long version = tables.appliedVersion();
+      Fiber.sleepNanos(Copy.HANDOVER_NANOS);
+      tables.settle(version);
+      if (kept.base().stagings() == stagings
+          && tables.bytes() - tables.retiredBytes() > settings.limitBytes()) {
+        endAsOutgrown(kept.copy());
+      }
+    }
+    measure(kept.copy());
   }
 
   /** Only a copy that holds its scope and nothing else says what that takes. */

@@ -15,6 +15,8 @@ import dev.hindsight.storage.ShardView;
 import dev.hindsight.writer.Write;
 import dev.hindsight.writer.protocol.ShardBatch;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -123,6 +125,51 @@ class ServingCopiesTest {
     cluster.refuseSegments("a", "b");
 
     assertExact(cluster.holder("second", CopyCluster.SETTINGS).awaitCovered(P, A | B));
+  }
+
+  @Test
+  void andBuildsItsOwnIfThoseAreDamaged() throws IOException {
+    CopyCluster.Holder first = cluster.holder("first", CopyCluster.SETTINGS);
+    write(first, List.of(), List.of(), unique(P));
+    first.awaitCovered(P, A | B);
+    first.askUntil(() -> !filesOf("first", "bookmark").isEmpty());
+    Path blob = filesOf("first", ".blob").getFirst();
+    Files.write(blob, new byte[(int) Files.size(blob)]);
+
+    assertExact(cluster.holder("second", CopyCluster.SETTINGS).awaitCovered(P, A | B));
+  }
+
+  private List<Path> filesOf(String holder, String ending) {
+    try (Stream<Path> files = Files.walk(cluster.folder.resolve(holder))) {
+      return files.filter(file -> file.toString().endsWith(ending)).toList();
+    } catch (IOException | UncheckedIOException changing) {
+      return List.of();
+    }
+  }
+
+  @Test
+  void aWornCopyServesUntilItsSuccessorDoesAndStaysWhileAStoreIsDown() {
+    CopyCluster.Holder holder = cluster.holder("first", CopyCluster.SETTINGS);
+    write(holder, List.of(), List.of(), draw(200));
+    holder.awaitCovered(P, A | B);
+    cluster.refuseSegments("b");
+    List<Quad> texts =
+        Stream.generate(() -> new BigInteger(1 << 16, random).toString(32))
+            .map(text -> new Quad(P, P, Term.string(text), GRAPHS.getFirst()))
+            .limit(700)
+            .toList();
+    write(holder, List.of(), List.of(), texts);
+    holder.askUntil(() -> holder.copies.status().building() != null);
+    holder.askUntil(() -> holder.copies.status().building() == null);
+    assertEquals(1, holder.copies.status().builds());
+
+    cluster.refuseSegments();
+    holder.askUntil(
+        () -> {
+          assertEquals(A | B, holder.copies.at(holder.snapshot()).coverage().stores(P) & (A | B));
+          return holder.copies.status().builds() == 2;
+        });
+    assertExact(holder.copies.at(holder.snapshot()));
   }
 
   @Test
@@ -271,6 +318,48 @@ class ServingCopiesTest {
           predicate -> assertExact(holder.awaitCovered(predicate, next.stores(predicate))));
     }
     assertEquals(1, holder.copies.status().builds());
+  }
+
+  @Test
+  void aCopyThatIsNineTenthsFullFollowsTwoLoadsAndAReplacement() {
+    CopyCluster.Holder writer = cluster.holder("writer", CopyCluster.SETTINGS);
+    List<Quad> inA = distinct(0, 20 * LOADED, GRAPHS.getFirst());
+    write(writer, List.of(), List.of(), inA);
+    write(writer, List.of(), List.of(), distinct(20 * LOADED, LOADED, GRAPHS.get(1)));
+    writer.awaitCovered(P, A | B);
+    CopySettings tight = new CopySettings(writer.copies.status().bytes() * 10 / 9, Set.of());
+    CopyCluster.Holder holder = cluster.holder("first", tight, () -> CopyScope.whole(A | B));
+    holder.awaitCovered(P, A | B);
+
+    for (int step = 0; step < 3; step++) {
+      holder.copies.at(holder.snapshot());
+      write(
+          holder,
+          step < 2 ? List.of() : List.of(GRAPHS.getFirst()),
+          List.of(),
+          step < 2
+              ? distinct(step * 7 * LOADED, LOADED, GRAPHS.getFirst())
+              : inA.subList(100, inA.size()));
+      ServingCopy.State state = holder.copies.at(holder.snapshot());
+      assertEquals(A | B, state.coverage().stores(P), "after step " + step);
+      assertExact(state);
+    }
+    holder.askUntil(() -> holder.copies.status().bytes() <= tight.limitBytes());
+    assertExact(holder.copies.at(holder.snapshot()));
+    assertEquals(A | B, holder.copies.at(holder.snapshot()).coverage().stores(P));
+    assertEquals(1, holder.copies.status().builds());
+  }
+
+  private List<Quad> distinct(int first, int count, Term graph) {
+    return IntStream.range(first, first + count)
+        .mapToObj(
+            i ->
+                new Quad(
+                    Term.iri("urn:s:" + i / 4),
+                    PREDICATES.get(i % 3),
+                    Term.iri("urn:s:" + random.nextInt(5 * LOADED)),
+                    graph))
+        .toList();
   }
 
   @Test

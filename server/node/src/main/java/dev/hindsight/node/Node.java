@@ -1,6 +1,5 @@
 package dev.hindsight.node;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.hindsight.copy.CopySettings;
 import dev.hindsight.copy.SegmentService;
 import dev.hindsight.copy.placement.PlacementLoop;
@@ -22,6 +21,7 @@ import dev.hindsight.operators.fragment.FragmentService;
 import dev.hindsight.query.prune.KeyFilterService;
 import dev.hindsight.replica.ReplicaServer;
 import dev.hindsight.replica.ShardStatus;
+import dev.hindsight.storage.ShardStore;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.NettyNetwork;
@@ -29,7 +29,6 @@ import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.io.File;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -60,15 +59,6 @@ public final class Node {
 
   /** A replica's data lies outside its heap, and needs the room that garbage would take. */
   private static final long REPLICA_HEAP_BYTES = 192 << 20;
-
-  /** Of a machine, for its serving copies. The heap takes up to 25%, and the JVM about 10% more. */
-  private static final double COPY_SHARE = 0.45;
-
-  /** The same beside a replica, whose segments take half as much as the heap, and more to merge. */
-  private static final double COPY_SHARE_BESIDE_REPLICA = 0.4;
-
-  /** The same in a local cluster, where one machine holds every other node too. */
-  private static final double LOCAL_COPY_SHARE = 0.25;
 
   private static final String AUDIT_FILE = "audit.jsonl";
   private static final String STAGE_FOLDER = "rehearsal";
@@ -254,6 +244,9 @@ public final class Node {
   }
 
   private void startReplica(Path folder, NettyNetwork network, LedgerClient ledger) {
+    if (CopyMemory.coolsReplica(config, self)) {
+      ShardStore.stayCold();
+    }
     ReplicaServer replica =
         keep(ReplicaServer.start(folder, network, ledger, config.namesWith(Role.LEDGER)));
 
@@ -285,8 +278,7 @@ public final class Node {
             config.tls() ? secrets::https : null,
             config.settings().policy(),
             new CopySettings(
-                Objects.requireNonNullElseGet(config.settings().copyMemory(), this::spareBytes),
-                Set.copyOf(config.settings().noCopy())));
+                CopyMemory.limitBytes(config, self), Set.copyOf(config.settings().noCopy())));
     gateway =
         keep(
             Gateway.start(
@@ -305,21 +297,6 @@ public final class Node {
                 : Stream.of(GATEWAY_WAIT + "waiting for the ledger"));
     fetchFirstCatalog(network, ledger);
     return gateway;
-  }
-
-  /** This gateway's part of what its machine can spare for serving copies. */
-  private long spareBytes() {
-    long total =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    long here =
-        config.nodesWith(Role.GATEWAY).stream()
-            .filter(node -> node.httpAddress().host().equals(self.httpAddress().host()))
-            .count();
-    double share =
-        !config.tls()
-            ? LOCAL_COPY_SHARE
-            : self.has(Role.REPLICA) ? COPY_SHARE_BESIDE_REPLICA : COPY_SHARE;
-    return (long) (total * share / here);
   }
 
   private static void fetchFirstCatalog(NettyNetwork network, LedgerClient ledger) {

@@ -290,8 +290,8 @@ public final class CompactStore implements AutoCloseable {
     maintain(true, () -> true);
   }
 
-  /** For tests: folds everything up to a version. */
-  void settle(long version) {
+  /** Folds everything up to an applied version. */
+  public void settle(long version) {
     tables.advanceHorizon(version);
     maintain(true, () -> true);
   }

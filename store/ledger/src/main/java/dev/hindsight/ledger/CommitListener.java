@@ -2,6 +2,7 @@ package dev.hindsight.ledger;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.CommitRecord;
 
 /**
  * Hears every change in order, before any snapshot shows its version. Calls come one at a time,
@@ -15,6 +16,11 @@ public interface CommitListener {
    * The catalog has jumped over changes that will never be heard. The first call is always this.
    */
   void jumped(Catalog to);
+
+  /** A commit whose record does not list all that it touches. It counts as a jump, by default. */
+  default void changedVaguely(CommitRecord record, Catalog after) {
+    jumped(after);
+  }
 
   /**
    * Ends a run of changes that arrived together, also one with a jump in it. No snapshot shows any

@@ -33,12 +33,19 @@ final class SegmentMemory {
           bytes -> bytes <= roomForPages());
 
   private static volatile boolean spareIsPromised;
+  private static volatile boolean cold;
 
   private SegmentMemory() {}
 
   /** From now on the machine's spare memory is left to a serving copy that may come. */
   static void leaveSpareMemory() {
     spareIsPromised = true;
+  }
+
+  /** From now on copies and pages each take a quarter of the budget, unless that was set. */
+  static void stayCold() {
+    leaveSpareMemory();
+    cold = Long.getLong(BUDGET_MIB) == null;
   }
 
   static long budget() {
@@ -83,7 +90,7 @@ final class SegmentMemory {
   }
 
   private static synchronized boolean reserve(long bytes) {
-    if (COPIED_BYTES.get() + bytes > budget() / 4 * 3
+    if (COPIED_BYTES.get() + bytes > budget() / 4 * (cold ? 1 : 3)
         || (bytes > SMALL_SEGMENT_BYTES && bytes > headroom())) {
       return false;
     }
@@ -119,7 +126,9 @@ final class SegmentMemory {
   }
 
   private static long roomForPages() {
-    return Math.min(budget() - COPIED_BYTES.get(), Math.max(budget() / 4, headroom()));
+    return cold
+        ? budget() / 4
+        : Math.min(budget() - COPIED_BYTES.get(), Math.max(budget() / 4, headroom()));
   }
 
   static void unreserve(long bytes) {

@@ -63,6 +63,11 @@ public final class ShardStore implements AutoCloseable {
     SegmentMemory.leaveSpareMemory();
   }
 
+  /** The same within half of their budget, for stores that a serving copy spares most reads. */
+  public static void stayCold() {
+    SegmentMemory.stayCold();
+  }
+
   static ShardStore open(Path directory, Supplier<List<Path>> onDisk, File disk) {
     LongSupplier free = () -> DiskReserve.spareBytes(disk);
     return open(directory, new PastVersions(directory, Clock::nanos, free, onDisk));

@@ -13,8 +13,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -164,11 +166,18 @@ public final class TermMerge implements AutoCloseable {
 
   private SortedRun write(ToIntFunction<Slice> known, Allocator allocator) {
     double share = (double) SAMPLED_TERMS / Math.max(1, termCount());
-    List<byte[]> sample = new ArrayList<>();
-    for (QuadSource source : sources) {
-      sample.addAll(
-          TermSample.of(source.terms(), source.termCount(), (int) (share * source.termCount())));
-    }
+    AtomicReferenceArray<List<byte[]>> samples = new AtomicReferenceArray<>(sources.size());
+    workers.forEach(
+        sources.size(),
+        number -> {
+          QuadSource source = sources.get(number);
+          samples.set(
+              number,
+              TermSample.of(
+                  source.terms(), source.termCount(), (int) (share * source.termCount())));
+        });
+    List<byte[]> sample =
+        IntStream.range(0, sources.size()).mapToObj(samples::get).flatMap(List::stream).toList();
     Symbols.Matcher matcher = Symbols.train(sample).matcher();
     List<List<Blob>> pieces =
         Stream.<List<Blob>>generate(ArrayList::new).limit(numbers.length).toList();

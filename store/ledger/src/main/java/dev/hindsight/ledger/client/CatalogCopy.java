@@ -91,11 +91,8 @@ public final class CatalogCopy {
     for (Change change : news.after(before.version())) {
       current = current.apply(change);
       // Listeners follow what a record lists, so any other change to the data is a gap.
-      boolean vague =
-          change instanceof LayoutChange.DropStore
-              || (change instanceof CommitRecord record && record.isVague());
       for (CommitListener listener : listeners) {
-        tell(listener, vague ? null : change, current);
+        tell(listener, change instanceof LayoutChange.DropStore ? null : change, current);
       }
     }
     if (current != before) {
@@ -121,6 +118,8 @@ public final class CatalogCopy {
     try {
       if (change == null) {
         listener.jumped(after);
+      } else if (change instanceof CommitRecord record && record.isVague()) {
+        listener.changedVaguely(record, after);
       } else {
         listener.changed(change, after);
       }

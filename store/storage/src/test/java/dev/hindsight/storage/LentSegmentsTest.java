@@ -1,0 +1,147 @@
+package dev.hindsight.storage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What is read of a shard's lent segments must be what the shard holds. */
+class LentSegmentsTest {
+  private static final int PREDICATES = 8;
+  private static final Term FIRST = Term.iri("urn:p0");
+
+  private final Random random = new Random(Long.getLong("seed", 1));
+  private final Set<Quad> model = new HashSet<>();
+  private final AtomicLong fetched = new AtomicLong();
+
+  @TempDir Path folder;
+
+  @Test
+  void laterDeletionsAndClearsAreLeftOut() throws IOException {
+    try (ShardStore store = ShardStore.open(folder.resolve("shard"))) {
+      for (int version = 1; version <= 16; version++) {
+        List<Term> cleared = version % 5 == 0 ? List.of(graph()) : List.of();
+        cleared = version == 13 ? List.of(ShardChange.EVERY_GRAPH) : cleared;
+        List<Quad> subtracted = version % 7 == 0 ? draw(500, 60) : List.of();
+        List<Quad> added = version % 4 == 1 ? draw(20_000 / version, 60) : List.of();
+        apply(
+            store,
+            version,
+            ShardChange.of(cleared, draw(100, 60), draw(100, 60)),
+            subtracted,
+            added);
+        if (version % 3 == 0) {
+          store.flush();
+        }
+        for (Predicate<Term> wanted :
+            List.<Predicate<Term>>of(_ -> true, FIRST::equals, _ -> false)) {
+          assertEquals(held(wanted), read(store, wanted, false));
+          assertEquals(held(wanted), read(store, wanted, true));
+        }
+      }
+    }
+  }
+
+  @Test
+  void littleIsFetchedOfOtherPredicates() throws IOException {
+    try (ShardStore store = ShardStore.open(folder.resolve("shard"))) {
+      apply(store, 1, ShardChange.NONE, List.of(), draw(400_000, 2_000));
+      store.flush();
+      assertEquals(held(FIRST::equals), read(store, FIRST::equals, true));
+      assertTrue(fetched.get() < store.diskBytes() / 3, fetched + " of " + store.diskBytes());
+    }
+  }
+
+  private Set<Quad> held(Predicate<Term> wanted) {
+    return model.stream().filter(it -> wanted.test(it.predicate())).collect(Collectors.toSet());
+  }
+
+  private void apply(
+      ShardStore store, long version, ShardChange small, List<Quad> subtracted, List<Quad> added)
+      throws IOException {
+    store.apply(version, small.withSegments(files(subtracted), files(added)));
+    List<Term> cleared = small.clearedGraphs();
+    model.removeIf(it -> cleared.contains(it.graph()) || cleared.contains(ShardChange.EVERY_GRAPH));
+    Stream.concat(subtracted.stream(), small.deletes().stream()).forEach(model::remove);
+    model.addAll(added);
+    model.addAll(small.inserts());
+  }
+
+  private List<Path> files(List<Quad> quads) throws IOException {
+    return quads.isEmpty() ? List.of() : Quads.build(folder, 1 << 26, quads).files();
+  }
+
+  private Term graph() {
+    return Term.iri("urn:g" + random.nextInt(3));
+  }
+
+  private List<Quad> draw(int count, int nodes) {
+    return Stream.generate(
+            () ->
+                new Quad(
+                    Term.iri("urn:s" + random.nextInt(nodes)),
+                    Term.iri("urn:p" + random.nextInt(PREDICATES)),
+                    Term.integer(random.nextInt(nodes)),
+                    graph()))
+        .limit(count)
+        .toList();
+  }
+
+  private Set<Quad> read(ShardStore store, Predicate<Term> wanted, boolean backward)
+      throws IOException {
+    Set<Quad> quads = new HashSet<>();
+    try (StoredView view = store.view(store.appliedVersion());
+        LentSegments lent = view.lend(folder);
+        RemoteSegments remote = new RemoteSegments(4 << 20)) {
+      for (int number = 0; number < lent.outlines().size(); number++) {
+        int segment = number;
+        RemoteSegments.Fetcher fetcher =
+            (deletedRows, offset, length) -> {
+              fetched.addAndGet(length);
+              return lent.read(segment, deletedRows, offset, length);
+            };
+        read(remote.open(lent.outlines().get(number), wanted, fetcher), backward, quads);
+      }
+    }
+    return quads;
+  }
+
+  private static void read(QuadSource source, boolean backward, Set<Quad> into) {
+    Term[] terms = new Term[source.termCount() + 1];
+    QuadSource.TermReader reader = source.terms();
+    Slice term = new Slice();
+    for (int ordinal = 1; ordinal < terms.length; ordinal++) {
+      reader.read(ordinal, term);
+      terms[ordinal] = term.toTerm();
+    }
+    int[] graphs = source.graphs();
+    int[][] columns = new int[3][100];
+    for (int predicate : source.predicates()) {
+      QuadSource.RowReader rows = source.rows(predicate, backward);
+      for (int count; (count = rows.next(columns[0], columns[1], columns[2])) > 0; ) {
+        for (int row = 0; row < count; row++) {
+          into.add(
+              new Quad(
+                  terms[columns[backward ? 1 : 0][row]],
+                  terms[predicate],
+                  terms[columns[backward ? 0 : 1][row]],
+                  terms[graphs[columns[2][row]]]));
+        }
+      }
+    }
+  }
+}
