@@ -25,16 +25,19 @@ public final class FeedService {
   /** The most that rides with a version. */
   static final int TAIL_BYTES = 64 << 10;
 
-  /** So much is pushed at once. Less waits for a version to ride with, for a tick or two. */
+  /** So much is pushed at once. Less waits for a version to ride with, but not for ever. */
   private static final int PUSH_BYTES = TAIL_BYTES / 2;
 
   /** A reader applies this in about ten milliseconds. */
   private static final int REPLY_BYTES = 2 * TAIL_BYTES;
 
-  private static final long TICK_MICROS = 100_000;
+  private static final long TICK_MICROS = 50_000;
+
+  /** Counted for each reader from its own last news, so that their pushes do not all fall together. */
+  private static final int LINGER_TICKS = 15;
 
   /** A request is answered after so many ticks, even with nothing. */
-  private static final int HELD_TICKS = 50;
+  private static final int HELD_TICKS = 100;
 
   private static final int MOST_READERS = 10_000;
 
@@ -56,6 +59,9 @@ public final class FeedService {
 
     /** A version that it was told of without the blocks. */
     long owed;
+
+    /** For how long there has been more to send. */
+    int lingeredTicks;
   }
 
   private static final class Request extends CompletableFuture<byte[]> {
@@ -63,9 +69,6 @@ public final class FeedService {
     final Reader reader;
     final boolean replays;
     int ticks;
-
-    /** The version that could be told at the last tick. */
-    long newsAtTick;
 
     Request(Offset offset, Reader reader, boolean replays) {
       this.offset = offset;
@@ -219,6 +222,7 @@ public final class FeedService {
   }
 
   private News take(Reader reader, long through, long enoughBytes) {
+    reader.lingeredTicks = 0;
     News news = feed.between(reader.sent, through, enoughBytes);
     if (!news.blocks().isEmpty()) {
       reader.sent = news.blocks().getLast().end();
@@ -243,9 +247,10 @@ public final class FeedService {
     source.refresh();
     answerThose(
         (request, catalog) -> {
-          boolean waited = request.reader.sent < request.newsAtTick;
-          request.newsAtTick = Math.min(feed.known(), source.through(catalog));
-          return waited || ++request.ticks >= HELD_TICKS;
+          Reader reader = request.reader;
+          boolean hasNews = reader.sent < Math.min(feed.known(), source.through(catalog));
+          reader.lingeredTicks = hasNews ? reader.lingeredTicks + 1 : 0;
+          return reader.lingeredTicks >= LINGER_TICKS || ++request.ticks >= HELD_TICKS;
         });
     synchronized (this) {
       ticking = false;
