@@ -10,7 +10,7 @@ All figures are single runs on three cores of a shared machine, with every proce
 ## A short tail still rides with the version
 
 The plan had the feed wholly apart. But a gateway can use no version without its changes, so a round would then need a push and a new request beside its own two packets. At 0.1 ms a packet, a relay of 29 gateways that each take 100 rounds a second would go from 0.6 of a core to 1.2.
-That was arithmetic, and the pure form was not built. So the parent adds what the reader lacks to its answer if that is at most 64 KiB, and pushes when 32 KiB or a tick's worth has gathered. It remembers how far it has sent, so neither way repeats the other.
+That was arithmetic, and the pure form was not built. So the parent adds what the reader lacks to its answer if that is at most 64 KiB, and pushes when 32 KiB has gathered, or after 0.75 s. It remembers how far it has sent, so neither way repeats the other.
 
 A block that does not go on from the reader's version is dropped, and asked for again by offset. That made a buffer for reordering needless.
 
@@ -69,6 +69,15 @@ The side loop now takes 1.8 µs a query. The price is the 0.8 ms in the median.
 
 **One tier.** A query waits for its gateway's pace, which grows with a relay's readers, and its relay's, which grows with the relays. So there are as many relays as each has readers: 30 for 852 gateways, with about 9 ms each at the worst on one-core machines. That is arithmetic.
 A write waits for up to 32 ms at its relay there, so that the leader gets under 1,000 bunches a second.
+
+| 270 gateways in one process, 1.5 ms a round trip: snapshot p50; p99 in ms, and the relays' cores | Two tiers, 19 relays | One tier, 16 |
+|---|---|---|
+| 20 writes and 1,500 snapshots a second | 7.6; 19, 0.62 | 4.1; 26, 0.54 |
+| 200 and 600 | 9.0; 45, 0.58 | 5.9; 47, 0.47 |
+
+The median falls by a round trip and a pace. **The tail did not fall.** In the second row it is the collector of the one process that holds all gateways, which paused for 20 to 30 ms three times a second; in the first it was not traced.
+
+**A wrong first try** pushed to every quiet gateway at each tick of 100 ms. In the second row's test that gave 8.7; 71, and 0.61 cores: the pushes outnumbered the rounds, and all fell together. Each reader now lingers by its own clock.
 
 ## Faults under load
 

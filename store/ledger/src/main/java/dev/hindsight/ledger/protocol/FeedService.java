@@ -33,7 +33,9 @@ public final class FeedService {
 
   private static final long TICK_MICROS = 50_000;
 
-  /** Counted for each reader from its own last news, so that their pushes do not all fall together. */
+  /**
+   * Counted for each reader from its own last news, so that their pushes do not all fall together.
+   */
   private static final int LINGER_TICKS = 15;
 
   /** A request is answered after so many ticks, even with nothing. */
