@@ -47,7 +47,7 @@ final class Base {
   private static final int WAITING_THREADS = 2;
 
   /** Work beside a copy in service leaves most of the cores to queries. */
-  private static final int CORES_PER_BACKGROUND_THREAD = 4;
+  private static final int CORES_PER_BACKGROUND_THREAD = 3;
 
   /** Four times what one takes. */
   private static final long HEAP_BYTES_PER_THREAD = 80 << 20;

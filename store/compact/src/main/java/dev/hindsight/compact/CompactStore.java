@@ -176,7 +176,7 @@ public final class CompactStore implements AutoCloseable {
       synchronized (tables) {
         long version = tables.applied() + 1;
         if (load != null) {
-          load.commit(version);
+          tables.commit(load, version);
         }
         change.clearedGraphs().forEach(graph -> clear(store, graph, version));
         change.deletes().forEach(quad -> delete(store, quad, version));

@@ -80,7 +80,7 @@ final class Intake {
             take(
                 largestFirst.get(task / 2) + task % 2,
                 requireNonNull(byTable.get(largestFirst.get(task / 2)))));
-    tables.merge(Tables.OF_GRAPHS, graphSubjects);
+    tables.merge(Tables.OF_GRAPHS, graphSubjects, load);
   }
 
   private void numberSources() {
@@ -139,7 +139,7 @@ final class Intake {
         readers.add(least);
       }
       if (batch.size() >= 2 * tables.chunkRows || (readers.isEmpty() && writer == null)) {
-        tables.merge(number, batch);
+        tables.merge(number, batch, load);
         batch.clear();
       }
     }
@@ -204,7 +204,7 @@ final class Intake {
     }
     if (graphSubjects.size()
         >= Math.max(2L * tables.chunkRows, subjectsListed / LISTED_PER_WAITING)) {
-      tables.merge(Tables.OF_GRAPHS, graphSubjects);
+      tables.merge(Tables.OF_GRAPHS, graphSubjects, load);
       graphSubjects.clear();
       subjectsListed = tables.current().table(Tables.OF_GRAPHS).rows();
     }

@@ -151,7 +151,7 @@ class CompactStoreModelTest {
 
   private void stage() throws IOException {
     int id = random.nextInt(STORES);
-    Set<Quad> subtracted = random.nextInt(3) == 0 ? known(200) : Set.of();
+    Set<Quad> subtracted = random.nextInt(3) == 0 ? known(pick(2, 200)) : Set.of();
     Set<Quad> added = random.nextBoolean() ? known(300) : quads(pick(2, 600));
     try (Segments segments = new Segments(folder).add(id, subtracted, true).add(id, added, false)) {
       staged.add(new Staged(id, store.stage(segments.parts, Workers.CALLER), subtracted, added));

@@ -1,6 +1,9 @@
 package dev.hindsight.compact.table;
 
-/** Rows that are in the tables before they count. */
+import java.util.ArrayList;
+import java.util.List;
+
+/** Rows that are in the tables before they count, and a few that join them as changes then. */
 public final class Load {
   static final long PENDING = Long.MAX_VALUE;
   static final long DISCARDED = Long.MAX_VALUE - 1;
@@ -8,7 +11,32 @@ public final class Load {
   /** The version from which on it counts. */
   volatile long version = PENDING;
 
-  public void commit(long at) {
+  /** They are applied like a small write's, while the feed waits, at about a microsecond each. */
+  private static final int MOST_DEFERRED = 8192;
+
+  record Deferred(int number, long pair, int source) {}
+
+  private List<Deferred> deferred = new ArrayList<>();
+
+  /** Keeps some of a table's rows for the commit, unless it has too many. */
+  synchronized boolean defer(int number, Rows rows, int from, int to) {
+    if (deferred.size() + to - from > MOST_DEFERRED) {
+      return false;
+    }
+    for (int row = from; row < to; row++) {
+      deferred.add(new Deferred(number, rows.pairs[row], rows.tags[row]));
+    }
+    return true;
+  }
+
+  /** Hands them over. Chunks keep their loads, which must not keep these. */
+  synchronized List<Deferred> takeDeferred() {
+    List<Deferred> taken = deferred;
+    deferred = new ArrayList<>(0);
+    return taken;
+  }
+
+  void commit(long at) {
     if (version != PENDING) {
       throw new IllegalStateException("a load is applied once, and not after it is discarded");
     }
@@ -19,6 +47,7 @@ public final class Load {
   public void discard() {
     if (version == PENDING) {
       version = DISCARDED;
+      takeDeferred();
     }
   }
 }

@@ -27,6 +27,9 @@ public final class Tables {
 
   private static final int HEAP_BYTES_PER_CHUNK = 400;
 
+  /** A chunk is not rewritten for fewer rows of a load than one in so many. */
+  private static final int ROWS_PER_DEFERRED = 64;
+
   /** A blob of the roots from one epoch, and before another. */
   private record Retired(Blob blob, long from, long to) {}
 
@@ -122,6 +125,15 @@ public final class Tables {
     changeCount = changeCount + 1;
   }
 
+  /** Makes a load count from the next version on. */
+  public synchronized void commit(Load load, long version) {
+    load.commit(version);
+    for (Load.Deferred row : load.takeDeferred()) {
+      long time = Times.ofChange(version, !sources.subtracts(row.source()));
+      change(row.number(), row.pair(), time, sources.plain(row.source()));
+    }
+  }
+
   public ChunkWriter writer(long fence, long floor, int usualRows) {
     return new ChunkWriter(fence, floor, usualRows, sources, allocator);
   }
@@ -135,7 +147,7 @@ public final class Tables {
    * Merges rows into a table, whose sources are plain only if nothing is applied yet. It sorts
    * them.
    */
-  public void merge(int number, Rows rows) {
+  public void merge(int number, Rows rows, @Nullable Load load) {
     rows.sort();
     ReentrantLock lock = root.table(number).rewriting;
     lock.lock();
@@ -147,7 +159,10 @@ public final class Tables {
             index + 1 == table.fences.length
                 ? rows.size
                 : Pairs.lowerBound(rows.pairs, rows.size, table.fences[index + 1]);
-        rewrite(number, index, -1L, rows, from, to);
+        boolean few = (to - from) * (long) ROWS_PER_DEFERRED <= table.chunks[index].rows;
+        if (load == null || !few || !load.defer(number, rows, from, to)) {
+          rewrite(number, index, -1L, rows, from, to);
+        }
       }
     } finally {
       lock.unlock();
