@@ -21,6 +21,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [One core](one-core.md) | Gateways run on G1 with huge pages, bound their TLS handshakes, and warm up before they are ready. |
 | [Many cores](many-cores.md) | On a large machine, gateways keep their loops, start with a larger heap and inline as usual; the driver gets a loop for 5 cores. |
 | [The tail](tail.md) | On one core, the collector pauses seldom in a heap that is touched beforehand, background threads give way, and snapshot rounds overlap. |
+| [The request path](request-path.md) | A recurring text is compared with its known wording, and a reply is one buffer. The collector and the HTTP parser stay. |
 | [Process sizing](process-sizing.md) | Each role of a local cluster gets its own heap and collector. The gateways' collector has changed since. |
 | [Sharing cores](cores.md) | Threads are not pinned, since nothing that was tried raised the peak. |
 
