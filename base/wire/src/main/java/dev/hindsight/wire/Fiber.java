@@ -46,6 +46,7 @@ public final class Fiber extends Continuation {
   final long bornNanos = System.nanoTime();
   Share share = UNPLACED;
   long usedNanos;
+  long elsewhereNanos;
 
   /**
    * Of the {@link RunQueue}: since when it is ready, its place in line, its part of the backlog.
@@ -61,7 +62,7 @@ public final class Fiber extends Continuation {
   private boolean isComingBack;
   private boolean isGivingWay;
   private long wokenNanos;
-  private long elsewhereNanos;
+
   private long queuedNanos;
 
   /** For how long it held the loop before it reached the last level. */
@@ -359,6 +360,9 @@ public final class Fiber extends Continuation {
     // One pause of the process must not sink a light fiber to the bottom.
     usedNanos += coreBefore < 0 ? Math.min(nanos, METERED_NANOS) : nanos;
     heldNanos += level == RunQueue.LONG ? 0 : now - fromNanos;
+    if (coreBefore >= 0) {
+      queue.metered(nanos, now - fromNanos);
+    }
     queue.ran(level, isBorrowed, fromNanos, now);
     if (isDone()) {
       share.learn(Math.min(heldNanos, RunQueue.LONG_NANOS));

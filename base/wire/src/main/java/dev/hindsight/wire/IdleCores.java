@@ -8,6 +8,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
@@ -29,6 +30,7 @@ public final class IdleCores<W> {
   private final ObjIntConsumer<W> work;
   private final AtomicInteger next = new AtomicInteger();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private final AtomicLong helpedNanos = new AtomicLong();
   private final List<W> workers = new ArrayList<>();
   private final ArrayDeque<W> unemployed = new ArrayDeque<>();
   private final IdentityHashMap<EventExecutor, Helper<W>> helpers = new IdentityHashMap<>();
@@ -69,6 +71,10 @@ public final class IdleCores<W> {
     } finally {
       next.set(parts);
       helpers.values().forEach(helper -> Fiber.await(helper.done));
+      Fiber caller = Fiber.current();
+      if (caller != null) {
+        caller.elsewhereNanos += helpedNanos.get();
+      }
     }
     return switch (failure.get()) {
       case null -> workers;
@@ -124,6 +130,7 @@ public final class IdleCores<W> {
     while (RunQueue.isIdle(loop, System.nanoTime()) && doPart(worker)) {
       Fiber.breathe();
     }
+    helpedNanos.addAndGet(Fiber.usedNanos());
     return worker;
   }
 }

@@ -48,6 +48,8 @@ public final class RunQueue {
 
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  private static final long REMEMBERED_NANOS = 10 * WINDOW_NANOS;
+
   /** Long fibers leave light ones so many times what those take of the loop itself. */
   private static final double HEADROOM = 6;
 
@@ -93,6 +95,8 @@ public final class RunQueue {
   private double lightLoad;
   private long judgedNanos = lightRanNanos;
   private double longShare = 1;
+  private double coreShare = 1;
+  private long meteredNanos = ranUntilNanos;
   private long restUntilNanos = ranUntilNanos;
 
   /** Until then the loop has work of its own, for all that other threads know. */
@@ -156,10 +160,18 @@ public final class RunQueue {
     return Math.max(fair, limited + share.account.debtNanos(now));
   }
 
-  /** The part of the loop's time that long fibers can expect just now. */
+  /** The part of a core that long fibers can expect just now. */
   public double longShare(long now) {
     judge(now);
-    return Math.max(LEAST_LONG_SHARE, Math.min(longShare, 1 - lightLoad));
+    double ofCore = now - meteredNanos < REMEMBERED_NANOS ? coreShare : 1;
+    return Math.max(LEAST_LONG_SHARE, ofCore * Math.min(longShare, 1 - lightLoad));
+  }
+
+  /** Hears for how much of a step the loop had a core. */
+  void metered(long coreNanos, long nanos) {
+    double weight = Math.min(0.25, (double) nanos / REMEMBERED_NANOS);
+    coreShare += ((double) coreNanos / (double) Math.max(1, nanos) - coreShare) * weight;
+    meteredNanos = ranUntilNanos;
   }
 
   boolean hasLightWork(long now) {
