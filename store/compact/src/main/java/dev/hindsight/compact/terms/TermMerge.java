@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,6 +28,7 @@ import java.util.stream.Stream;
 public final class TermMerge implements AutoCloseable {
   private static final int TERMS_PER_FENCE = 1 << 12;
   private static final int FENCES_PER_RANGE = 48;
+  private static final int SEARCHES_PER_TASK = 64;
   private static final int MOST_FENCE_BYTES = 256;
   private static final int SAMPLED_TERMS = 1 << 16;
 
@@ -107,7 +110,10 @@ public final class TermMerge implements AutoCloseable {
 
   private int[][] cut() {
     byte[][][] sampled = new byte[sources.size()][][];
-    workers.forEach(sources.size(), source -> sampled[source] = fences(sources.get(source)));
+    Arrays.setAll(sampled, source -> new byte[sources.get(source).termCount() / TERMS_PER_FENCE][]);
+    search(
+        source -> sampled[source].length,
+        (source, terms, i) -> sampled[source][i] = fence(terms, (i + 1) * TERMS_PER_FENCE));
     byte[][] fences =
         Arrays.stream(sampled)
             .flatMap(Arrays::stream)
@@ -115,50 +121,67 @@ public final class TermMerge implements AutoCloseable {
             .toArray(byte[][]::new);
     int ranges = 1 + Math.max(0, fences.length - 1) / FENCES_PER_RANGE;
     int[][] cuts = new int[ranges + 1][sources.size()];
-    workers.forEach(
-        sources.size(),
-        source -> {
-          QuadSource.TermReader terms = sources.get(source).terms();
-          cuts[0][source] = 1;
-          cuts[ranges][source] = sources.get(source).termCount() + 1;
-          for (int range = 1; range < ranges; range++) {
-            cuts[range][source] =
+    Arrays.fill(cuts[0], 1);
+    Arrays.setAll(cuts[ranges], source -> sources.get(source).termCount() + 1);
+    search(
+        _ -> ranges - 1,
+        (source, terms, i) ->
+            cuts[i + 1][source] =
                 firstFrom(
-                    fences[range * FENCES_PER_RANGE],
-                    terms,
-                    cuts[range - 1][source],
-                    cuts[ranges][source]);
-          }
-        });
+                    fences[(i + 1) * FENCES_PER_RANGE], sampled[source], terms, cuts[ranges][source]));
     return cuts;
   }
 
-  private static byte[][] fences(QuadSource source) {
-    QuadSource.TermReader terms = source.terms();
-    Slice term = new Slice();
-    byte[][] fences = new byte[source.termCount() / TERMS_PER_FENCE][];
-    for (int i = 0; i < fences.length; i++) {
-      terms.read((i + 1) * TERMS_PER_FENCE, term);
-      fences[i] =
-          Arrays.copyOfRange(
-              term.array(), term.offset(), Math.min(term.end(), term.offset() + MOST_FENCE_BYTES));
-    }
-    return fences;
+  private interface Search {
+    void run(int source, QuadSource.TermReader terms, int index);
   }
 
-  /** Gallops, since it is mostly near. */
-  private static int firstFrom(byte[] fence, QuadSource.TermReader terms, int from, int end) {
+  /** Each read may wait for another node, so the searches of even one source run side by side. */
+  private void search(IntUnaryOperator countOfSource, Search search) {
+    record Task(int source, int from, int to) {}
+    List<Task> tasks = new ArrayList<>();
+    for (int source = 0; source < sources.size(); source++) {
+      int count = countOfSource.applyAsInt(source);
+      for (int from = 0; from < count; from += SEARCHES_PER_TASK) {
+        tasks.add(new Task(source, from, Math.min(count, from + SEARCHES_PER_TASK)));
+      }
+    }
+    workers.forEach(
+        tasks.size(),
+        number -> {
+          Task task = tasks.get(number);
+          QuadSource.TermReader terms = sources.get(task.source).terms();
+          for (int index = task.from; index < task.to; index++) {
+            search.run(task.source, terms, index);
+          }
+        });
+  }
+
+  private static byte[] fence(QuadSource.TermReader terms, int ordinal) {
     Slice term = new Slice();
+    terms.read(ordinal, term);
+    return Arrays.copyOfRange(
+        term.array(), term.offset(), Math.min(term.end(), term.offset() + MOST_FENCE_BYTES));
+  }
+
+  /** The first ordinal whose term is not below a fence. It lies between two of the source's own. */
+  private static int firstFrom(byte[] fence, byte[][] own, QuadSource.TermReader terms, int end) {
+    int below = firstWhere(0, own.length, i -> Arrays.compareUnsigned(own[i], fence) >= 0);
+    return firstWhere(
+        below * TERMS_PER_FENCE + 1,
+        below < own.length ? (below + 1) * TERMS_PER_FENCE : end,
+        ordinal -> Arrays.compareUnsigned(fence(terms, ordinal), fence) >= 0);
+  }
+
+  private static int firstWhere(int from, int end, IntPredicate holds) {
     int low = from;
     int high = end;
-    for (long step = 1; low < high; step = Math.min(8 * step, Integer.MAX_VALUE)) {
-      int middle = (int) Math.min(low + step - 1, (low + high) >>> 1);
-      terms.read(middle, term);
-      if (Arrays.compareUnsigned(term.array(), term.offset(), term.end(), fence, 0, fence.length)
-          < 0) {
-        low = middle + 1;
-      } else {
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (holds.test(middle)) {
         high = middle;
+      } else {
+        low = middle + 1;
       }
     }
     return low;
