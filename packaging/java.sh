@@ -93,7 +93,10 @@ run_hindsight() {
         if [[ $OSTYPE == linux* ]]; then tuning+=" -XX:+UseTransparentHugePages $(touched_heap)"; fi
       fi
       ;;
-    bench) tuning=-XX:MaxRAMPercentage=25 collector="-XX:+UseG1GC -XX:MaxGCPauseMillis=5" ;;
+    bench)
+      tuning=-XX:MaxRAMPercentage=25 collector="-XX:+UseG1GC -XX:MaxGCPauseMillis=5"
+      if [[ $OSTYPE == linux* ]]; then tuning+=" -XX:+UseTransparentHugePages"; fi
+      ;;
     faults) tuning=-XX:MaxRAMPercentage=25 collector=-XX:+UseZGC ;;
     demo) tuning="-Xmx1500m -XX:TieredStopAtLevel=1" collector= ;;
     *) tuning="-XX:TieredStopAtLevel=1 -Xms32m" ;;

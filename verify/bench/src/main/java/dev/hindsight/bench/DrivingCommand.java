@@ -58,8 +58,8 @@ abstract class DrivingCommand implements Callable<Integer> {
 
   @Option(
       names = "--threads",
-      description = "The driver's event loops. Default: one for each 5 cores; in a surge, 4.")
-  int threads = Math.max(1, Runtime.getRuntime().availableProcessors() / 5);
+      description = "The driver's event loops. Default: one for each 4 cores.")
+  int threads = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
 
   @Option(names = "--get", description = "Send queries with GET instead of as posted forms.")
   boolean get;

@@ -26,11 +26,6 @@ final class SurgeCommand extends StressCommand {
       description = "Clients that ignore Retry-After. Default: nine tenths of the connections.")
   int retrying;
 
-  SurgeCommand() {
-    // Five times the peak is as much work again for the driver, and its backlog counts as latency.
-    threads = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
-  }
-
   @Override
   void stress(Driver driver, Targets targets) throws IOException {
     if (multiples.stream().anyMatch(multiple -> !(multiple >= 1))) {
