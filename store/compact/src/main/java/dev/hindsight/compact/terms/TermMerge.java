@@ -128,7 +128,10 @@ public final class TermMerge implements AutoCloseable {
         (source, terms, i) ->
             cuts[i + 1][source] =
                 firstFrom(
-                    fences[(i + 1) * FENCES_PER_RANGE], sampled[source], terms, cuts[ranges][source]));
+                    fences[(i + 1) * FENCES_PER_RANGE],
+                    sampled[source],
+                    terms,
+                    cuts[ranges][source]));
     return cuts;
   }
 
