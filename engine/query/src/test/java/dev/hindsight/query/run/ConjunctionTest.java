@@ -158,6 +158,38 @@ class ConjunctionTest {
         });
   }
 
+  /** A subquery with a limit runs by itself, so the two sides cannot meet in one conjunction. */
+  @Test
+  void aSideJoinGivesWhatTwoSubqueriesDo() {
+    SplittableRandom random = new SplittableRandom(3);
+    for (int i = 0; i < 120; i++) {
+      String near =
+          ":n%d :p%d ?a . ?a :p%d ?m ."
+              .formatted(random.nextInt(3), random.nextInt(4), random.nextInt(4));
+      String far =
+          ":n%d :p%d ?b . %s ?b %s ?m"
+              .formatted(
+                  random.nextInt(3),
+                  random.nextInt(4),
+                  List.of("", "FILTER(?b != :n1)", "?b :p0 ?c .").get(i % 3),
+                  i % 7 == 0 ? "?p" : ":p" + random.nextInt(4));
+      String form =
+          List.of(
+                  "%s %s",
+                  "SELECT DISTINCT ?a { %s %s }",
+                  "%s OPTIONAL { %s }",
+                  "%s FILTER EXISTS { %s }",
+                  "SELECT DISTINCT ?b { %s %s }")
+              .get(i % 5);
+      String joined = form.formatted(near, far);
+
+      assertEquals(
+          run(form.formatted(near, "{ SELECT * { " + far + " } LIMIT 9999999 }"), false).rows,
+          run(joined, i % 2 == 0 ? 1 : 1 << 30).rows,
+          joined);
+    }
+  }
+
   private static IntStream shifts(int team) {
     return IntStream.range(0, 200).map(i -> 100 * i + team);
   }
