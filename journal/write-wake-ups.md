@@ -43,7 +43,7 @@ Each row takes one change out of the rest, at 2,000 writes a second. The machine
    This is [the trial that was turned down](kept-log-cost.md), with two changes. It applies only while writes share entries, so a quiet cluster still has every write on every keeper. And the choice follows the keepers' speed.
    What counts as held or settled is unchanged. An acknowledged write is in the logs of a majority of members, and of majorities of at least half of the stores, so the third disk of its own store added little.
 2. **Batch the commits of replicas that few queries read.** With serving copies that is all of them. A replica says in its answers whether it has had 16 reads in 2 s, and then gets each commit at once, as `copies=off` needs. Until then a reader has the commit fetched.
-   The table has batches of 200 ms. They are now 600 ms or more, which by the same figures saves another 0.1 cores.
+   The table has batches of 200 ms. They now end at 600 ms or 96 commits, which should save up to 0.1 cores more and was not measured. With 256, a simulated reader waited 44 ms for its replica to catch up.
 3. **Deflate each entry once.** A write takes 116 bytes for 570, at 5 µs on the leader. At 25,000 a second, 72 keepers on one disk would have written 1 GB a second, and as much again in zeros ahead of it. Appends of 64 KiB now write no zeros.
 
 Smaller ones, measured only together with the above:
@@ -90,3 +90,17 @@ So a p50 of 12 ms would use up the whole 0.4 ms with perfect keepers and a perfe
 
 [A clear in a store of several shards](keeping-states.md) had to see no insert between its count and its commit. Its read now says by how many quads the graph may grow before the clear would be a bulk write.
 The ledger adds up the inserts of the writes since, from the records that it keeps for conflicts anyway. A write that lists no keys, or a count older than those records, is a conflict as before.
+
+Clears a second, and their median time, in one graph of a store of two shards on three nodes; 4 s each, and none failed:
+
+| Clients that clear, and that insert | 627170d0 | Now |
+|---|---|---|
+| 1, 1 | 6, 36 ms | 41, 24 ms |
+| 2, 30 | 2, 1.5 s | 40, 50 ms |
+| 16, 16 | 6, 3.5 s | 303, 51 ms |
+
+## Fault runs
+
+Three runs of `hindsight faults` on four stores, with 20 processes on four cores, kept every promise about answers, order and durability. **All three broke promises of availability.**
+Two (seed 7101, 400 writes a second) overloaded the cores from their first second. So did 627170d0, and this build with changes 1 and 2 off; the last had 368 queries run out of time in 30 s, and 627170d0 one.
+In the third (seed 7102, 90 writes a second) 11 dashboard panels ran out of time, all soon after a start of the whole cluster, and nine of them while a replica was paused. Their cause was not traced.

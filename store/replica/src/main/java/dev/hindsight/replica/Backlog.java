@@ -111,6 +111,12 @@ final class Backlog {
     }
   }
 
+  /** Whether it knows the next commit, and not yet that its store holds that. */
+  boolean awaitsHolding() {
+    Link link = linksByPrevious.get(applied);
+    return link != null && link.version() > allowed;
+  }
+
   boolean knowsNextLink() {
     return linksByPrevious.containsKey(applied);
   }

@@ -212,6 +212,10 @@ final class ShardCatchUp {
       inherit(shard);
     } else if (backlog.knowsNextLink() || backlog.applied() < truncatedThrough) {
       askPeer();
+      if (backlog.awaitsHolding()) {
+        // Peers that get batches may not have heard it either.
+        askLedger(LEDGER_WAIT_MILLIS, true);
+      }
     } else {
       askLedger(LEDGER_WAIT_MILLIS, true);
     }

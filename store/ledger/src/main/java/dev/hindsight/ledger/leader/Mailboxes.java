@@ -20,8 +20,8 @@ import java.util.Map;
 final class Mailboxes {
   private static final long BATCH_MICROS = 600_000;
 
-  /** A replica applies a batch on its event loop. */
-  private static final int MOST_ITEMS = 256;
+  /** A replica applies a batch on its event loop, and its next reader may have to wait for that. */
+  private static final int MOST_ITEMS = 96;
 
   private static final int MOST_BYTES = 128 << 10;
 
