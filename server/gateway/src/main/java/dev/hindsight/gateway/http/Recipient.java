@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.http;
 
+import dev.hindsight.core.Refusal;
 import dev.hindsight.core.Shortage;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,6 +15,9 @@ public final class Recipient {
   private static final int LEAST_DOWNLOADS = 12;
 
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A client that reads nothing for this long is better told late than not at all. */
+  private static final long MOST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** The clients with a download beyond their share. Each may have one, which has waited for it. */
   private static final Set<Object> OVERDRAWN = ConcurrentHashMap.newKeySet();
@@ -31,6 +35,9 @@ public final class Recipient {
     public boolean isOver() {
       if (!hasRoom() && System.nanoTime() - sinceNanos > PATIENCE_NANOS && !overdraws) {
         overdraws = OVERDRAWN.add(client);
+      }
+      if (!hasRoom() && System.nanoTime() - sinceNanos > MOST_WAIT_NANOS) {
+        throw new Refusal(getMessage());
       }
       return hasRoom();
     }

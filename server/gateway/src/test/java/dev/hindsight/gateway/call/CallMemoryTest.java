@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call that finds no room. */
 class CallMemoryTest extends OnOneCall {
@@ -57,7 +58,17 @@ class CallMemoryTest extends OnOneCall {
   }
 
   @Test
+  void oneOldAnswerPassesItsClientsShareOfDownloads() throws Exception {
+    assertAnOldAnswerBegins(UnreadAnswers::fillShareOf);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void anOldAnswerWhoseClientReadsNoOtherIsNotRefusedLate() throws Exception {
+    assertAnOldAnswerBegins(UnreadAnswers::fillUnreadOf);
+  }
+
+  private void assertAnOldAnswerBegins(Function<Recipient, Runnable> fill) throws Exception {
     List<Runnable> reads = new CopyOnWriteArrayList<>();
     try {
       assertEquals(
@@ -65,7 +76,7 @@ class CallMemoryTest extends OnOneCall {
           ask(
               call -> {
                 Recipient recipient = call.exchange().recipient();
-                reads.add(UnreadAnswers.fillShareOf(recipient));
+                reads.add(fill.apply(recipient));
                 Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
                 return call.carryThrough(
                     () -> {

@@ -8,4 +8,9 @@ public final class UnreadAnswers {
   public static Runnable fillShareOf(Recipient recipient) {
     return ClientShares.DOWNLOADS.hold(recipient.client(), ClientShares.DOWNLOADS.poolBytes());
   }
+
+  /** The same for answers that have ended, of which none may pass the share. */
+  public static Runnable fillUnreadOf(Recipient recipient) {
+    return ClientShares.UNREAD.hold(recipient.client(), ClientShares.UNREAD.poolBytes());
+  }
 }
