@@ -156,13 +156,17 @@ class BulkWritesTest {
     assertEquals(1, statesOfB());
   }
 
-  @Test
-  void anInsertHasAClearRunAgainOnlyIfItsStoreHasSeveralShards() {
+  @ParameterizedTest
+  @CsvSource({"1999, 1", "2000, 2"})
+  void insertsHaveAClearRunAgainOnlyIfTheyMakeItBulkInSeveralShards(int inTheEnd, int inSeveral) {
     client.send("POST", "/load?store=b", QUADS, quads(1, "urn:g")).ok();
 
-    int attempts = clearJustAfter("DROP SILENT GRAPH <urn:g>", List.of(quads(1, 2, "urn:g")));
+    int attempts =
+        clearJustAfter(
+            "DROP SILENT GRAPH <urn:g>",
+            List.of(quads(1, 1000, "urn:g"), quads(1000, inTheEnd, "urn:g")));
 
-    assertEquals(shardsOfB == 1 ? 1 : 2, attempts);
+    assertEquals(shardsOfB == 1 ? 1 : inSeveral, attempts);
   }
 
   @Test
