@@ -21,7 +21,10 @@ The graph had 20 million edges, and writes were 1%. Each figure is one profile o
 
 Three later changes were not measured: fewer streams where a new shape is built (3 µs were in those), a nearer table of a shape's classes (1.0), and sampled reads of the shapes' caches (1 to 2 on one loop; they share a lock).
 
-MORE
+On `hostile`, at 4 million edges, 1,000 queries a second and no writes, the same rows went from 204 to 183 µs: parsing from 13.5 to 4.9, and planning one-offs from 11.3 to 7.7. At that rate each query wakes its loop twice, which takes 36.
+A query there allocated 17 KB outside its run, from 20. `hubs` was not run.
+
+With a copy that lacks something, the check for forwarding took 8.5 µs, most of it a second outline of each one-off shape. The hop itself was not profiled: two gateways did not keep forwarding to each other.
 
 ## Wordings
 
@@ -60,7 +63,7 @@ Half of the send is the client's receiving and its wake-up, which loopback charg
 | Parsing | 4 |
 | Learning's thread and trials; collection | 2.5; 2.5 |
 
-That is about 100 µs on this machine, where it was 131, so **the aim of 45 is missed**. No method of ours has over 1.5 µs; most lines wait for memory.
+That is about 100 µs on this machine, where it was 131. The 100 is a sum over several runs, and part of the fall is admission's. So **the aim of 45 is missed**. No method of ours has over 1.5 µs; most lines wait for memory.
 At 75 a second, one-off shapes run on cold code, and cost 670 µs each where a busier gateway took 420. Sampling the learning records was not built, since a record costs 0.8 µs and the trials are what keeps the guard's promise.
 
 TLS adds 17 µs: 11 to write and 6 to read, two thirds of it inside BoringSSL. Between nodes it adds 3 more, and TCP doubles what a snapshot's requests cost to send, from 5 to 11.
