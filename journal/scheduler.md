@@ -50,3 +50,17 @@ nginx has no checks, and its read timeout takes no variable, so the file has fiv
 
 ## Figures
 
+One run each, on four cores of a shared machine. `bench surge`: one node of two loops on three cores, 500,000 edges, 5% writes, the driver on the fourth.
+The lanes' run had builds beside it, and other changes lie between the two. Each cell is the share of the peak served, the refusals' p99, and the time until normal.
+
+| | Twice the peak | Five times | 3,060 that retry at once |
+|---|---|---|---|
+| Lanes | 133%, 45 ms, 5 s | 43%, 7,406 ms, never | 58%, 261 ms, 1 s |
+| Permits, before `Seat` | 136%, 16 ms, 0 s | 41%, 1,548 ms, 3 s | 69%, 211 ms, 1 s |
+
+Over 100% means that the node was still warming up. At five times the peak the driver's core was full. The surge was not measured again with `Seat`.
+
+- A query of 0.19 s took 0.22 s beside 200 look-ups a second, and 0.58 s beside 30 endless queries of another client (medians of four, with a test running beside them).
+- `bench heavy` at 3,000 a second raised the light p99 from 5.0 to 30.7 ms, and in its second round from 7.6 to 18.4, against a target of 1.5 times. Long fibers then left three times what light ones use. That is now six, and was not measured again.
+- Heavy queries at four times the capacity, with `cache=off`: 55 were answered and 37 timed out. Counting borrowed cores, and the share of a core that the loop really gets, made that 77 and 12.
+- Not measured: a gateway's restart under load, and what admission costs a light query.
