@@ -76,7 +76,10 @@ public interface ShardView extends AutoCloseable {
 
   /** Says which objects a scan may pass over. */
   interface ObjectTest {
-    /** Sets to {@link #ANY} those of the first so many whose matches are not needed. */
+    /**
+     * Sets to {@link #ANY} those of the first so many whose matches are not needed. Some may be
+     * that already.
+     */
     void dropUnwanted(int[] objects, int count);
   }
 

@@ -51,7 +51,8 @@ final class ChunkRows {
    * Right after a seek: keeps one of some equal shares, and lets a test drop lists that pay for it.
    */
   void narrow(int share, int shares, ShardView.@Nullable ObjectTest test) {
-    keyTest = chunk.rows >= ROWS_PER_TESTED_KEY * chunk.keys.slots ? test : null;
+    keyTest =
+        chunk.hasStarts() && chunk.rows >= ROWS_PER_TESTED_KEY * chunk.keys.slots ? test : null;
     if (shares > 1 && endSlot - slot == 1) {
       keyOf(slot);
       list = chunk.list(slot++);
@@ -197,6 +198,10 @@ final class ChunkRows {
         chunk.readStarts(wanted, starts, size);
       }
       if (keyTest != null) {
+        // A slot with no list may be that of an id with no term.
+        for (int i = 0; i < size; i++) {
+          keys[i] = starts[i + 1] == starts[i] ? ShardView.ANY : keys[i];
+        }
         keyTest.dropUnwanted(keys, size);
       }
       keysFrom = wanted;

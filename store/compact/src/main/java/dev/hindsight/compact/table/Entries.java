@@ -41,6 +41,17 @@ final class Entries {
     size = total;
   }
 
+  /** Removes those after a time. */
+  void keepThrough(long time) {
+    int kept = 0;
+    for (int at = 0; at < size; at++) {
+      if (times[at] <= time) {
+        set(kept++, pairs[at], times[at], sources[at]);
+      }
+    }
+    size = kept;
+  }
+
   /** The end of the entries from one on that have a pair. */
   int endOf(long pair, int from) {
     int end = from;

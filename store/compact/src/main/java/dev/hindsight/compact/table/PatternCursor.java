@@ -66,11 +66,13 @@ public final class PatternCursor implements ShardView.Cursor {
 
   @Override
   public long[] split(int matchesEach) {
-    return steps == 1 ? scan.split(matchesEach) : new long[0];
+    return steps == 1 && subjects == null ? scan.split(matchesEach) : new long[0];
   }
 
   @Override
   public void restrict(long part) {
+    // The parts are a table's, though later writes may have tipped this seek toward subjects.
+    readBy(null);
     scan.restrict(part);
   }
 
@@ -148,18 +150,19 @@ public final class PatternCursor implements ShardView.Cursor {
     object = wantedObject;
     graphs = inGraphs;
     quads = withGraphs;
-    backward = subject == ANY && (object != ANY || byObject);
     firstTable = predicate == ANY ? Tables.FIRST_OF_PREDICATES : numberOf(predicate);
     tableCount = predicate == ANY ? (root.count() - firstTable) / 2 : firstTable < 0 ? 0 : 1;
-    subjects = null;
-    steps = tableCount;
+    readBy(null);
     if (subject == ANY && inGraphs != null && tableCount > 0) {
-      subjects = subjectsIfFew(inGraphs);
+      readBy(subjectsIfFew(inGraphs));
     }
-    if (subjects != null) {
-      backward = false;
-      steps = (long) tableCount * subjects.length;
-    }
+  }
+
+  /** Starts on some subjects, or with null on the pattern as it is. */
+  private void readBy(int @Nullable [] few) {
+    subjects = few;
+    backward = few == null && subject == ANY && (object != ANY || byObject);
+    steps = few == null ? tableCount : (long) tableCount * few.length;
     begin(0);
   }
 

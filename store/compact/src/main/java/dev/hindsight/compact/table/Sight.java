@@ -11,7 +11,10 @@ public final class Sight {
   private final long version;
   private final long now;
   private final long stores;
+
+  // As they were at its start. The parts of a scan must agree on which chunks are seen whole.
   private final long lastClear;
+  private final long[] lastClears;
 
   /** The plain sources of the last {@link #resolve}. Some may repeat. */
   int[] found = new int[4];
@@ -25,15 +28,25 @@ public final class Sight {
    * @param version one that has been applied
    */
   public Sight(Sources sources, long version, long stores) {
+    this(sources, version, stores, sources.lastClear(), sources.lastClears());
+  }
+
+  private Sight(Sources sources, long version, long stores, long lastClear, long[] lastClears) {
     this.sources = sources;
     this.version = version;
     this.stores = stores;
     now = Times.after(version);
-    lastClear = sources.lastClear();
+    this.lastClear = lastClear;
+    this.lastClears = lastClears;
   }
 
   public Sight fork() {
-    return new Sight(sources, version, stores);
+    return new Sight(sources, version, stores, lastClear, lastClears);
+  }
+
+  /** The time up to which changes count. */
+  long now() {
+    return now;
   }
 
   public Sources sources() {
@@ -55,7 +68,7 @@ public final class Sight {
     }
     boolean cleared = false;
     for (long rest = chunk.members.stores(); rest != 0; rest &= rest - 1) {
-      cleared |= sources.lastClearIn(Long.numberOfTrailingZeros(rest)) > chunk.floor;
+      cleared |= lastClears[Long.numberOfTrailingZeros(rest)] > chunk.floor;
     }
     int[] all = chunk.members.all();
     for (int i = 0; cleared && all != null && i < all.length; i++) {
@@ -175,7 +188,7 @@ public final class Sight {
     int store = sources.store(source);
     return time <= now
         && (stores >>> store & 1) != 0
-        && (Times.ofClear(sources.lastClearIn(store)) < time
+        && (Times.ofClear(lastClears[store]) < time
             || Times.ofClear(sources.lastClear(source, version)) < time);
   }
 

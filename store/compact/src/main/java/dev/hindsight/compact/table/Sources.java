@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +48,9 @@ public final class Sources {
   /** Ascending versions, by plain source, and by the complement of a store. */
   private final Map<Integer, long[]> clears = new ConcurrentHashMap<>();
 
-  private final AtomicLongArray lastClears = new AtomicLongArray(STORES);
+  /** By store. It is replaced, and never changed. */
+  private volatile long[] lastClears = new long[STORES];
+
   private volatile long lastClear;
   private final Set<Integer> largeGraphs = ConcurrentHashMap.newKeySet();
 
@@ -176,8 +177,14 @@ public final class Sources {
     long[] after = Arrays.copyOfRange(before, needless, before.length + 1);
     after[after.length - 1] = version;
     clears.put(key, after);
-    lastClears.set(store, version);
-    lastClear = version;
+    noteLast(store, version);
+  }
+
+  private synchronized void noteLast(int store, long version) {
+    long[] next = lastClears.clone();
+    next[store] = Math.max(next[store], version);
+    lastClears = next;
+    lastClear = Math.max(lastClear, version);
   }
 
   /** The version of the newest clear of all, or 0. */
@@ -185,9 +192,9 @@ public final class Sources {
     return lastClear;
   }
 
-  /** The same for one store and its graphs. */
-  long lastClearIn(int store) {
-    return lastClears.get(store);
+  /** The same for each store and its graphs, as it is now. */
+  long[] lastClears() {
+    return lastClears;
   }
 
   /** The same for one source, up to a version. */
@@ -250,9 +257,8 @@ public final class Sources {
       long version = in.number();
       int store = key < 0 ? ~key : sources.store(key);
       sources.clears.put(key, new long[] {version});
-      sources.lastClears.accumulateAndGet(store, version, Math::max);
-      sources.lastClear = Math.max(sources.lastClear, version);
-      sources.purgeVersions[store] = sources.lastClears.get(store);
+      sources.noteLast(store, version);
+      sources.purgeVersions[store] = sources.lastClears[store];
     }
     return sources;
   }

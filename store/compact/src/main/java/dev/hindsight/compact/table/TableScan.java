@@ -186,6 +186,8 @@ public final class TableScan {
     if (quads || !seesAll) {
       chunk.silent.collect(low, high, named);
     }
+    // Later changes keep coming, and every share must take the same rows for changed.
+    named.keepThrough(sight.now());
     hasRows = low != high && !sight.seesNone(chunk, graphs);
     // The changed rows belong to the first share.
     nextResolved = share == 0 ? 0 : named.size;
