@@ -53,7 +53,13 @@ final class ViewedFederation implements AutoCloseable {
   ViewedFederation(Path folder, ViewSettings settings) {
     stores = new TestFederation(folder, 1, 1);
     engine = new QueryEngine(stores, Endpoints.NONE);
-    copy = stores.copy(Coverage.ALL);
+    ServingCopy whole = stores.copy(Coverage.ALL);
+    // It has given up every third of the older versions, which the stores then stand in for.
+    copy =
+        at ->
+            at.version() < stores.catalog().version() && at.version() % 3 == 0
+                ? ServingCopy.State.NONE
+                : whole.at(at);
     views = new Views(this::runPlainly, engine, _ -> 1000, settings);
     views.jumped(stores.catalog());
     stores.listen(
