@@ -53,7 +53,8 @@ record KnownNodes(
 
   @Override
   public CompletableFuture<Optional<ReplicaCensus>> sharedCensus(Layout layout) {
-    return HealthRelay.replicas(network, relays, layout);
+    CompletableFuture<Optional<ReplicaCensus>> told = HealthRelay.replicas(network, relays, layout);
+    return relays.isEmpty() ? told : ReplicaCensus.spotCheck(network, layout, told);
   }
 
   static CompletableFuture<List<Member>> ask(Network network, Map<String, Set<Role>> nodes) {

@@ -13,6 +13,7 @@ import dev.hindsight.node.config.Role;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.Collections;
 import java.util.List;
@@ -21,9 +22,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class HealthRelayTest {
   private static final int SHARDS = 50;
@@ -80,6 +84,35 @@ final class HealthRelayTest {
       assertEquals(
           List.of(new Fleet.Member("down", List.of("replica"), false, false, false, 0, 0, 0)),
           HealthRelay.nodes(gateway, RELAYS).join().orElseThrow());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void aGatewayBelievesItsRelayOnlyIfItReachesTheReplicasAsThatDoes(
+      boolean relayReaches, boolean gatewayReaches) {
+    try (LocalNetworks networks = new LocalNetworks()) {
+      AtomicBoolean reachable = new AtomicBoolean(relayReaches);
+      for (String node : List.of("up", "full")) {
+        networks
+            .start(node)
+            .serve(
+                Service.REPLICA,
+                _ ->
+                    reachable.get()
+                        ? CompletableFuture.completedFuture(
+                            new Encoder().number(7).bool(true).toBytes())
+                        : CompletableFuture.failedFuture(new IOException("cut off")));
+      }
+      Network gateway = networks.start("gateway");
+      ReplicaCensus told = ReplicaCensus.take(networks.start("relay"), LAYOUT).join();
+      reachable.set(gatewayReaches);
+
+      assertEquals(
+          relayReaches == gatewayReaches ? Optional.of(told) : Optional.empty(),
+          ReplicaCensus.spotCheck(
+                  gateway, LAYOUT, CompletableFuture.completedFuture(Optional.of(told)))
+              .join());
     }
   }
 }

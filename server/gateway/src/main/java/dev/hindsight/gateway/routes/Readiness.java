@@ -40,13 +40,13 @@ public final class Readiness {
 
     /** The fewest serving voters that any of a store's shards has. */
     int servingVoters(Store store) {
-      return shards(store).mapToInt(this::servingVoters).min().orElse(0);
+      return shards(store).mapToInt(replicas::servingVoters).min().orElse(0);
     }
 
     /** The most voters that any of a store's shards is without. */
     int missingVoters(Store store) {
       return shards(store)
-          .mapToInt(shard -> shard.voters().size() - servingVoters(shard))
+          .mapToInt(shard -> shard.voters().size() - replicas.servingVoters(shard))
           .max()
           .orElse(0);
     }
@@ -125,10 +125,6 @@ public final class Readiness {
           .filter(
               voter -> serving(shard).containsKey(voter) && !replicas.diskless().contains(voter))
           .count();
-    }
-
-    private int servingVoters(Shard shard) {
-      return (int) shard.voters().stream().filter(serving(shard)::containsKey).count();
     }
   }
 

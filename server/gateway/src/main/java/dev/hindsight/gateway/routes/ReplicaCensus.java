@@ -1,13 +1,16 @@
 package dev.hindsight.gateway.routes;
 
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,18 +31,50 @@ public record ReplicaCensus(Map<Integer, Map<String, Long>> applied, Set<String>
 
   /** Asks every replica. It does not fail. */
   public static CompletableFuture<ReplicaCensus> take(Network network, Layout layout) {
+    return take(network, liveShards(layout));
+  }
+
+  /**
+   * Another node's census, unless this one finds otherwise in a shard that it asks itself: one of
+   * the two is then cut off from the replicas. It does not fail.
+   */
+  public static CompletableFuture<Optional<ReplicaCensus>> spotCheck(
+      Network network, Layout layout, CompletableFuture<Optional<ReplicaCensus>> told) {
+    List<Shard> shards = liveShards(layout);
+    if (shards.isEmpty()) {
+      return told;
+    }
+    // Always the same one, so that the verdict is steady.
+    Shard sample = shards.get(Math.floorMod(network.self().hashCode(), shards.size()));
+    return told.thenCombine(
+        take(network, List.of(sample)),
+        (other, own) -> other.filter(each -> each.hasMajority(sample) == own.hasMajority(sample)));
+  }
+
+  private boolean hasMajority(Shard shard) {
+    return servingVoters(shard) >= shard.majority();
+  }
+
+  int servingVoters(Shard shard) {
+    return (int) shard.voters().stream().filter(serving(shard.id())::containsKey).count();
+  }
+
+  private static CompletableFuture<ReplicaCensus> take(Network network, List<Shard> shards) {
     ReplicaCensus census =
         new ReplicaCensus(new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
     return CompletableFuture.allOf(
-            replicasOf(layout)
+            replicasOf(shards)
                 .map(replica -> census.probe(network, replica))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> census);
   }
 
-  private static Stream<Replica> replicasOf(Layout layout) {
-    return layout.shards().stream()
-        .filter(shard -> !shard.retired())
+  private static List<Shard> liveShards(Layout layout) {
+    return layout.shards().stream().filter(shard -> !shard.retired()).toList();
+  }
+
+  private static Stream<Replica> replicasOf(List<Shard> shards) {
+    return shards.stream()
         .flatMap(shard -> shard.nodes().stream().map(node -> new Replica(shard.id(), node)));
   }
 
@@ -72,7 +107,9 @@ public record ReplicaCensus(Map<Integer, Map<String, Long>> applied, Set<String>
   public Encoder encodeTrouble(Layout layout, Encoder out) {
     return out.list(diskless, Encoder::string)
         .list(
-            replicasOf(layout).filter(each -> !serving(each.shard).containsKey(each.node)).toList(),
+            replicasOf(liveShards(layout))
+                .filter(each -> !serving(each.shard).containsKey(each.node))
+                .toList(),
             (_, silent) -> out.number(silent.shard).string(silent.node));
   }
 
@@ -80,7 +117,9 @@ public record ReplicaCensus(Map<Integer, Map<String, Long>> applied, Set<String>
   public static ReplicaCensus decodeTrouble(Layout layout, Decoder in) {
     ReplicaCensus census = new ReplicaCensus(new HashMap<>(), Set.copyOf(in.list(Decoder::string)));
     Set<Replica> silent = Set.copyOf(in.list(_ -> new Replica(in.natural(), in.string())));
-    replicasOf(layout).filter(each -> !silent.contains(each)).forEach(each -> census.add(each, 0));
+    replicasOf(liveShards(layout))
+        .filter(each -> !silent.contains(each))
+        .forEach(each -> census.add(each, 0));
     return census;
   }
 }
