@@ -71,6 +71,7 @@ final class Anchor {
   private final IdentityHashMap<Link, SeededQuery> queries = new IdentityHashMap<>();
   private final IdentityHashMap<Algebra, List<Map<Integer, Stop>>> inBranches =
       new IdentityHashMap<>();
+  private final Map<Term, NetChanges> farPredicates = new HashMap<>();
   private double rowsPerValue = 1;
   private int blindPatterns;
   private boolean inPath;
@@ -104,6 +105,7 @@ final class Anchor {
                                 / (it.slot == favoured ? 16 : 1)))
             .orElse(null);
     if (best != null) {
+      best.noteFarPredicates();
       for (Stop stop : best.stops) {
         for (Link link : stop.towardsAnchor) {
           if (link.hop != null) {
@@ -120,6 +122,18 @@ final class Anchor {
       }
     }
     return best;
+  }
+
+  /** In a named graph a triple may change while the default graph keeps it. */
+  private void noteFarPredicates() {
+    watches.forEach(
+        (predicate, watching) -> {
+          if (!hasGraphs
+              && ofAnyPredicate.isEmpty()
+              && watching.stream().anyMatch(watch -> watch.stop == null || watch.stop.index > 0)) {
+            farPredicates.put(predicate, new NetChanges(predicate, numbering));
+          }
+        });
   }
 
   /** Whether a triple always gives the variable its value. */
@@ -147,17 +161,33 @@ final class Anchor {
    *
    * @param later the catalog after the commits
    * @param at runs queries at the version before the commits, or after them
+   * @param other runs them at the other version
    * @throws TooLarge if there are more than so many
    */
   @Nullable Set<Term> affectedBy(
-      List<ChangeLog.Commit> commits, Catalog later, int most, Runner at) {
+      List<ChangeLog.Commit> commits, Catalog later, int most, Runner at, Runner other) {
     List<Set<Term>> values = new ArrayList<>(stops.size());
     stops.forEach(_ -> values.add(new HashSet<>()));
+    List<Quad> changed = new ArrayList<>();
+    Map<Term, List<Quad>> doubtful = new HashMap<>();
     for (ChangeLog.Commit commit : commits) {
       List<Quad> quads = commit.quads();
-      if (quads == null ? isReachedBy(commit, later) : !note(quads, values)) {
+      if (quads == null && isReachedBy(commit, later)) {
         return null;
       }
+      for (Quad quad : quads == null ? List.<Quad>of() : quads) {
+        (farPredicates.containsKey(quad.predicate())
+                ? doubtful.computeIfAbsent(quad.predicate(), _ -> new ArrayList<>())
+                : changed)
+            .add(quad);
+      }
+    }
+    doubtful.forEach(
+        (predicate, written) ->
+            changed.addAll(
+                requireNonNull(farPredicates.get(predicate)).among(written, most, at, other)));
+    if (!note(changed, values)) {
+      return null;
     }
     for (Stop stop : stops.reversed()) {
       Set<Term> far = values.get(stop.index);

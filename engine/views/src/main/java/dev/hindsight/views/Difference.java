@@ -55,6 +55,7 @@ final class Difference {
       Runner model,
       long worthNanos) {
     List<ChangeLog.Commit> commits = log.between(from.version(), to.version());
+    Runner before = model.forUpkeep(from, MOST_MILLIS);
     Runner after = model.forUpkeep(to, MOST_MILLIS);
     try {
       int most = Math.clamp(worthNanos / ANCHOR_NANOS, LEAST_ANCHORS, MOST_ANCHORS);
@@ -63,20 +64,15 @@ final class Difference {
               ? null
               : definition
                   .anchor()
-                  .affectedBy(commits, to.version() > from.version() ? to : from, most, after);
+                  .affectedBy(
+                      commits, to.version() > from.version() ? to : from, most, after, before);
       if (anchors == null) {
         return null;
       }
       Difference difference = new Difference(definition);
       if (!anchors.isEmpty()) {
         definition.feed().run(after, anchors, MOST_ROWS, row -> difference.count(row, 1));
-        definition
-            .feed()
-            .run(
-                model.forUpkeep(from, MOST_MILLIS),
-                anchors,
-                MOST_ROWS,
-                row -> difference.count(row, -1));
+        definition.feed().run(before, anchors, MOST_ROWS, row -> difference.count(row, -1));
       }
       return difference;
     } catch (HindsightException _) {

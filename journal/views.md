@@ -1,0 +1,67 @@
+# Views
+
+All figures are from a machine shared with other work, with the server (one process, all roles) and the driver on the same three cores.
+
+## The problem
+
+A dashboard's panel reads 10,000 to 10 million entries, and 900 viewers ask for 2,500 a second. Nearly every one was computed anew: the result cache kept nothing that looked up over 8,192 keys, and reports are written all the time.
+With `planner=baseline`, one viewer's panels took 18 ms of CPU each at 100 million edges. That viewer has the dashboard of one drug, the lightest of three.
+
+## Choices
+
+**Running the body twice, against delta rules.** A view finds the values of one variable, the anchor, that the changed triples lead to. It runs its subquery for those at the old and at the new version, and applies the difference.
+Delta rules need a term for each pattern, each mixing two versions, and further state for `OPTIONAL`, `NOT EXISTS`, `DISTINCT` and paths: a second engine. They were not built, so there is no figure for them.
+The traps need no code here. A triple in two stores, an insert of what exists and a write to both sides of a join all give two exact runs, whose difference may be empty. The method works backwards too, which serves a query whose snapshot is a little older than the view.
+The price is an anchor with many rows: a label that a million solutions use costs a million rows, where it would with delta rules too, and then the view begins again.
+
+**Partitions on demand, against whole views.** One view for all drugs would be filled in one run, but holds every drug and is of no use until that run ends. With partitions, as in Noria, a fill is the run that its query needed anyway.
+At 100 million edges the viewers' constants took 1.3 GB and 80 s of CPU to fill, in 45 views. One query of upkeep still serves all partitions, since their constants are variables in it.
+
+**What varies is learned.** Lifting every constant would make `FILTER(?age >= 65)` a dimension, and multiply its cells for nothing. A constant is lifted once it has been seen with two values, which throws the shape's first partitions away: about a fifth of all fills.
+
+**Ranges.** A partition with a range is a tree over the dimension, with totals at each node where they halve the cells. Nodes are judged by a `double` for each value, and only values near a bound go to the real comparison, so time zones and mixed types need no rule of their own.
+A range that is read twice and was dear to put together is kept up as it is, since a tree gains little where there are nearly as many groups as rows.
+
+**Terms, not the copy's ids.** A view has its own dictionary, so it outlives a copy's merge or rebuild, and its old version may be read from the stores.
+
+**`COUNT(DISTINCT ?anchor)` adds up,** since all rows of an anchor's value change together. The roll-ups by distinct reports take under 1 MB each; a view that must remember its distinct values takes 100 to 200.
+
+## What went wrong
+
+| First form | Seen | Now |
+|---|---|---|
+| A shape needed three finished runs | Under overload the heaviest shapes were refused or timed out, and had no view after 45 s at 20 million edges | An arrival that is expected to take 10 ms counts as a run |
+| A fill moved the whole view back to its own version, holding the turn as a long fiber | 29 resets in 45 s, and 0.95 ms of upkeep an answer | A new partition catches up alone, and a young fiber holds the turn. With the row above: no reset, 0.28 ms, and steady after 35 s. |
+| The latest rows of a constant served all its periods | 0.7% of panels ran in full, each time | A period whose rows are not among those gets a partition |
+| A fill ended with its query | At 100 million edges the nine panels over all reports, of 0.6 to 2 s each, had no partition after 100 s | It begins again in the background if others waited |
+| Every written triple counted as changed | The stand-in's writes repeat popular edges of the hierarchies. Beside them one roll-up was filled 744 times in 160 s, and kept nothing. | A triple away from the anchor is first looked up at both versions |
+
+After the copy got its compact tables, 8% of panels were a few reports short under overload. Upkeep was suspected, wrongly: its runs agreed with the stores', and `cache=off` was wrong too, but only beside writes.
+A scan that is shared among cores dropped rows named by changes that came after its first part, which alone gives the changed rows. A view kept what its fill had missed. Parts now heed only the changes of their version.
+
+## Figures
+
+`bench dashboards`, 900 viewers, on the copy's earlier storage. CPU is the whole server's, with the writes' own.
+
+| Edges | Panels a second | Report writes a second | CPU a panel | Of that, views |
+|---|---|---|---|---|
+| 20 million | 840 | 125 | 1.04 ms | 21% |
+| 100 million | 2,520 | 375 | 0.51 ms | 33% |
+| 100 million | 2,520 | 750 | 0.63 ms | |
+
+In the second row, upkeep took 0.11 ms a panel, reading 0.02 and the rest of the query 0.03. No answer was wrong.
+
+**The roofline.** A write reaches about 35 views, and each looks up some 4 patterns twice: 280 look-ups, or 40 µs at a cache miss each. Measured, it is 720 µs a write at 375 a second, because a view moves about six writes at a time and each move is two whole runs.
+Moving less often is not possible while every answer is fresh. The next steps would be to skip the old run for an anchor that is new, and to share one run among views with the same patterns.
+
+## Faults
+
+`faults --seed 3 --duration 110s --nodes 3 --faults kill,pause` ran twice on three cores, while the machine's load was 55 to 80. All of about 51,000 answers were exact each time, 817 and 901 of them from views.
+Both runs broke the promise of availability, with timeouts in the load's first 20 s: 218 queries, and 3 writes and a late 429, with a panel over all entries, and 40 queries with today's panel over one topic. The cause of those 40 was not traced.
+
+## Not done
+
+- The first minute was not timed on a large machine. On three cores, with 300 viewers, all panels had partitions after 155 s; with 900 and 500 other queries a second, not after 160 s.
+- Views are not placed. Each gateway keeps those that it is asked for, so upkeep, about a quarter of a core at 375 writes a second, is paid on every gateway that gets panels.
+- Equal queries share a run only if no write has touched their patterns between their snapshots. Answering a batch at its newest snapshot would need the version to be named after the run.
+- What a shape may read has one model, `Reach`. What a run did read still has two encodings: a `ReadSet` is stored in the ledger's log, and a `Footprint` is a quarter of its size.
