@@ -48,6 +48,8 @@ A random value among 2^17 cannot take under 17 bits, so the values are near thei
 
 Finding text is the price of having no hash index, which would add 0.5 bytes a triple. A query does it once or twice, and recent terms are remembered. A query that joins many rows from the stores to the copy pays it for each.
 
+Counting a window's start as 128 bits, not 32, keeps large dictionaries of values from costing a second miss, for 0.003 and 0.06 bytes a triple more.
+
 A build takes 0.4 µs of CPU a triple, in parallel by range of terms and by table.
 
 ## Changes that change nothing

@@ -19,6 +19,9 @@ record Codebook(int base, long windows, int count, int shift, int width) {
   /** Reading a window's start costs time too, so it must save a bit in so many. */
   private static final int LEAST_SAVING = 32;
 
+  /** A start takes 32, and counts for more since many of them do not stay in the cache. */
+  private static final int WINDOW_BITS = 128;
+
   static Codebook read(Blob blob, Decoder header) {
     int base = header.natural() - 1;
     long at = header.number();
@@ -116,7 +119,7 @@ record Codebook(int base, long windows, int count, int shift, int width) {
     for (int shift = Integer.SIZE - 2; shift >= 0; shift--) {
       windows += partings[shift + 1];
       long greatest = (windows - 1) << shift | (last & ((1L << shift) - 1));
-      long bits = bitsFor(rows, greatest + spare) + windows * Integer.SIZE;
+      long bits = bitsFor(rows, greatest + spare) + windows * WINDOW_BITS;
       if (bits < leastBits) {
         leastBits = bits;
         best = shift;

@@ -23,6 +23,11 @@ public final class Probes implements ShardView.Stretch {
 
   private static final int LEAST_TOGETHER = 16;
 
+  private static final int MOST_NEAR_GAP = 64;
+
+  /** So many look-ups in one chunk bring most of it into the cache. */
+  private static final int MANY_ROWS = 2048;
+
   private final Sight sight;
   private final Supplier<TableScan> scans;
   private @Nullable Table table;
@@ -94,13 +99,13 @@ public final class Probes implements ShardView.Stretch {
       }
       entries[row - from] = known ? count - 1 : -1;
     }
-    if (count < LEAST_TOGETHER || !lookUpTogether(in, count, valued)) {
+    if (count < LEAST_TOGETHER || !lookUpTogether(in, count, valued, size >= MANY_ROWS)) {
       lookUpApart(in, count, valued);
     }
   }
 
   /** Keys of one chunk, as those of a scan mostly are, need few steps each. */
-  private boolean lookUpTogether(Table in, int count, boolean valued) {
+  private boolean lookUpTogether(Table in, int count, boolean valued, boolean isCached) {
     int least = Integer.MAX_VALUE;
     int most = 0;
     for (int entry = 0; entry < count; entry++) {
@@ -109,7 +114,9 @@ public final class Probes implements ShardView.Stretch {
     }
     int index = in.indexOf(Pairs.of(least, 0));
     Chunk chunk = in.chunks[index];
-    if (!in.reaches(index, most) || !sight.seesAll(chunk)) {
+    if (!(isCached || most - least <= MOST_NEAR_GAP * count)
+        || !in.reaches(index, most)
+        || !sight.seesAll(chunk)) {
       return false;
     }
     Arrays.fill(chunks, 0, count, chunk);
