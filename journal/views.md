@@ -62,6 +62,7 @@ Both runs broke the promise of availability, with timeouts in the load's first 2
 ## Not done
 
 - The first minute was not timed on a large machine. On three cores, with 300 viewers, all panels had partitions after 155 s; with 900 and 500 other queries a second, not after 160 s.
+- On the compact copy, with 30 viewers beside 300 other queries and 350 writes a second, no view began again, but seven were dropped in the first 70 s and a quarter of the panels were still refused. That was not traced. The figures above were not taken again on it.
 - Views are not placed. Each gateway keeps those that it is asked for, so upkeep, about a quarter of a core at 375 writes a second, is paid on every gateway that gets panels.
 - Equal queries share a run only if no write has touched their patterns between their snapshots. Answering a batch at its newest snapshot would need the version to be named after the run.
 - What a shape may read has one model, `Reach`. What a run did read still has two encodings: a `ReadSet` is stored in the ledger's log, and a `Footprint` is a quarter of its size.
