@@ -10,15 +10,14 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.storage.QuadSource;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -190,21 +189,25 @@ public final class TermMerge implements AutoCloseable {
     return low;
   }
 
+  private List<byte[]> sample() {
+    int step = TermSample.step(termCount(), SAMPLED_TERMS);
+    List<List<List<byte[]>>> bursts = new ArrayList<>();
+    for (QuadSource source : sources) {
+      bursts.add(
+          new ArrayList<>(
+              Collections.nCopies(TermSample.bursts(source.termCount(), step), List.of())));
+    }
+    search(
+        source -> bursts.get(source).size(),
+        (source, terms, i) ->
+            bursts
+                .get(source)
+                .set(i, TermSample.burst(terms, sources.get(source).termCount(), step, i)));
+    return bursts.stream().flatMap(List::stream).flatMap(List::stream).toList();
+  }
+
   private SortedRun write(ToIntFunction<Slice> known, Allocator allocator) {
-    double share = (double) SAMPLED_TERMS / Math.max(1, termCount());
-    AtomicReferenceArray<List<byte[]>> samples = new AtomicReferenceArray<>(sources.size());
-    workers.forEach(
-        sources.size(),
-        number -> {
-          QuadSource source = sources.get(number);
-          samples.set(
-              number,
-              TermSample.of(
-                  source.terms(), source.termCount(), (int) (share * source.termCount())));
-        });
-    List<byte[]> sample =
-        IntStream.range(0, sources.size()).mapToObj(samples::get).flatMap(List::stream).toList();
-    Symbols.Matcher matcher = Symbols.train(sample).matcher();
+    Symbols.Matcher matcher = Symbols.train(sample()).matcher();
     List<List<Blob>> pieces =
         Stream.<List<Blob>>generate(ArrayList::new).limit(numbers.length).toList();
     try {
