@@ -98,8 +98,8 @@ public sealed interface Change {
    */
   record Retag(int gaining, int losing) implements Change {}
 
-  /** Adds one long text and removes another, unless its number is 0. */
-  record Ballast(long added, long removed) implements Change {}
+  /** Adds one text and removes another of that length, unless its number is 0. */
+  record Ballast(long added, long removed, int length) implements Change {}
 
   /** Adds one triple, so to one shard, with a predicate that no other write has. */
   record Memo(long number, String store) implements Change {}

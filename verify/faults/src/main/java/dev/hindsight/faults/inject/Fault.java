@@ -68,7 +68,8 @@ public enum Fault {
   RELAYS_DOWN,
   UNSYNCED_AND_LOST_LEDGER,
   MOVED_AND_LOST_LEDGER,
-  FENCE;
+  FENCE,
+  OUTLAST_FEED;
 
   /** They spoil the planners' links, which must carry nothing else. */
   public boolean needsOwnPlanners() {

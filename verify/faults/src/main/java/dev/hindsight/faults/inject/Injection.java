@@ -178,7 +178,7 @@ final class Injection {
       case REBALANCE -> nodes().rebalance();
       case DECAY -> files().decay();
       case MID_ANSWER -> files().loseCopyAmidAnswers();
-      case MISS_FEED -> servingCopies().missFeed();
+      case MISS_FEED, OUTLAST_FEED -> servingCopies().missFeed(fault);
       case SPOIL_COPY -> servingCopies().spoil();
       case RELOAD -> {
         log.accept(fault.label());

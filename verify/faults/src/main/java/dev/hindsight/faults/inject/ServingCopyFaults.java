@@ -21,8 +21,11 @@ record ServingCopyFaults(
     Operator operator, Workload workload, Status status, SplittableRandom random) {
   private static final Duration IN_USE = Duration.ofSeconds(8);
 
-  /** A gateway hears nothing while more is committed than the feed keeps, and perhaps a split. */
-  void missFeed() throws IOException, InterruptedException {
+  /**
+   * A gateway hears nothing of many commits, and perhaps of a split. It can replay them, unless it
+   * is to outlast the feed.
+   */
+  void missFeed(Fault kind) throws IOException, InterruptedException {
     List<String> gateways = status.withRole("gateway");
     int index = random.nextInt(gateways.size());
     String gateway = gateways.get(index);
@@ -30,7 +33,7 @@ record ServingCopyFaults(
     Rule cut = Rule.block((from, to) -> from.equals(gateway) || to.equals(gateway));
     Cluster cluster = operator.cluster();
     operator.victims().add(gateway);
-    operator.log().accept(Fault.MISS_FEED.label() + " " + gateway + (pauses ? " paused" : " cut"));
+    operator.log().accept(kind.label() + " " + gateway + (pauses ? " paused" : " cut"));
     if (pauses) {
       cluster.pause(gateway, true);
     } else {
@@ -38,7 +41,12 @@ record ServingCopyFaults(
     }
     try {
       if (gateways.size() > 1) {
-        workload.transfers().overrunFeed((index + 1) % gateways.size());
+        int other = (index + 1) % gateways.size();
+        if (kind == Fault.OUTLAST_FEED) {
+          workload.transfers().overrunFeed(other);
+        } else {
+          workload.transfers().fillFeed(other);
+        }
       }
       if (random.nextBoolean() && !status.withRole("replica").contains(gateway)) {
         new CopyChanges(operator, status, random).split();

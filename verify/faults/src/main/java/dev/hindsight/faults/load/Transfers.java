@@ -7,6 +7,7 @@ import dev.hindsight.faults.history.Write;
 import dev.hindsight.faults.load.Recorder.Repeat;
 import dev.hindsight.faults.model.Roll;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -28,8 +29,18 @@ public final class Transfers {
   private static final List<Mode> MODES = List.of(Mode.STORES, Mode.STORES, Mode.UNCACHED);
   private static final int BALLAST_CLIENTS = 4;
 
-  /** Together they are over 30 MiB, and a commit feed keeps 24. */
+  /** Together they are over 30 MiB. */
   private static final int BALLAST_WRITES = 600;
+
+  /** Two such texts still travel with the record of a commit. */
+  private static final int BALLAST_LENGTH = 28_000;
+
+  /** A feed keeps 16,384 commits, and all those of the last minute. */
+  private static final int OVERRUNNING_WRITES = 16_640;
+
+  private static final Duration OVERRUNNING_TIME = Duration.ofSeconds(65);
+  private static final int OVERRUNNING_CLIENTS = 32;
+  private static final int OVERRUNNING_LENGTH = 8;
 
   /** Past the rows whose notes a gateway keeps in memory, with more to come than sockets hold. */
   private static final int ROWS_BEFORE_FAULT = 70_000;
@@ -93,21 +104,34 @@ public final class Transfers {
     return write.acknowledgement().isPresent();
   }
 
-  /** Commits more than a commit feed keeps, through one gateway. */
+  /** Commits long texts, which take a reader of the feed many messages, through one gateway. */
+  public void fillFeed(int gateway) throws InterruptedException {
+    writeBallast(gateway, BALLAST_CLIENTS, BALLAST_WRITES, BALLAST_LENGTH);
+  }
+
+  /** Commits more than a feed keeps, and for longer, through one gateway. */
   public void overrunFeed(int gateway) throws InterruptedException {
+    long beganNanos = System.nanoTime();
+    writeBallast(gateway, OVERRUNNING_CLIENTS, OVERRUNNING_WRITES, OVERRUNNING_LENGTH);
+    Thread.sleep(OVERRUNNING_TIME.minusNanos(System.nanoTime() - beganNanos));
+  }
+
+  private void writeBallast(int gateway, int clients, int writes, int length)
+      throws InterruptedException {
     Callable<Boolean> client =
         () -> {
           long held = 0;
-          for (int left = BALLAST_WRITES / BALLAST_CLIENTS; left > 0; left--) {
+          for (int left = writes / clients; left > 0; left--) {
             long next = ballast.incrementAndGet();
             Write write =
-                recorder.write(gateway, new Change.Ballast(next, held), Repeat.UNTIL_ACKNOWLEDGED);
+                recorder.write(
+                    gateway, new Change.Ballast(next, held, length), Repeat.UNTIL_ACKNOWLEDGED);
             held = write.acknowledgement().isPresent() ? next : 0;
           }
           return true;
         };
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      threads.invokeAll(Collections.nCopies(BALLAST_CLIENTS, client));
+      threads.invokeAll(Collections.nCopies(clients, client));
     }
   }
 

@@ -1,18 +1,18 @@
 package dev.hindsight.faults.model;
 
-/** Long texts, of which two still travel with a commit's record. */
+/** Texts whose only use is to fill the feed. */
 final class Ballast {
-  static final int LENGTH = 28_000;
+
   static final String QUERY = "SELECT ?b (STRLEN(?text) AS ?length) {?b <~ballast> ?text}";
 
   private Ballast() {}
 
-  static String triple(long number) {
-    String text = (number + " ").repeat(LENGTH / 2).substring(0, LENGTH);
+  static String triple(long number, int length) {
+    String text = (number + " ").repeat(length / 2).substring(0, length);
     return "<~ballast/%d> <~ballast> \"%s\"".formatted(number, text);
   }
 
-  static String row(long number) {
-    return "ballast/" + number + "," + LENGTH;
+  static String row(long number, int length) {
+    return "ballast/" + number + "," + length;
   }
 }

@@ -62,9 +62,9 @@ public final class Effects {
           effects.credit(to, amount);
         }
       }
-      case Change.Ballast(long added, long removed) -> {
-        effects.row(View.BALLAST, Ballast.row(added), 1);
-        effects.row(View.BALLAST, Ballast.row(removed), removed == 0 ? 0 : -1);
+      case Change.Ballast(long added, long removed, int length) -> {
+        effects.row(View.BALLAST, Ballast.row(added, length), 1);
+        effects.row(View.BALLAST, Ballast.row(removed, length), removed == 0 ? 0 : -1);
       }
       case Change.Increment(int counter) -> effects.credit(counter, 1);
       case Change.Enlist(int group) -> effects.add(new View(Shape.CELL, group), Digest.ofNumber(1));

@@ -146,11 +146,11 @@ public final class Requests {
                   .formatted(
                       block(List.of(quad(0, Tags.repeated(losing)))),
                       block(List.of(quad(1, Tags.tag(gaining, "<~write/" + id + ">")), receipt)));
-          case Change.Ballast(long added, long removed) ->
+          case Change.Ballast(long added, long removed, int length) ->
               "DELETE DATA %s; INSERT DATA %s"
                   .formatted(
-                      block(List.of(quad((int) removed, Ballast.triple(removed)))),
-                      block(List.of(quad((int) added, Ballast.triple(added)), receipt)));
+                      block(List.of(quad((int) removed, Ballast.triple(removed, length)))),
+                      block(List.of(quad((int) added, Ballast.triple(added, length)), receipt)));
           case Change.Memo(long number, String store) ->
               "INSERT DATA "
                   + block(
