@@ -154,7 +154,9 @@ final class FeedFollower {
     if (from.isRelay) {
       confirm(news.known());
     }
-    if (in.hasMore() && sender.version() > copy.version()) {
+    // A whole catalog follows the version that the sender could not go on from. A copy that has
+    // since got further may need no jump, which would cost its listeners all that they keep.
+    if (in.hasMore() && in.signed() >= copy.version() && sender.version() > copy.version()) {
       copy.jumpTo(Catalog.decode(in));
     }
     copy.follow(asked, news);

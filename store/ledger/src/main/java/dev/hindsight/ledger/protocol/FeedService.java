@@ -208,13 +208,14 @@ public final class FeedService {
     request.reader.owed = 0;
     long through = source.through(catalog);
     if (needsWhole(request, catalog)) {
+      long from = request.reader.sent;
       request.reader.sent = catalog.version();
       News news = new News(Math.min(feed.known(), through), List.of());
       return () ->
           request.completeAsync(
               () -> {
                 Encoder reply = reply(request.offset, catalog, news);
-                catalog.encode(reply);
+                catalog.encode(reply.signed(from));
                 return reply.toBytes();
               },
               aside);

@@ -48,6 +48,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Real readers of real feeds, on sockets. The test itself executes the changes. */
 class FeedFollowerTest {
   private static final List<String> MEMBERS = List.of("l0", "l1", "l2");
+  private static final List<String> RELAYS = List.of("r0", "r1", "r2");
 
   /** It cannot be compressed, and a few are more than rides with a version. */
   private static final int CHANGE_BYTES = 8 << 10;
@@ -121,7 +122,7 @@ class FeedFollowerTest {
   }
 
   private void connect(boolean relayed) {
-    List<String> relays = relayed ? List.of("r0", "r1", "r2") : List.of();
+    List<String> relays = relayed ? RELAYS : List.of();
     relays.forEach(name -> Relay.start(networks.start(name), MEMBERS, relays.size()));
     reader = RemoteLedger.connect(networks.start("g"), MEMBERS, relays);
     reader.listen(
@@ -229,9 +230,45 @@ class FeedFollowerTest {
     catalog = catalog.skippedTo(5, Map.of());
 
     assertEquals(5, Fiber.await(reader.snapshot()).version());
+    // Any relay may get the next round, and one that came to version 6 by a jump would pass that
+    // on.
+    for (String relay : relayed ? RELAYS : List.<String>of()) {
+      try (LedgerClient other =
+          RemoteLedger.connect(networks.start("g" + relay), List.of("gone"), List.of(relay))) {
+        assertEquals(5, Fiber.await(other.snapshot()).version());
+      }
+    }
     commit(1);
     assertEquals(6, Fiber.await(reader.snapshot()).version());
     assertEquals(2, jumps.get());
     assertEquals(List.of(6L), heard);
+  }
+
+  @Test
+  void aLateAnswerAboutAGapThatWasCrossedIsNoSecondJump() {
+    connect(false);
+    CatalogCopy copy = new CatalogCopy();
+    copy.jumpTo(catalog);
+    FeedFollower follower =
+        new FeedFollower(
+            networks.start("late"),
+            new Scheduler.Loop(LoopTimers.current()),
+            copy,
+            1,
+            new FeedFollower.Observer() {});
+    Offset asked = follower.offset();
+    feed.skipTo(5);
+    catalog = catalog.skippedTo(5, Map.of());
+    copy.jumpTo(catalog);
+    commit(1);
+
+    Decoder request = new Decoder(asked.encode(new Encoder()).bool(true).bool(true).toBytes());
+    byte[] whole = parents.get("l0").blocks(request).join();
+    follower.answer(
+        new FeedFollower.Parent("l0", false),
+        asked,
+        new Encoder().number(0).raw(whole, 0, whole.length).toBytes());
+
+    assertEquals(5, copy.version());
   }
 }
