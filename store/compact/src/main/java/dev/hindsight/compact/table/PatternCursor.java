@@ -18,6 +18,9 @@ public final class PatternCursor implements ShardView.Cursor {
   /** A look-up costs about as much as passing over so many rows. */
   private static final int ROWS_PER_LOOK_UP = 8;
 
+  /** And as much as the {@link KeyFilters} take to rule out so many tables. */
+  private static final int TABLES_PER_LOOK_UP = 256;
+
   private static final int MOST_SUBJECTS = 1 << 18;
 
   private final Root root;
@@ -29,6 +32,7 @@ public final class PatternCursor implements ShardView.Cursor {
   private ShardView.@Nullable ObjectTest objectTest;
   private int knownPredicate;
   private int knownNumber = -1;
+  private long rowsPerTableAsked = -1;
 
   // What was sought.
   private int subject;
@@ -173,7 +177,12 @@ public final class PatternCursor implements ShardView.Cursor {
         return null;
       }
     }
-    long most = Math.min(MOST_SUBJECTS, estimateSteps() / ROWS_PER_LOOK_UP / tableCount);
+    long most =
+        Math.min(
+            MOST_SUBJECTS,
+            tableCount > 1 && object == ANY
+                ? rowsPerTableAsked() / ROWS_PER_LOOK_UP
+                : estimateSteps() / ROWS_PER_LOOK_UP / tableCount);
     long count = inGraphs.length;
     for (int i = 0; i < inGraphs.length && count <= most; i++) {
       scan.seek(root.table(Tables.OF_GRAPHS), inGraphs[i], inGraphs[i], ANY, false, null);
@@ -195,19 +204,53 @@ public final class PatternCursor implements ShardView.Cursor {
         .toArray();
   }
 
+  /** The rows of all tables, over the number of those in which a subject will be sought. */
+  private long rowsPerTableAsked() {
+    if (rowsPerTableAsked < 0) {
+      long rows = 0;
+      long asked = 1L + tableCount / TABLES_PER_LOOK_UP;
+      for (int number = firstTable; number < root.count(); number += 2) {
+        long own = root.table(number).rowsAndChanges();
+        rows += own;
+        asked += own > KeyFilters.MOST_TOLD_APART ? 1 : 0;
+      }
+      rowsPerTableAsked = rows / asked;
+    }
+    return rowsPerTableAsked;
+  }
+
   private void begin(long next) {
     step = next;
+    if (tableCount > 1) {
+      passTablesWithoutKey();
+    }
     if (step < steps) {
-      Table table =
-          root.table(
-              firstTable + 2 * (int) (step == 0 ? 0 : step % tableCount) + (backward ? 1 : 0));
-      int key =
-          subjects != null ? subjects[(int) (step / tableCount)] : backward ? object : subject;
+      Table table = root.table(numberAtHand());
+      int key = keyAtHand();
       predicateAtHand = table.predicate;
       scan.seek(
           table, key, key == ANY ? Integer.MAX_VALUE : key, backward ? ANY : object, quads, graphs);
       scan.keyTest = backward && key == ANY ? objectTest : null;
     }
+  }
+
+  private void passTablesWithoutKey() {
+    int end = firstTable + 2 * tableCount + (backward ? 1 : 0);
+    while (step < steps && keyAtHand() != ANY) {
+      int found = root.keyFilters.next(keyAtHand(), numberAtHand(), end);
+      step += (found - numberAtHand()) / 2;
+      if (found < end) {
+        return;
+      }
+    }
+  }
+
+  private int numberAtHand() {
+    return firstTable + 2 * (int) (step == 0 ? 0 : step % tableCount) + (backward ? 1 : 0);
+  }
+
+  private int keyAtHand() {
+    return subjects != null ? subjects[(int) (step / tableCount)] : backward ? object : subject;
   }
 
   @Override

@@ -20,18 +20,27 @@ public final class Root {
   /** The forward table of each predicate. All roots share it, so some are not in this one. */
   private final Map<Integer, Integer> numbers;
 
+  final KeyFilters keyFilters;
+
   private final AtomicInteger holders = new AtomicInteger(1);
 
   Root() {
-    this(0, 0, new Table[0][], 0, new ConcurrentHashMap<>());
+    this(0, 0, new Table[0][], 0, new ConcurrentHashMap<>(), new KeyFilters());
   }
 
-  private Root(long epoch, long floor, Table[][] pages, int count, Map<Integer, Integer> numbers) {
+  private Root(
+      long epoch,
+      long floor,
+      Table[][] pages,
+      int count,
+      Map<Integer, Integer> numbers,
+      KeyFilters keyFilters) {
     this.epoch = epoch;
     this.floor = floor;
     this.pages = pages;
     this.count = count;
     this.numbers = numbers;
+    this.keyFilters = keyFilters;
   }
 
   public int count() {
@@ -56,13 +65,15 @@ public final class Root {
     next[number / PAGE] = page;
     if (number == count && tables.length > 0) {
       numbers.put(tables[0].predicate, number);
+      keyFilters.open(number);
     }
     return new Root(
         epoch + 1,
         Math.max(floor, newFloor),
         next,
         Math.max(count, number + tables.length),
-        numbers);
+        numbers,
+        keyFilters);
   }
 
   /** Fails only if every holder has let go. */

@@ -62,6 +62,14 @@ public final class Table {
     return Arrays.stream(chunks).mapToLong(chunk -> chunk.blob.bytes()).sum();
   }
 
+  long rowsAndChanges() {
+    long count = 0;
+    for (Chunk chunk : chunks) {
+      count += chunk.rows + chunk.loud.size();
+    }
+    return count;
+  }
+
   public long rows() {
     return Arrays.stream(chunks).mapToLong(chunk -> chunk.rows).sum();
   }

@@ -375,6 +375,7 @@ public final class TableScan {
   /** Right after a seek: about how many rows there are, and for triples no fewer. */
   public long estimate() {
     long count = 0;
+    int mostEach = !quads ? 1 : graphs == null ? Integer.MAX_VALUE : graphs.length;
     for (int at = index; at <= lastIndex; at++) {
       Chunk each = table.chunks[at];
       if (low == high) {
@@ -382,10 +383,12 @@ public final class TableScan {
         count +=
             memberCode == Chunk.NO_MEMBER
                 ? 0
-                : quads ? each.members.size(each.members.codes().number(memberCode)) : 1;
+                : quads
+                    ? Math.min(mostEach, each.members.size(each.members.codes().number(memberCode)))
+                    : 1;
       } else if (!sight.seesNone(each, graphs)) {
         rows.seek(each, Pairs.key(low), Pairs.key(high));
-        count += rows.skip(Long.MAX_VALUE) * (quads ? each.sourcesPerRow : 1);
+        count += rows.skip(Long.MAX_VALUE) * Math.min(mostEach, each.sourcesPerRow);
       }
       count += each.loud.count(low, high);
       count += quads || sight.seesNone(each, graphs) ? each.silent.count(low, high) : 0;

@@ -122,6 +122,7 @@ public final class Tables {
   public synchronized void change(int number, long pair, long time, int source) {
     Table table = root.table(number);
     table.chunks[table.indexOf(pair)].change(pair, time, source, sources);
+    root.keyFilters.add(number, Pairs.key(pair));
     changeCount = changeCount + 1;
   }
 
@@ -225,6 +226,7 @@ public final class Tables {
     retire(table.chunks[index]);
     for (Chunk chunk : span.chunks()) {
       chunk.epoch = root.epoch + 1;
+      root.keyFilters.add(number, chunk);
       changeCount = changeCount + chunk.changeCount();
       chunkCount = chunkCount + 1;
     }
@@ -290,7 +292,10 @@ public final class Tables {
   }
 
   public long heapBytes() {
-    return changeBytes() + chunkCount * HEAP_BYTES_PER_CHUNK + sources.heapBytes();
+    return changeBytes()
+        + chunkCount * HEAP_BYTES_PER_CHUNK
+        + (long) root.count() * KeyFilters.BYTES_PER_TABLE
+        + sources.heapBytes();
   }
 
   /** Saves a root that is held, as of a version that it is right for. */
@@ -329,7 +334,9 @@ public final class Tables {
       for (int i = 0; i < chunks.length; i++) {
         chunks[i] = new Chunk(in.blob());
         for (Decoder changes = in.record(); changes.hasMore(); ) {
-          chunks[i].change(changes.fixed(), changes.number(), changes.natural(), sources);
+          long pair = changes.fixed();
+          tables.root.keyFilters.add(number, Pairs.key(pair));
+          chunks[i].change(pair, changes.number(), changes.natural(), sources);
         }
       }
       tables.replace(number, 0, new Table.Span(fences, chunks), version);
