@@ -281,7 +281,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     count(entry == null ? Miss.ABSENT : Miss.WRITTEN);
     if (refills.isDue(key.hashCode())) {
       try (SharedWork<Key>.Lead lead = running.lead(key, query)) {
-        fill(key, lead.query(), sink);
+        fill(key, lead, sink);
       }
     } else {
       next.run(query, sink);
@@ -327,12 +327,13 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     requireNonNull(misses.get(miss)).increment();
   }
 
-  private void fill(Key key, Query query, ResultSink sink) {
+  private void fill(Key key, SharedWork<Key>.Lead lead, ResultSink sink) {
+    Query query = lead.query();
     Query watched = query.watched();
     Footprint footprint = requireNonNull(watched.footprint());
     Recorder recorder;
     try (MemoryAccount.Holding memory = query.congestion().memory(MemoryAccount.PROCESS).open()) {
-      recorder = new Recorder(sink, footprint, query.shape().outputs().size(), memory);
+      recorder = new Recorder(sink, lead, footprint, query.shape().outputs().size(), memory);
       next.run(watched, recorder);
     }
     Catalog catalog = query.catalog();
@@ -360,6 +361,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
   /** Passes a result on, and copies it while it is small. */
   private static final class Recorder implements ResultSink {
     final ResultSink sink;
+    final SharedWork<Key>.Lead lead;
     final Footprint footprint;
     final MemoryAccount.Holding memory;
     final int[][] columns;
@@ -371,7 +373,13 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     String plan = "";
     PlanSource source = PlanSource.BASELINE;
 
-    Recorder(ResultSink sink, Footprint footprint, int width, MemoryAccount.Holding memory) {
+    Recorder(
+        ResultSink sink,
+        SharedWork<Key>.Lead lead,
+        Footprint footprint,
+        int width,
+        MemoryAccount.Holding memory) {
+      this.lead = lead;
       this.memory = memory;
       this.sink = sink;
       this.footprint = footprint;
@@ -399,8 +407,10 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
         terms = new TermTable();
         Arrays.fill(columns, new int[0]);
         memory.close();
+        lead.close();
       }
       rows += count;
+      lead.beginsToAnswer();
       sink.rows(more, count, theirs);
     }
 

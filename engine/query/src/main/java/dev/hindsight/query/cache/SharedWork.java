@@ -35,6 +35,7 @@ public final class SharedWork<K> {
     private final AtomicLong beats = new AtomicLong();
 
     private volatile boolean awaited;
+    private volatile int patienceLooks = MOST_STILL_LOOKS;
 
     private Lead(K key, Query query) {
       this.key = key;
@@ -49,6 +50,11 @@ public final class SharedWork<K> {
     /** The query as it must run, so that waiters see it at work. */
     public Query query() {
       return query.heldBy(new Watched(query.congestion(), beats));
+    }
+
+    /** From now on its client sets its pace, so nobody waits for it once it stands still. */
+    void beginsToAnswer() {
+      patienceLooks = 1;
     }
 
     @Override
@@ -113,7 +119,7 @@ public final class SharedWork<K> {
       return false;
     }
     lead.awaited = true;
-    for (int still = 0; still < MOST_STILL_LOOKS; ) {
+    for (int still = 0; still < lead.patienceLooks; ) {
       long before = lead.beats.get();
       if (Fiber.await(
           lead.ended.copy().completeOnTimeout(false, LOOK_MILLIS, TimeUnit.MILLISECONDS))) {
@@ -122,6 +128,7 @@ public final class SharedWork<K> {
       query.deadline().check();
       still = lead.beats.get() == before ? still + 1 : 0;
     }
+    leads.remove(key, lead);
     return false;
   }
 }
