@@ -13,6 +13,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Analyses](analyses.md) | Groups count objects from the index, and idle cores share a long scan. |
 | [Views](views.md) | A view fills one partition for each constant that is asked for, and follows writes by running its subquery for the changed values of one variable. |
 | [Building copies](building-copies.md) | One faster merge shortens every step of a build, and holders pass a copy on while it arrives. |
+| [Swapping tables](swapping-tables.md) | A compact copy is built from the segments that replicas already have, and then changed in place. |
 | [Placement](placement.md) | Where not all data fits, past queries divide the gateways into groups, and a query is forwarded to one that covers it. |
 | [Rounds](rounds.md) | Requests that leave together go to as few nodes as will do, and a store's neighbouring shards share nodes. |
 | [Layouts](layouts.md) | Which roles share a machine: ledger members have their own from 10 machines, replicas from 100, and gateways take the rest. |

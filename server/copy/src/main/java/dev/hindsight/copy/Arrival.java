@@ -10,6 +10,8 @@ import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -21,6 +23,9 @@ import java.util.function.Supplier;
 final class Arrival {
   /** On many file systems a sync of any file, such as a replica's log, waits for all others. */
   private static final long MOST_UNSYNCED_BYTES = 64 << 20;
+
+  /** The disk works on so many files while the next arrive. */
+  private static final int MOST_SYNCING = 16;
 
   final Loans.Offer offer;
   final List<Path> files;
@@ -47,21 +52,22 @@ final class Arrival {
   /** Writes chunk after chunk, until all files are whole and synced. The caller checks them. */
   void fill(Supplier<byte[]> chunks) throws IOException {
     try {
-      CompletableFuture<?> synced = CompletableFuture.completedFuture(null);
+      Deque<CompletableFuture<?>> syncing = new ArrayDeque<>();
       for (int file = 0; file < files.size(); file++) {
         fill(file, chunks);
-        // The disk works on one file while the next arrives.
-        Fiber.await(synced);
         Path whole = files.get(file);
-        synced =
+        syncing.add(
             BlockingWork.call(
                 Thread::startVirtualThread,
                 () -> {
                   Folders.sync(whole);
                   return whole;
-                });
+                }));
+        if (syncing.size() > MOST_SYNCING) {
+          Fiber.await(syncing.remove());
+        }
       }
-      Fiber.await(synced);
+      syncing.forEach(Fiber::await);
     } catch (IOException | RuntimeException | Error failure) {
       fail();
       throw failure;

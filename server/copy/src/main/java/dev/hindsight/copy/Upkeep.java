@@ -15,6 +15,7 @@ import dev.hindsight.wire.Network;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -43,6 +44,8 @@ final class Upkeep implements AutoCloseable {
   private static final int BYTES_PER_WORN_BYTE = 4;
 
   private static final long LEAST_WORN_BYTES = 4 << 20;
+
+  private static final long CATCH_UP_MILLIS = 2_000;
 
   private static final long MOST_REST_SECONDS = 64;
 
@@ -389,7 +392,12 @@ final class Upkeep implements AutoCloseable {
     try {
       Folders.create(kept.copy().folder);
       base.lay();
-      Fiber.await(kept.catchUp().start());
+      CompletableFuture<Boolean> caughtUp = kept.catchUp().start().thenApply(_ -> true);
+      // With no other, it serves what it can. Only a copy in service is told of loads.
+      Fiber.await(
+          held.current() == null
+              ? caughtUp.completeOnTimeout(false, CATCH_UP_MILLIS, TimeUnit.MILLISECONDS)
+              : caughtUp);
       Fiber.sleepNanos(held.current() == null ? 0 : Copy.HANDOVER_NANOS);
       kept.copy().checkOpen();
     } catch (IOException | RuntimeException | OutOfMemoryError failure) {
