@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.apache.jena.sparql.modify.request.UpdateData;
 import org.apache.jena.sparql.modify.request.UpdateDataInsert;
 import org.apache.jena.update.Update;
@@ -121,18 +122,27 @@ class FastPathFuzzTest {
   }
 
   private String draw(String[] templates) {
-    StringBuilder text = new StringBuilder(pick(templates));
+    return PROLOGUE + noisy(filled(pick(templates)));
+  }
+
+  private String filled(String template) {
+    StringBuilder text = new StringBuilder(template);
     for (int at = text.length() - 2; at >= 0; at--) {
       if (text.charAt(at) == '%') {
         String[] pool = text.charAt(at + 1) == 'i' || random.nextInt(3) == 0 ? IRIS : LITERALS;
         text.replace(at, at + 2, pool[random.nextInt(random.nextInt(3) == 0 ? pool.length : 4)]);
       }
     }
+    return text.toString();
+  }
+
+  private String noisy(String plain) {
+    StringBuilder text = new StringBuilder(plain);
     while (random.nextInt(3) == 0) {
       int at = random.nextInt(text.length());
       text.replace(at, at + random.nextInt(2), pick(NOISE));
     }
-    return PROLOGUE + text;
+    return text.toString();
   }
 
   private static List<Object> parts(ParsedQuery it) {
@@ -162,6 +172,36 @@ class FastPathFuzzTest {
       }
     }
     assertTrue(answered > CASES / 10, "only " + answered + " took the fast path");
+  }
+
+  /** Each text differs from a known one at one place, so that it meets that one's wording. */
+  @Test
+  void wordingsAgreeWithTheParser() {
+    int answered = 0;
+    for (int i = 0; i < CASES / 20; i++) {
+      String template = noisy(pick(QUERIES)).replaceAll(random.nextBoolean() ? " (?=%)" : "^", "");
+      String[] pieces = template.split("(?=%[ci])");
+      List<String> known = Stream.of(pieces).map(this::filled).toList();
+      StencilCache cache = new StencilCache();
+      cache.parse(PROLOGUE + String.join("", known), Queries.DEFAULT_BASE);
+      if (cache.parse(PROLOGUE + String.join("", known), Queries.DEFAULT_BASE) == null) {
+        continue;
+      }
+      for (int variant = 0; variant < 40; variant++) {
+        List<String> changed = new ArrayList<>(known);
+        int at = random.nextInt(pieces.length);
+        changed.set(at, noisy(filled(pieces[at])));
+        String text = PROLOGUE + String.join("", changed);
+        ParsedQuery fast = cache.parse(text, Queries.DEFAULT_BASE);
+        if (fast != null) {
+          answered++;
+          ParsedQuery full =
+              assertDoesNotThrow(() -> Queries.parseInFull(text, Queries.DEFAULT_BASE), text);
+          assertEquals(parts(full), parts(fast), text);
+        }
+      }
+    }
+    assertTrue(answered > CASES / 20, "only " + answered + " took the fast path");
   }
 
   @Test
