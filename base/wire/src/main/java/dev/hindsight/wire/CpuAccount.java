@@ -25,6 +25,15 @@ public class CpuAccount {
     return cores;
   }
 
+  public final boolean isLimited() {
+    return cores < Double.POSITIVE_INFINITY;
+  }
+
+  /** Whether its work waits just now, because it is past its limit. */
+  public final boolean isHeldBack() {
+    return debtNanos(System.nanoTime()) > 0;
+  }
+
   public final void limitTo(double most) {
     if (cores != most) {
       cores = most;

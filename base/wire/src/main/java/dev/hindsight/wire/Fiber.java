@@ -56,14 +56,17 @@ public final class Fiber extends Continuation {
   long lineNanos;
   long expectedNanos;
 
+  /** For how long it has stood in that queue, and how many of its share had ended before. */
+  long queuedNanos;
+
+  long endedBefore;
+
   private boolean isLong;
   private boolean isPrompt;
   private boolean isBorrowed;
   private boolean isComingBack;
   private boolean isGivingWay;
   private long wokenNanos;
-
-  private long queuedNanos;
 
   /** For how long it held the loop before it reached the last level. */
   private long heldNanos;
@@ -96,23 +99,34 @@ public final class Fiber extends Continuation {
 
   /**
    * Does work that others wait for in a new fiber, which starts at the first level. The caller's
-   * client is charged for it, and the caller sinks by it afterwards.
+   * client is charged for it, and the caller sinks by it afterwards. A client's limit does not hold
+   * the work back, since that would hold back those others.
    */
   public static <T extends @Nullable Object> T afresh(Supplier<T> work) {
     if (!(getCurrentContinuation(SCOPE) instanceof Fiber caller)) {
       return work.get();
     }
+    CpuAccount account = caller.share.account;
+    Share share = account.isLimited() ? RunQueue.of(caller.loop).common : caller.share;
     return await(
         start(
             caller.loop,
             () -> {
-              join(caller.share);
+              join(share);
               try {
                 return work.get();
               } finally {
                 caller.elsewhereNanos += chargedNanos();
+                if (share != caller.share) {
+                  account.charge(computingNanos(), System.nanoTime());
+                }
               }
             }));
+  }
+
+  /** What the caller's work is charged to. */
+  public static CpuAccount account() {
+    return (getCurrentContinuation(SCOPE) instanceof Fiber fiber ? fiber.share : UNPLACED).account;
   }
 
   /** Has the calling fiber take its turns, and be charged, as this share of its loop. */

@@ -60,6 +60,12 @@ public final class RunQueue {
 
   private static final int MOST_GUESTS = 1024;
 
+  /** A shorter wait in the queue may be one pause of the process, and says little. */
+  private static final long TELLING_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** A newcomer is not expected to wait more than so many times as long as the eldest has. */
+  private static final int MOST_GROWTH = 4;
+
   private static final FastThreadLocal<RunQueue> OWN = new FastThreadLocal<>();
   private static final Map<EventExecutor, RunQueue> ALL = new ConcurrentHashMap<>();
 
@@ -157,7 +163,26 @@ public final class RunQueue {
   public long waitNanos(Share share, long now) {
     long fair = Math.min(pendingNanos, share.pendingNanos * pendingShares);
     long limited = (long) ((double) share.pendingNanos / share.account.cores());
-    return Math.max(fair, limited + share.account.debtNanos(now));
+    return Math.max(
+        Math.max(fair, limited + share.account.debtNanos(now)), waitByEldest(share, now));
+  }
+
+  /**
+   * The same by what the share's eldest light fibers have met. Costs are learnt only as fibers end,
+   * and leave out all else that the loop does, so a new or starved process is far slower than they
+   * say.
+   */
+  private static long waitByEldest(Share share, long now) {
+    long most = 0;
+    for (int level = 0; level < LONG - 1 && share.pending > 0; level++) {
+      Fiber eldest = share.ready.get(level).peek();
+      long waited = eldest == null ? 0 : eldest.queuedNanos + now - eldest.readyNanos;
+      if (eldest != null && waited > TELLING_WAIT_NANOS) {
+        double growth = share.pending / (1.0 + share.ended - eldest.endedBefore);
+        most = Math.max(most, (long) ((double) waited * Math.clamp(growth, 1, MOST_GROWTH)));
+      }
+    }
+    return most;
   }
 
   /** The part of a core that long fibers can expect just now. */
@@ -194,6 +219,7 @@ public final class RunQueue {
     int level = fiber.level();
     Share share = fiber.share;
     fiber.readyNanos = System.nanoTime();
+    fiber.endedBefore = fiber.queuedNanos == 0 ? share.ended : fiber.endedBefore;
     fiber.lineNanos = level == LONG ? fiber.readyNanos : fiber.bornNanos;
     if (level < LONG) {
       expect(fiber);

@@ -33,7 +33,8 @@ public final class Share {
   /** What one of its fibers takes before it ends or is long. */
   long usualNanos;
 
-  private int ended;
+  /** How many of its fibers have ended. */
+  long ended;
 
   public Share(CpuAccount account) {
     this.account = account;
@@ -44,7 +45,7 @@ public final class Share {
   }
 
   void learn(long nanos) {
-    ended = Math.min(REMEMBERED, ended + 1);
-    usualNanos += (nanos - usualNanos) / ended;
+    ended++;
+    usualNanos += (nanos - usualNanos) / Math.min(REMEMBERED, ended);
   }
 }

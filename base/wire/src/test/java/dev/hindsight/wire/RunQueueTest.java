@@ -131,6 +131,32 @@ class RunQueueTest {
     snapshot.complete(true);
   }
 
+  /** As in a new process: no fiber has ended, so none has shown what it costs. */
+  @Test
+  void aNewcomerExpectsToWaitLongerThanThoseThatStillDo() {
+    Share flood = new Share(new CpuAccount());
+    Share polite = new Share(new CpuAccount());
+    Callable<List<Long>> waits =
+        () -> {
+          for (int i = 0; i < 100; i++) {
+            Fiber.start(
+                own.next(),
+                () -> {
+                  Fiber.join(flood);
+                  Fiber.charge(2 * MILLI);
+                  Fiber.queueUp();
+                  return flood;
+                });
+          }
+          RunQueue queue = RunQueue.of(own.next());
+          long later = System.nanoTime() + 5000 * MILLI;
+          return List.of(queue.waitNanos(flood, later), queue.waitNanos(polite, later));
+        };
+    List<Long> nanos = own.submit(waits).syncUninterruptibly().getNow();
+    assertTrue(nanos.getFirst() > 10_000 * MILLI, nanos.toString());
+    assertEquals(0, nanos.getLast());
+  }
+
   @Test
   void aCrowdOfFibersThatWakeTogetherLetsTheLoopTurn() {
     assertOvertakesACrowd(loop -> mark -> loop.schedule(mark, 0, TimeUnit.NANOSECONDS));

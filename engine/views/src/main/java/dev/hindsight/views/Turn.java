@@ -19,11 +19,13 @@ final class Turn {
       new AtomicReference<>(CompletableFuture.completedFuture(true));
 
   /**
-   * A fiber that has computed for long runs seldom, and all who wait would share its fate. So its
-   * work is done by a new one.
+   * A fiber that has computed for long, or whose client has a limit, runs seldom, and all who wait
+   * would share its fate. So its work is done by a new one.
    */
   <T extends @Nullable Object> T take(Supplier<T> work) {
-    return Fiber.usedNanos() < YOUNG_NANOS ? takeHere(work) : Fiber.afresh(() -> takeHere(work));
+    return Fiber.usedNanos() < YOUNG_NANOS && !Fiber.account().isLimited()
+        ? takeHere(work)
+        : Fiber.afresh(() -> takeHere(work));
   }
 
   private <T extends @Nullable Object> T takeHere(Supplier<T> work) {

@@ -9,6 +9,7 @@ import dev.hindsight.core.Terms;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.cache.SharedWork;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Share;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -215,7 +216,7 @@ final class View {
 
   /**
    * Fills partitions for no request, if few others are. A fill that takes longer than its queries
-   * wait would otherwise begin again and again, and never end.
+   * wait would otherwise begin again and again, and never end. The caller's client is charged.
    */
   private void fillLate(List<List<Term>> keys, Term[] parameters) {
     EventExecutor loop = Fiber.currentLoop();
@@ -229,10 +230,12 @@ final class View {
     }
     Query query = model.forUpkeep(log.latest(), LATE_FILL_MILLIS).like();
     SharedWork<List<Term>>.Lead lead = fills.lead(missing, query);
+    Share client = new Share(Fiber.account());
     var _ =
         Fiber.start(
             loop,
             () -> {
+              Fiber.join(client);
               try (lead;
                   MemoryAccount.Holding memory = MemoryAccount.PROCESS.open()) {
                 Map<List<Term>, Kept> filled = new HashMap<>();
@@ -240,7 +243,10 @@ final class View {
                     keys, new Runner(model.engine(), lead.query(), parameters), memory, filled);
                 keep(filled, query.catalog());
               } catch (HindsightException _) {
-                balance.failed();
+                // One client's limit must not cost all others the view.
+                if (!client.account().isHeldBack()) {
+                  balance.failed();
+                }
               } finally {
                 fillingLate.remove(missing);
                 shared.lateFills().release();

@@ -14,7 +14,9 @@ import dev.hindsight.core.TermKind;
 import dev.hindsight.query.Congestion;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
+import dev.hindsight.wire.CpuAccount;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Share;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -265,14 +267,18 @@ final class ViewsTest {
                   }
                 });
     var loop = federation.stores.loops().next();
+    CpuAccount client = new CpuAccount();
     CompletableFuture<Boolean> answered =
         Fiber.start(
             loop,
             () -> {
+              Fiber.join(new Share(client));
               federation.views.run(first, ResultSink.DISCARD);
               return true;
             });
     working.join();
+    CompletableFuture<Long> usedByItsQuery =
+        answered.handleAsync((_, _) -> client.usedNanos(), loop);
     CompletableFuture<Boolean> waited =
         Fiber.start(loop, () -> federation.views.awaitOthers(first));
     var _ = Fiber.start(loop, () -> awaited.complete(true));
@@ -281,6 +287,7 @@ final class ViewsTest {
     assertTrue(waited.join());
     federation.views.awaitOthers(first);
     kept(text);
+    assertTrue(client.usedNanos() > usedByItsQuery.join(), "its client is charged for the fill");
   }
 
   private static List<Quad> report(String name, int day, SplittableRandom random) {

@@ -3,6 +3,7 @@ package dev.hindsight.query.cache;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.query.Congestion;
 import dev.hindsight.query.Query;
+import dev.hindsight.wire.CpuAccount;
 import dev.hindsight.wire.Fiber;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,7 @@ public final class SharedWork<K> {
   public final class Lead implements AutoCloseable {
     private final K key;
     private final Query query;
+    private final CpuAccount account = Fiber.account();
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
     /** Counts the signs of life of its run. */
@@ -111,7 +113,7 @@ public final class SharedWork<K> {
   /**
    * Waits for the work on a key, if there is any by a query that passes a test, and says whether
    * that has ended. It gives up on work that stands still, which may be waiting for the caller's
-   * own permit, or for a slow client.
+   * own permit, or for a slow client, and on work that another client's limit holds back.
    */
   public boolean await(K key, Query query, Predicate<Query> useful) {
     Lead lead = leads.get(key);
@@ -126,6 +128,9 @@ public final class SharedWork<K> {
         return true;
       }
       query.deadline().check();
+      if (lead.account != Fiber.account() && lead.account.isHeldBack()) {
+        return false;
+      }
       still = lead.beats.get() == before ? still + 1 : 0;
     }
     leads.remove(key, lead);
