@@ -37,7 +37,7 @@ The 42 panels took Virtuoso 3,113 ms with one thread a query (geometric mean 20.
 ## What went wrong
 
 - Counts from the index subtracted a deleted row twice when two keys shared one list. The model test of the tables found it.
-- Parts of a shared scan saw different newer layers when writes arrived between them, and **lost rows**. The differential test had no writes during a query, and missed it; the `dashboards` driver's check found it. e32d8c3b gives each part the same rows.
+- Parts of a shared scan saw different newer layers when writes arrived between them, and **lost rows**. Views then kept the error. The tests of the tables had no writes during a scan; e32d8c3b gives each part the same rows, and adds that test.
 - Four cores gain only 1.5 times. Most panels take under 10 ms, and the first part and the merge run alone.
 
 ## Not built
