@@ -249,7 +249,7 @@ public final class Call implements AutoCloseable {
 
   /** See {@link Admission#REFUSABLE_NANOS}. */
   public boolean mayRefuse() {
-    return job.mayRefuse();
+    return exchange.mayRefuse();
   }
 
   /**
