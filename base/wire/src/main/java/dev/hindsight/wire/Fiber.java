@@ -62,6 +62,7 @@ public final class Fiber extends Continuation {
   long endedBefore;
 
   private boolean isLong;
+  private boolean isHastened;
   private boolean isPrompt;
   private boolean isBorrowed;
   private boolean isComingBack;
@@ -134,6 +135,23 @@ public final class Fiber extends Continuation {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
       fiber.share = share;
     }
+  }
+
+  /**
+   * For work that others wait for: keeps the caller out of the last level, in turns of its own,
+   * until it runs the result. Its client's limit still holds.
+   */
+  public static Runnable hasten() {
+    if (!(getCurrentContinuation(SCOPE) instanceof Fiber fiber) || fiber.isHastened) {
+      return () -> {};
+    }
+    Share own = fiber.share;
+    fiber.share = new Share(own.account);
+    fiber.isHastened = true;
+    return () -> {
+      fiber.share = own;
+      fiber.isHastened = false;
+    };
   }
 
   /** A positive number for the caller's client, which few others have. */
@@ -332,6 +350,10 @@ public final class Fiber extends Continuation {
   }
 
   int level() {
+    return isHastened ? Math.min(RunQueue.LONG - 1, earnedLevel()) : earnedLevel();
+  }
+
+  int earnedLevel() {
     return isLong ? RunQueue.LONG : RunQueue.levelOf(usedNanos + elsewhereNanos);
   }
 
@@ -382,7 +404,7 @@ public final class Fiber extends Continuation {
       share.learn(Math.min(heldNanos, RunQueue.LONG_NANOS));
     } else if (isGivingWay) {
       queue.add(this);
-    } else if (isComingBack && level() < RunQueue.LONG) {
+    } else if (isComingBack && earnedLevel() < RunQueue.LONG) {
       queue.expect(this);
     }
     isGivingWay = false;

@@ -221,7 +221,7 @@ public final class RunQueue {
     fiber.readyNanos = System.nanoTime();
     fiber.endedBefore = fiber.queuedNanos == 0 ? share.ended : fiber.endedBefore;
     fiber.lineNanos = level == LONG ? fiber.readyNanos : fiber.bornNanos;
-    if (level < LONG) {
+    if (fiber.earnedLevel() < LONG) {
       expect(fiber);
     }
     PriorityQueue<Fiber> line = share.ready.get(level);

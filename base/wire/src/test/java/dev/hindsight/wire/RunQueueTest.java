@@ -79,6 +79,33 @@ class RunQueueTest {
   }
 
   @Test
+  void aLongFiberThatIsHastenedGoesBeforeItsClientsOthers() {
+    AtomicInteger others = new AtomicInteger();
+    AtomicInteger hastened = new AtomicInteger();
+    Share share = new Share(new CpuAccount());
+    own.execute(
+        () -> {
+          compute(share, 10, others, () -> hastened.get() < 200);
+          var _ =
+              Fiber.start(
+                  own.next(),
+                  () -> {
+                    Fiber.join(share);
+                    Runnable relax = Fiber.hasten();
+                    while (hastened.incrementAndGet() < 200) {
+                      Fiber.becomeLong();
+                      spin(MILLI / 5);
+                    }
+                    relax.run();
+                    return true;
+                  });
+        });
+    awaitCount(hastened, 200);
+    // In turns with them it would have seen 2,000.
+    assertTrue(others.get() < 1000, others + " slices");
+  }
+
+  @Test
   void aClientWithALimitGetsNoMoreThanThat() {
     CpuAccount account = new CpuAccount();
     account.limitTo(0.1);

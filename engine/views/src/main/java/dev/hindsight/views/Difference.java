@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** How the counts of the rows of a view's feed differ between two versions. */
 final class Difference {
-  /** Only a store that stalls, where the copy has no longer got a version, takes so long. */
   private static final long MOST_MILLIS = 10_000;
+
+  /** Stores may stall, and the query that waits could be answered from the copy alone. */
+  private static final long MOST_REMOTE_MILLIS = 500;
 
   /**
    * About what one value of the anchor costs. Past the cost of the fills, filling again is cheaper.
@@ -46,6 +48,7 @@ final class Difference {
    * Null if it cannot be learned, or is not worth that. Either version may be the earlier.
    *
    * @param worthNanos what filling the partitions took
+   * @param copied whether the serving copy has both versions
    */
   static @Nullable Difference between(
       Catalog from,
@@ -53,10 +56,12 @@ final class Difference {
       ChangeLog log,
       Definition definition,
       Runner model,
-      long worthNanos) {
+      long worthNanos,
+      boolean copied) {
+    long millis = copied ? MOST_MILLIS : MOST_REMOTE_MILLIS;
     List<ChangeLog.Commit> commits = log.between(from.version(), to.version());
-    Runner before = model.forUpkeep(from, MOST_MILLIS);
-    Runner after = model.forUpkeep(to, MOST_MILLIS);
+    Runner before = model.forUpkeep(from, millis);
+    Runner after = model.forUpkeep(to, millis);
     try {
       int most = Math.clamp(worthNanos / ANCHOR_NANOS, LEAST_ANCHORS, MOST_ANCHORS);
       Set<Term> anchors =

@@ -3,7 +3,8 @@ package dev.hindsight.views;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The time for which a subquery gets no new view, since one has failed it. It doubles each time.
+ * The time for which a view or a partition is not tried again, since it has failed. It doubles each
+ * time.
  */
 final class Rest {
   private static final long FIRST_NANOS = TimeUnit.SECONDS.toNanos(15);

@@ -5,7 +5,6 @@ import dev.hindsight.algebra.Dataset;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.Shape;
-import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Term;
@@ -114,24 +113,19 @@ final class Rewrite {
 
   /** Waits for the fills under way that a query would read, and says whether there were any. */
   boolean awaitFills(Query query) {
-    Term[] parameters = Runner.padded(query.parameters(), shape.parameters() + 1);
+    Term[] parameters = parametersOf(query);
     boolean waited = false;
     for (int i = 0; i < definitions.size(); i++) {
-      View view = views.get(key(i, query, parameters));
-      waited |=
-          view != null
-              && view.isFilling()
-              && view.awaitFill(query, definitions.get(i).keys(parameters));
+      List<List<Term>> keys = definitions.get(i).keys(parameters);
+      View view = viewFor(i, new Runner(shared.engine(), query, parameters), keys, true);
+      waited |= view != null && view.arrived(query, keys, parameters);
     }
     return waited;
   }
 
   /** Answers a query if any view helps it, and says whether it did. */
   boolean answer(Query query, ResultSink sink) {
-    Term[] parameters = Runner.padded(query.parameters(), numbering.parameters());
-    if (readsClock) {
-      parameters[shape.parameters()] = new Constants(parameters, query.deadline()).now();
-    }
+    Term[] parameters = parametersOf(query);
     Runner runner = new Runner(shared.engine(), query, parameters);
     Term[] withTables = parameters.clone();
     List<@Nullable Size> sizes = new ArrayList<>(definitions.size());
@@ -158,6 +152,14 @@ final class Rewrite {
     }
   }
 
+  private Term[] parametersOf(Query query) {
+    Term[] parameters = Runner.padded(query.parameters(), numbering.parameters());
+    if (readsClock) {
+      parameters[shape.parameters()] = new Constants(parameters, query.deadline()).now();
+    }
+    return parameters;
+  }
+
   private Key key(int definition, Query query, Term[] parameters) {
     return new Key(
         definition,
@@ -166,35 +168,48 @@ final class Rewrite {
         query.stores());
   }
 
-  private @Nullable Rows rows(int index, Runner runner) {
-    Definition definition = definitions.get(index);
-    Query query = runner.like();
-    Key key = key(index, query, runner.parameters());
-    List<List<Term>> keys = definition.keys(runner.parameters());
+  /**
+   * The view that has a query's partitions, or should get them. A query's arrival and its run are
+   * sighted apart, so that it does not count twice.
+   */
+  private @Nullable View viewFor(
+      int index, Runner runner, List<List<Term>> keys, boolean arriving) {
+    Key key = key(index, runner.like(), runner.parameters());
     View view = views.get(key);
-    if ((view == null || !view.has(keys))
-        && shared.predictedMicros().applyAsDouble(query) < shared.settings().heavyMicros()) {
+    if (view != null && view.has(keys)) {
+      return view;
+    }
+    if (!shared.isHeavy(runner.like())) {
       return null;
     }
+    if (view != null) {
+      return view;
+    }
+    Rest rest = rests.get(index);
+    if ((rest != null && !rest.isOver())
+        || views.size() >= MOST_VIEWS
+        || !(key.fixed.isEmpty()
+            || shared
+                .sightings()
+                .again(31 * key.hashCode() + shape.hashCode() + (arriving ? 1 : 0)))) {
+      return null;
+    }
+    return views.computeIfAbsent(key, _ -> new View(definitions.get(index), shared, log, runner));
+  }
+
+  private @Nullable Rows rows(int index, Runner runner) {
+    Definition definition = definitions.get(index);
+    List<List<Term>> keys = definition.keys(runner.parameters());
+    View view = viewFor(index, runner, keys, false);
     if (view == null) {
-      Rest rest = rests.get(index);
-      if ((rest != null && !rest.isOver())
-          || views.size() >= MOST_VIEWS
-          || !(key.fixed.isEmpty()
-              || shared.sightings().again(31 * key.hashCode() + shape.hashCode()))) {
-        return null;
-      }
-      view = views.computeIfAbsent(key, _ -> new View(definition, shared, log, runner));
+      return null;
     }
     try {
       List<List<Term>> narrow = definition.narrowKeys(runner.parameters());
       Rows rows = narrow != null && view.has(narrow) ? null : view.rows(runner, keys);
       return rows == null && narrow != null ? view.rows(runner, narrow) : rows;
     } catch (HindsightException failure) {
-      // A fill reads more than its query asked for, which may be what has failed.
-      boolean atFault =
-          failure.code() == ErrorCode.MEMORY_LIMIT || failure.code() == ErrorCode.LIMIT_EXCEEDED;
-      if (!atFault) {
+      if (!TooLarge.mayBe(failure)) {
         throw failure;
       }
       drop(view, true);

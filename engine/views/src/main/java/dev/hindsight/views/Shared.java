@@ -3,14 +3,12 @@ package dev.hindsight.views;
 import dev.hindsight.core.Sightings;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.run.QueryEngine;
-import java.util.concurrent.Semaphore;
 import java.util.function.ToDoubleFunction;
 
 /**
  * What all views of a gateway have in common.
  *
  * @param predictedMicros what history says that a query takes without views
- * @param lateFills bounds the fills that run for no request
  */
 record Shared(
     QueryEngine engine,
@@ -18,4 +16,8 @@ record Shared(
     ToDoubleFunction<Query> predictedMicros,
     Balance.Totals totals,
     Sightings sightings,
-    Semaphore lateFills) {}
+    Haste haste) {
+  boolean isHeavy(Query query) {
+    return predictedMicros.applyAsDouble(query) >= settings.heavyMicros();
+  }
+}

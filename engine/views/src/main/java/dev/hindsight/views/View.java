@@ -8,6 +8,8 @@ import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.cache.SharedWork;
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.wire.CpuAccount;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Share;
 import io.netty.util.concurrent.EventExecutor;
@@ -32,6 +34,19 @@ final class View {
 
   /** Of a query's time, the part that a fill with residual filters may be expected to take. */
   private static final double FILL_SHARE = 0.25;
+
+  /** Nor may it cost the query more than so many of its own runs, in work or in waiting. */
+  private static final double FILL_RUNS = 20;
+
+  private static final double LEAST_FILL_MICROS = 50_000;
+
+  /**
+   * A query runs by itself if one other holds the view for this long, and for a few of its runs.
+   */
+  private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final int PATIENCE_RUNS = 10;
+  private static final int MOST_UNFILLED = 4096;
 
   /** An older query runs by itself: all others would wait for the way there and back. */
   private static final int MOST_VERSIONS_BACK = 2048;
@@ -82,6 +97,17 @@ final class View {
   private final Map<List<Term>, Kept> partitions = new ConcurrentHashMap<>();
   private final SharedWork<List<Term>> fills = new SharedWork<>();
   private final Set<List<Term>> fillingLate = ConcurrentHashMap.newKeySet();
+
+  /** The hashes of the keys that a query has come for, and not yet filled. */
+  private final Set<Integer> wanted = ConcurrentHashMap.newKeySet();
+
+  /** The same for those whose fill is too much for a query. */
+  private final Set<Integer> tooDear = ConcurrentHashMap.newKeySet();
+
+  /** For those whose fill has failed. */
+  private final Map<Integer, Rest> rests = new ConcurrentHashMap<>();
+
+  private final Outline outline;
   private final Turn turn = new Turn();
   private final Balance balance;
   private final AtomicLong partitionBytes = new AtomicLong();
@@ -96,6 +122,7 @@ final class View {
     this.shared = shared;
     this.log = log;
     at = first.catalog();
+    outline = Outline.of(first.like().shape());
     model = first.forUpkeep(at, 0);
     balance = new Balance(shared.totals(), shared.settings().firstCreditNanos());
   }
@@ -133,14 +160,49 @@ final class View {
     return partitions.keySet().containsAll(keys);
   }
 
-  boolean isFilling() {
-    return !fills.isIdle();
+  /**
+   * Hears of a query before admission does. Waits for the fill of its first missing partition, and
+   * says whether there was one. If an earlier query has come for that in vain, because it was
+   * refused or ran out of time, the fill is begun in the background.
+   */
+  boolean arrived(Query query, List<List<Term>> keys, Term[] parameters) {
+    List<Term> missing = firstMissing(keys);
+    if (missing == null) {
+      return false;
+    }
+    if (!fills.isUnderWay(missing) && !bounded(wanted).add(missing.hashCode())) {
+      fillLate(keys, parameters);
+    }
+    return awaitFill(query, missing);
   }
 
-  /** Waits for another query that fills the first missing partition, and says whether one has. */
-  boolean awaitFill(Query query, List<List<Term>> keys) {
-    List<Term> missing = firstMissing(keys);
-    return missing != null && fills.await(missing, query, _ -> true);
+  private boolean awaitFill(Query query, List<Term> key) {
+    if (!fills.isUnderWay(key)) {
+      return false;
+    }
+    var _ = fills.await(key, query, _ -> true, (long) (mostFillMicros(query) / 1000));
+    return true;
+  }
+
+  /** Without its residual filters a fill may take far longer than the query would. */
+  private double mostFillMicros(Query query) {
+    return definition.tested().isEmpty()
+        ? Double.POSITIVE_INFINITY
+        : Math.min(
+            1000 * FILL_SHARE * (double) query.deadline().remainingMillis(),
+            Math.max(LEAST_FILL_MICROS, FILL_RUNS * shared.predictedMicros().applyAsDouble(query)));
+  }
+
+  private static Set<Integer> bounded(Set<Integer> hashes) {
+    if (hashes.size() >= MOST_UNFILLED) {
+      hashes.clear();
+    }
+    return hashes;
+  }
+
+  private boolean isResting(List<Term> key) {
+    Rest rest = rests.get(key.hashCode());
+    return rest != null && !rest.isOver();
   }
 
   private @Nullable List<Term> firstMissing(List<List<Term>> keys) {
@@ -155,24 +217,34 @@ final class View {
   /** The subquery's rows at a query's version, or null if the query must find them itself. */
   @Nullable Rows rows(Runner query, List<List<Term>> keys) {
     askedAtNanos = System.nanoTime();
-    var _ = isFilling() && awaitFill(query.like(), keys);
     List<Term> missing = firstMissing(keys);
+    if (missing != null && awaitFill(query.like(), missing)) {
+      missing = firstMissing(keys);
+    }
     if (missing == null) {
       return readInTurn(query, keys, Map.of());
     }
-    // Without its residual filters a fill may take far longer than the query would.
-    double budgetMicros =
-        definition.tested().isEmpty()
-            ? Double.POSITIVE_INFINITY
-            : 1000 * FILL_SHARE * (double) query.like().deadline().remainingMillis();
+    if (isResting(missing) || fills.isUnderWay(missing)) {
+      return null;
+    }
+    if (tooDear.contains(missing.hashCode())) {
+      fillLate(keys, query.parameters());
+      return null;
+    }
+    long start = Fiber.computingNanos();
     SharedWork<List<Term>>.Lead lead = fills.lead(missing, query.like());
     Map<List<Term>, Kept> filled = new HashMap<>();
     try (lead;
+        Haste.Claim haste = shared.haste().claim();
         MemoryAccount.Holding memory =
             query.like().congestion().memory(MemoryAccount.PROCESS).open()) {
       fillMissing(
           keys,
-          new Runner(query.engine(), lead.query(), query.parameters(), budgetMicros),
+          new Runner(
+              query.engine(),
+              lead.query(haste::tryHasten),
+              query.parameters(),
+              mostFillMicros(query.like())),
           memory,
           filled);
       boolean alone = filled.keySet().containsAll(keys);
@@ -182,24 +254,43 @@ final class View {
         return rows;
       }
     } catch (Runner.OverBudget _) {
+      bounded(tooDear).add(missing.hashCode());
       fillLate(keys, query.parameters());
       return null;
     } catch (HindsightException failure) {
-      if (failure.code() == ErrorCode.DEADLINE || failure.code() == ErrorCode.CANCELLED) {
-        if (lead.wasAwaited()) {
-          fillLate(keys, query.parameters());
-        } else {
-          balance.wasted(Fiber.usedNanos());
-        }
+      if (TooLarge.mayBe(failure)) {
+        failed(missing, Fiber.computingNanos() - start);
+        return null;
+      }
+      if (lead.wasAwaited()
+          && (failure.code() == ErrorCode.DEADLINE || failure.code() == ErrorCode.CANCELLED)) {
+        fillLate(keys, query.parameters());
       }
       throw failure;
     }
     return readInTurn(query, keys, filled);
   }
 
+  /** The other partitions stay, unless the terms that it leaves behind outweigh them. */
+  private void failed(List<Term> key, long nanos) {
+    bounded(rests.keySet());
+    rests.computeIfAbsent(key.hashCode(), _ -> new Rest()).begin();
+    balance.keptUp(nanos);
+    if (isMostlyUnusedTerms()) {
+      balance.failed();
+    }
+  }
+
   private @Nullable Rows readInTurn(
       Runner query, List<List<Term>> keys, Map<List<Term>, Kept> filled) {
-    return turn.take(() -> moveTo(query.catalog()) ? read(keys, partitions, filled, query) : null);
+    Kept first = partitions.get(keys.getFirst());
+    return turn.take(
+        patienceNanos(first),
+        () -> moveTo(query.catalog()) ? read(keys, partitions, filled, query) : null);
+  }
+
+  private static long patienceNanos(@Nullable Kept needed) {
+    return LEAST_PATIENCE_NANOS + (needed == null ? 0 : PATIENCE_RUNS * needed.fillNanos);
   }
 
   private void fillMissing(
@@ -215,41 +306,40 @@ final class View {
   }
 
   /**
-   * Fills partitions for no request, if few others are. A fill that takes longer than its queries
-   * wait would otherwise begin again and again, and never end. The caller's client is charged.
+   * Fills partitions for no request, if few others are, at the cost of the caller's client. A fill
+   * that takes longer than its queries wait would otherwise begin again and again, and never end.
    */
   private void fillLate(List<List<Term>> keys, Term[] parameters) {
     EventExecutor loop = Fiber.currentLoop();
+    CpuAccount client = Fiber.account();
     List<Term> missing = firstMissing(keys);
-    if (loop == null || missing == null || !shared.lateFills().tryAcquire()) {
+    if (loop == null || missing == null || isResting(missing)) {
       return;
     }
-    if (!fillingLate.add(missing)) {
-      shared.lateFills().release();
+    Haste.Claim haste = shared.haste().claim();
+    if (!haste.tryTake() || !fillingLate.add(missing)) {
+      haste.close();
       return;
     }
     Query query = model.forUpkeep(log.latest(), LATE_FILL_MILLIS).like();
     SharedWork<List<Term>>.Lead lead = fills.lead(missing, query);
-    Share client = new Share(Fiber.account());
     var _ =
         Fiber.start(
             loop,
             () -> {
-              Fiber.join(client);
+              Fiber.join(new Share(client));
               try (lead;
+                  haste;
                   MemoryAccount.Holding memory = MemoryAccount.PROCESS.open()) {
+                haste.tryHasten();
                 Map<List<Term>, Kept> filled = new HashMap<>();
                 fillMissing(
                     keys, new Runner(model.engine(), lead.query(), parameters), memory, filled);
                 keep(filled, query.catalog());
               } catch (HindsightException _) {
-                // One client's limit must not cost all others the view.
-                if (!client.account().isHeldBack()) {
-                  balance.failed();
-                }
+                failed(missing, Fiber.computingNanos());
               } finally {
                 fillingLate.remove(missing);
-                shared.lateFills().release();
               }
               return true;
             });
@@ -265,6 +355,7 @@ final class View {
     Catalog reached = behind ? ahead : filledAt;
     var _ =
         turn.take(
+            patienceNanos(filled.values().stream().findAny().orElse(null)),
             () -> {
               if (at.version() > reached.version() ? bring(filled, reached, at) : moveTo(reached)) {
                 filled.values().forEach(this::keep);
@@ -300,6 +391,7 @@ final class View {
 
   private void keep(Kept kept) {
     if (partitions.putIfAbsent(kept.key, kept) == null) {
+      wanted.remove(kept.key.hashCode());
       heldFillNanos.addAndGet(kept.fillNanos);
       reweigh(kept);
     }
@@ -376,7 +468,7 @@ final class View {
   /** Brings it up to date if no query has for so long: its version must stay readable. */
   void keepUp(long idleNanos) {
     if (System.nanoTime() - movedAtNanos >= idleNanos && turn.isFree()) {
-      var _ = turn.take(() -> moveTo(log.latest()));
+      var _ = turn.take(LEAST_PATIENCE_NANOS, () -> moveTo(log.latest()));
     }
   }
 
@@ -412,7 +504,9 @@ final class View {
         Math.max(
             heldFillNanos.get(),
             some.values().stream().limit(1).mapToLong(kept -> kept.fillNanos).sum());
-    Difference difference = Difference.between(from, to, log, definition, model, worthNanos);
+    Difference difference =
+        Difference.between(
+            from, to, log, definition, model, worthNanos, isCopied(from) && isCopied(to));
     try {
       if (difference != null) {
         apply(difference, some);
@@ -423,6 +517,11 @@ final class View {
     }
     balance.keptUp(Fiber.computingNanos() - start);
     return difference != null;
+  }
+
+  private boolean isCopied(Catalog version) {
+    Query query = model.like();
+    return outline.isLocal(version, query.stores(), query.copy().at(version).coverage());
   }
 
   private void apply(Difference difference, Map<List<Term>, Kept> some) {

@@ -19,7 +19,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
@@ -71,12 +70,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
     this.next = next;
     shared =
         new Shared(
-            engine,
-            settings,
-            predictedMicros,
-            new Balance.Totals(),
-            new Sightings(),
-            new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 3)));
+            engine, settings, predictedMicros, new Balance.Totals(), new Sightings(), new Haste());
     MemoryAccount.PROCESS.include(this);
   }
 
@@ -110,8 +104,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
       next.run(query, sink);
     } finally {
       long nanos = Fiber.computingNanos() - start;
-      if (nanos >= shared.settings().heavyNanos()
-          && shared.predictedMicros().applyAsDouble(query) >= shared.settings().heavyMicros()) {
+      if (nanos >= shared.settings().heavyNanos() && shared.isHeavy(query)) {
         noteHeavy(now, query, nanos);
       }
     }

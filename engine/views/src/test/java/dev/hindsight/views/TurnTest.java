@@ -1,5 +1,7 @@
 package dev.hindsight.views;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.wire.CpuAccount;
@@ -9,39 +11,70 @@ import dev.hindsight.wire.Share;
 import io.netty.channel.EventLoopGroup;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
-class TurnTest {
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class TurnTest {
   private static final long WORK_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final EventLoopGroup loops = Loops.create("turn", 1);
+  private final Turn turn = new Turn();
+  private final CompletableFuture<Boolean> held = new CompletableFuture<>();
+
+  @AfterEach
+  void stop() {
+    loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+  }
 
   @Test
   void aHolderThatIsPastItsLimitIsChargedAndHoldsUpNobody() throws Exception {
-    EventLoopGroup loops = Loops.create("turn", 1);
-    try {
-      Turn turn = new Turn();
-      CpuAccount limited = new CpuAccount();
-      limited.limitTo(0.01);
-      CompletableFuture<Boolean> holding = new CompletableFuture<>();
-      var _ =
-          Fiber.start(
-              loops.next(),
-              () -> {
-                Fiber.join(new Share(limited));
-                return turn.take(
-                    () -> {
-                      holding.complete(true);
-                      Fiber.charge(WORK_NANOS);
-                      Fiber.pass();
-                      return true;
-                    });
-              });
-      holding.join();
+    CpuAccount limited = new CpuAccount();
+    limited.limitTo(0.01);
+    var _ =
+        Fiber.start(
+            loops.next(),
+            () -> {
+              Fiber.join(new Share(limited));
+              return String.valueOf(
+                  turn.take(
+                      0,
+                      () -> {
+                        held.complete(true);
+                        Fiber.charge(WORK_NANOS);
+                        Fiber.pass();
+                        return true;
+                      }));
+            });
+    held.join();
 
-      Fiber.start(loops.next(), () -> turn.take(() -> true)).get(20, TimeUnit.SECONDS);
+    assertEquals("done", take(Long.MAX_VALUE).get(20, TimeUnit.SECONDS));
 
-      assertTrue(loops.submit(limited::usedNanos).get() >= WORK_NANOS);
-    } finally {
-      loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
-    }
+    assertTrue(loops.submit(limited::usedNanos).get() >= WORK_NANOS);
+  }
+
+  @Test
+  void aWaiterLeavesAHolderThatIsStuckAndTheRestKeepTheirOrder() {
+    CompletableFuture<Boolean> released = new CompletableFuture<>();
+    var _ =
+        Fiber.start(
+            loops.next(),
+            () -> String.valueOf(turn.take(0, () -> held.complete(true) && Fiber.await(released))));
+    held.join();
+    CompletableFuture<String> impatient = take(0);
+    CompletableFuture<String> patient = take(Long.MAX_VALUE);
+
+    assertEquals("null", impatient.join());
+    assertEquals("null", take(0).join());
+    assertFalse(patient.isDone());
+    released.complete(true);
+    assertEquals("done", patient.join());
+    assertEquals("done", take(Long.MAX_VALUE).join());
+    assertTrue(turn.isFree());
+  }
+
+  private CompletableFuture<String> take(long patienceNanos) {
+    return Fiber.start(loops.next(), () -> String.valueOf(turn.take(patienceNanos, () -> "done")));
   }
 }

@@ -25,18 +25,24 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Every answer here is compared with a plain run's. The tests add that a view gave it, with no new
  * fill.
  */
+@Timeout(120)
 final class ViewsTest {
   private static final String COUNT = "SELECT (COUNT(*) AS ?n) { ?r :drug :d }";
+
+  private static final String FILL_SECONDS = "hindsight_view_work_seconds_total{work=\"fill\"}";
 
   @TempDir Path folder;
   private ViewedFederation federation;
@@ -238,43 +244,20 @@ final class ViewsTest {
 
   @Test
   void aFillOutlivesItsQueryIfAnotherWaitsForIt() {
-    federation.write(
-        0,
-        IntStream.range(0, 50_000)
-            .mapToObj(i -> quad(0, "r" + i, "value", Term.integer(i % 7)))
-            .toList(),
-        true,
-        true);
-    String text = "SELECT (SUM(?v + 1) AS ?sum) { ?r :value ?v }";
-    federation.ask(text);
+    String text = askForSum();
     CompletableFuture<Boolean> working = new CompletableFuture<>();
     CompletableFuture<Boolean> awaited = new CompletableFuture<>();
-    Query first =
-        federation
-            .query(text, federation.stores.catalog(), Query.ALL_STORES)
-            .heldBy(
-                new Congestion() {
-                  @Override
-                  public boolean mayRefuse() {
-                    return false;
-                  }
-
-                  @Override
-                  public boolean worked(long remoteNanos) {
-                    working.complete(true);
-                    Fiber.await(awaited);
-                    throw new HindsightException(ErrorCode.DEADLINE, "it has no more time");
-                  }
-                });
+    Query first = query(text);
     var loop = federation.stores.loops().next();
     CpuAccount client = new CpuAccount();
     CompletableFuture<Boolean> answered =
-        Fiber.start(
-            loop,
+        run(
+            client,
+            text,
             () -> {
-              Fiber.join(new Share(client));
-              federation.views.run(first, ResultSink.DISCARD);
-              return true;
+              working.complete(true);
+              Fiber.await(awaited);
+              throw new HindsightException(ErrorCode.DEADLINE, "it has no more time");
             });
     working.join();
     CompletableFuture<Long> usedByItsQuery =
@@ -288,6 +271,170 @@ final class ViewsTest {
     federation.views.awaitOthers(first);
     kept(text);
     assertTrue(client.usedNanos() > usedByItsQuery.join(), "its client is charged for the fill");
+  }
+
+  @Test
+  void queriesThatAreAllRefusedGetTheirPartitionAtTheirClientsCost() {
+    insert(quad(0, "r", "drug", iri("d")));
+    federation.ask(COUNT);
+    CpuAccount client = new CpuAccount();
+
+    assertFalse(as(client, () -> federation.views.awaitOthers(query(COUNT))).join());
+    assertTrue(as(client, () -> federation.views.awaitOthers(query(COUNT))).join());
+
+    assertEquals(rowOf(Term.integer(1)), kept(COUNT));
+    assertTrue(
+        (double) client.usedNanos() / 1e9
+            >= federation.views.metrics().get(FILL_SECONDS).doubleValue());
+  }
+
+  @Test
+  void nobodyElseWaitsForTheFillOfAClientThatIsPastItsLimit() {
+    String text = askForSum();
+    CpuAccount limited = new CpuAccount();
+    limited.limitTo(1);
+    CompletableFuture<Boolean> working = new CompletableFuture<>();
+    CompletableFuture<Boolean> released = new CompletableFuture<>();
+    CompletableFuture<Boolean> slow =
+        run(
+            limited,
+            text,
+            () -> {
+              Fiber.charge(TimeUnit.MINUTES.toNanos(10));
+              working.complete(true);
+              Fiber.await(released);
+            });
+    working.join();
+
+    assertFalse(as(new CpuAccount(), () -> federation.views.awaitOthers(query(text))).join());
+    assertTrue(federation.ask(text).fromView());
+    limited.limitTo(Double.POSITIVE_INFINITY);
+    released.complete(true);
+    assertTrue(slow.join());
+    kept(text);
+  }
+
+  @Test
+  void aViewIsNotBlamedForAQueryThatRunsOutOfTime() {
+    federation.close();
+    federation =
+        new ViewedFederation(folder.resolve("strict"), new ViewSettings(0, 0, 1, 0, 1 << 30));
+    String text = askForSum();
+    Runnable timeOut =
+        () -> {
+          Fiber.pass();
+          throw new HindsightException(ErrorCode.DEADLINE, "it has no more time");
+        };
+
+    assertFalse(run(new CpuAccount(), text, timeOut).exceptionally(_ -> false).join());
+    federation.views.tick();
+
+    assertEquals(0, federation.metric("views_dropped_total"));
+    assertTrue(federation.ask(text).fromView());
+  }
+
+  @Test
+  void aPartitionThatIsTooLargeLeavesTheOthers() {
+    federation.close();
+    federation =
+        new ViewedFederation(
+            folder.resolve("small"),
+            new ViewSettings(0, 0, 1, TimeUnit.SECONDS.toNanos(10), 1_000_000));
+    List<Quad> quads = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      quads.add(quad(0, "r" + i, "drug", iri("common")));
+      quads.add(quad(0, "r" + i, "value", Term.integer(i)));
+      quads.add(quad(0, "r0", "tag", Term.integer(i)));
+      quads.add(quad(0, "r" + i, "tag", Term.integer(0)));
+      quads.add(quad(0, "r0", "value", Term.integer(i)));
+    }
+    quads.add(quad(0, "r1", "drug", iri("rare")));
+    quads.add(quad(0, "r2", "drug", iri("other")));
+    federation.write(0, quads, true, true);
+    String text =
+        "SELECT ?v ?t (COUNT(*) AS ?n) { ?r :drug :%s ; :value ?v ; :tag ?t } GROUP BY ?v ?t";
+    federation.ask(text.formatted("other"));
+    keep(text.formatted("rare"));
+
+    assertFalse(federation.ask(text.formatted("common")).fromView());
+    federation.views.tick();
+
+    kept(text.formatted("rare"));
+  }
+
+  @Test
+  void aNarrowFilterDoesNotWaitForAllOfItsPartition() {
+    federation.write(
+        0,
+        IntStream.range(0, 1000)
+            .boxed()
+            .flatMap(
+                i ->
+                    Stream.of(
+                        quad(0, "r" + i, "value", Term.integer(i)),
+                        quad(0, "r" + i, "in", iri("g"))))
+            .toList(),
+        true,
+        true);
+    String text =
+        "SELECT (SUM(?w) AS ?n) { ?r :value ?v ; :in ?g . ?s :in ?g ; :value ?w FILTER(?v < %d) }";
+    federation.ask(text.formatted(1));
+
+    assertFalse(federation.ask(text.formatted(2)).fromView());
+
+    while (federation.metric("view_partitions") == 0) {
+      as(new CpuAccount(), () -> federation.views.awaitOthers(query(text.formatted(3)))).join();
+    }
+    kept(text.formatted(3));
+  }
+
+  private String askForSum() {
+    federation.write(
+        0,
+        IntStream.range(0, 50_000)
+            .mapToObj(i -> quad(0, "r" + i, "value", Term.integer(i % 7)))
+            .toList(),
+        true,
+        true);
+    String text = "SELECT (SUM(?v + 1) AS ?sum) { ?r :value ?v }";
+    federation.ask(text);
+    return text;
+  }
+
+  private Query query(String text) {
+    return federation.query(text, federation.stores.catalog(), Query.ALL_STORES);
+  }
+
+  /** Runs a query that does something whenever it says that it is at work. */
+  private CompletableFuture<Boolean> run(CpuAccount client, String text, Runnable atWork) {
+    Congestion congestion =
+        new Congestion() {
+          @Override
+          public boolean mayRefuse() {
+            return false;
+          }
+
+          @Override
+          public boolean worked(long remoteNanos) {
+            atWork.run();
+            return false;
+          }
+        };
+    return as(
+        client,
+        () -> {
+          federation.views.run(query(text).heldBy(congestion), ResultSink.DISCARD);
+          return true;
+        });
+  }
+
+  private CompletableFuture<Boolean> as(CpuAccount client, Supplier<Boolean> work) {
+    return Fiber.start(
+        federation.stores.loops().next(),
+        () -> {
+          Fiber.join(new Share(client));
+          return work.get();
+        });
   }
 
   private static List<Quad> report(String name, int day, SplittableRandom random) {

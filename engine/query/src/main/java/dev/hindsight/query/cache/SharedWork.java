@@ -51,7 +51,25 @@ public final class SharedWork<K> {
 
     /** The query as it must run, so that waiters see it at work. */
     public Query query() {
-      return query.heldBy(new Watched(query.congestion(), beats));
+      return query(() -> {});
+    }
+
+    /** The same, with a task for its fiber at each sign of life, once it has been waited for. */
+    public Query query(Runnable whileAwaited) {
+      return query.heldBy(
+          new Watched(
+              query.congestion(),
+              () -> {
+                beats.incrementAndGet();
+                if (awaited) {
+                  whileAwaited.run();
+                }
+              }));
+    }
+
+    /** False while another client's limit holds it back. */
+    private boolean suitsCaller() {
+      return account == Fiber.account() || !account.isHeldBack();
     }
 
     /** From now on its client sets its pace, so nobody waits for it once it stands still. */
@@ -66,7 +84,7 @@ public final class SharedWork<K> {
     }
   }
 
-  private record Watched(Congestion own, AtomicLong beats) implements Congestion {
+  private record Watched(Congestion own, Runnable beat) implements Congestion {
     @Override
     public boolean asks(String store, Runnable beforeWaiting) {
       return own.asks(store, beforeWaiting);
@@ -84,7 +102,7 @@ public final class SharedWork<K> {
 
     @Override
     public boolean worked(long remoteNanos) {
-      beats.incrementAndGet();
+      beat.run();
       return own.worked(remoteNanos);
     }
 
@@ -99,14 +117,16 @@ public final class SharedWork<K> {
     }
   }
 
-  public boolean isIdle() {
-    return leads.isEmpty();
+  /** Whether there is work on a key that the caller could wait for. */
+  public boolean isUnderWay(K key) {
+    Lead lead = leads.get(key);
+    return lead != null && lead.suitsCaller();
   }
 
-  /** Announces a query's work. Only the first for a key is waited for. */
+  /** Announces a query's work. Only the first for a key is waited for, unless that is held back. */
   public Lead lead(K key, Query query) {
     Lead lead = new Lead(key, query);
-    leads.putIfAbsent(key, lead);
+    leads.merge(key, lead, (first, _) -> first.suitsCaller() ? first : lead);
     return lead;
   }
 
@@ -116,11 +136,17 @@ public final class SharedWork<K> {
    * own permit, or for a slow client, and on work that another client's limit holds back.
    */
   public boolean await(K key, Query query, Predicate<Query> useful) {
+    return await(key, query, useful, Long.MAX_VALUE);
+  }
+
+  /** The same for about so long at most. */
+  public boolean await(K key, Query query, Predicate<Query> useful, long mostMillis) {
     Lead lead = leads.get(key);
-    if (lead == null || !useful.test(lead.query)) {
+    if (lead == null || !lead.suitsCaller() || !useful.test(lead.query)) {
       return false;
     }
     lead.awaited = true;
+    long looks = mostMillis / LOOK_MILLIS;
     for (int still = 0; still < lead.patienceLooks; ) {
       long before = lead.beats.get();
       if (Fiber.await(
@@ -128,7 +154,7 @@ public final class SharedWork<K> {
         return true;
       }
       query.deadline().check();
-      if (lead.account != Fiber.account() && lead.account.isHeldBack()) {
+      if (!lead.suitsCaller() || --looks <= 0) {
         return false;
       }
       still = lead.beats.get() == before ? still + 1 : 0;
