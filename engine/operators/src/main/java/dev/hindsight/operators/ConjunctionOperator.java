@@ -65,7 +65,9 @@ final class ConjunctionOperator implements Operator {
       if (settled != null) {
         restartsLeft = 0;
         firstMember = settled.member();
-        return new Visit(settled, input, 0, true).timed();
+        boolean wanted = new Visit(settled, input, 0, true).timed();
+        keep(null);
+        return wanted;
       }
       boolean wanted = true;
       for (Leg first = planned; first != null; first = restart) {

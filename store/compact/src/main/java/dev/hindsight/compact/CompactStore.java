@@ -394,10 +394,13 @@ public final class CompactStore implements AutoCloseable {
 
   /**
    * What the terms that came after the build take. They are slower to sort, and some may be unused.
-   * To that comes a guess at the terms of dropped tables.
+   * To that comes a guess at the terms of dropped tables, and what loads have left for each of
+   * their graphs.
    */
   public long wornBytes() {
-    return dictionary.laterBytes() + (long) ((1 - termsInUse) * dictionary.firstBytes());
+    return dictionary.laterBytes()
+        + tables.sources.stagedBytes()
+        + (long) ((1 - termsInUse) * dictionary.firstBytes());
   }
 
   /** The files of a saved store, and the version that they hold. */

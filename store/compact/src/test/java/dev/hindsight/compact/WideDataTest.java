@@ -100,6 +100,21 @@ class WideDataTest {
     }
   }
 
+  /** Only that has the copy built again. */
+  @Test
+  void whatRepeatedLoadsOfManyGraphsLeaveBehindCountsAsWorn() throws IOException {
+    List<Quad> quads = draw(2_000);
+    try (CompactStore store = build(quads);
+        Segments again = new Segments(folder).add(0, quads, false)) {
+      long fresh = store.bytes();
+      for (int load = 0; load < 5; load++) {
+        store.apply(0, ShardChange.NONE, store.stage(again.parts, Workers.CALLER));
+        store.settle();
+      }
+      assertTrue(store.bytes() - store.wornBytes() < fresh + fresh / 100);
+    }
+  }
+
   @Test
   void aTripleInManyGraphsIsExpectedOnceInOne() throws IOException {
     Term term = Term.iri("urn:x");

@@ -56,6 +56,7 @@ public final class Sources {
 
   // Under the lock.
   private volatile int count;
+  private volatile int stagedCount;
   private int[] plainsByHash = new int[32];
   private int[] rows = new int[16];
   private final long[] storeRows = new long[STORES];
@@ -110,7 +111,7 @@ public final class Sources {
     return add(graph(plain), plain, store(plain) | (subtracts ? SUBTRACTS : 0), load);
   }
 
-  private int add(int graph, int plain, int kind, @Nullable Load load) {
+  private synchronized int add(int graph, int plain, int kind, @Nullable Load load) {
     int source = count;
     if (source == MOST / 2) {
       throw new HindsightException(ErrorCode.MEMORY_LIMIT, "a copy has no more numbers for graphs");
@@ -128,6 +129,7 @@ public final class Sources {
     all.loads[source] = load;
     index(source);
     count = source + 1;
+    stagedCount = stagedCount + (plain == source ? 0 : 1);
     return source;
   }
 
@@ -217,6 +219,11 @@ public final class Sources {
 
   public long heapBytes() {
     return (long) BYTES_EACH * count + 3L * BYTES_EACH * clears.size();
+  }
+
+  /** The part of that for loads, whose numbers are never given out again. */
+  public long stagedBytes() {
+    return (long) BYTES_EACH * stagedCount;
   }
 
   /** Its state at a version. A load that did not count by then never will. */
