@@ -198,11 +198,12 @@ final class Base {
   }
 
   private Workers workers(int threadCount) {
+    CompactStore tables = requireNonNull(copy.tables());
     return new Workers(
         threadCount,
         () -> {
           copy.checkOpen();
-          if (room.usedBytes() > room.peakBytes()) {
+          if (tables.withoutRewritten(room::usedBytes) > room.peakBytes()) {
             throw new NoRoom();
           }
         });

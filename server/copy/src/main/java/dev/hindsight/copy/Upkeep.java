@@ -259,7 +259,8 @@ final class Upkeep implements AutoCloseable {
     }
     Copy copy = serving.copy();
     copy.loads.expire();
-    if (copy.bytes() > 2 * held.peakBytes() - settings.limitBytes()) {
+    if (requireNonNull(copy.tables()).withoutRewritten(copy::bytes)
+        > 2 * held.peakBytes() - settings.limitBytes()) {
       endAsOutgrown(copy);
     }
     if (copy.hasEnded()) {

@@ -40,6 +40,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -144,6 +145,7 @@ public final class CompactStore implements AutoCloseable {
   public Load stage(List<Part> parts, Workers workers) {
     Load load = new Load();
     enter();
+    tables.reclaim();
     try (TermMerge terms = termsOf(parts, workers)) {
       synchronized (addingTerms) {
         terms.addTo(dictionary, allocator);
@@ -390,6 +392,15 @@ public final class CompactStore implements AutoCloseable {
   /** The part of that which replaced chunks take until their views are closed. */
   public long retiredBytes() {
     return tables.retiredBytes();
+  }
+
+  /**
+   * A count that includes its memory, less the chunks that are there twice while they are
+   * rewritten.
+   */
+  public long withoutRewritten(LongSupplier count) {
+    long before = tables.rewrittenBytes();
+    return count.getAsLong() - Math.max(before, tables.rewrittenBytes());
   }
 
   /**

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ public final class Tables {
 
   private volatile long changeCount;
   private volatile long chunkCount;
+  private final AtomicLong rewrittenBytes = new AtomicLong();
 
   // Under the lock.
   private final List<Root> olderRoots = new ArrayList<>();
@@ -188,6 +190,21 @@ public final class Tables {
   }
 
   private void rewrite(int number, int index, long stores, Rows added, int from, int to) {
+    int bytes = root.table(number).chunks[index].blob.bytes();
+    rewrittenBytes.addAndGet(bytes);
+    try {
+      writeAnew(number, index, stores, added, from, to);
+    } finally {
+      rewrittenBytes.addAndGet(-bytes);
+    }
+  }
+
+  /** What the chunks take whose successors are being written. */
+  public long rewrittenBytes() {
+    return rewrittenBytes.get();
+  }
+
+  private void writeAnew(int number, int index, long stores, Rows added, int from, int to) {
     Table table = root.table(number);
     Chunk old = table.chunks[index];
     long floor = horizon;
