@@ -29,6 +29,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real writers, replicas and a ledger. What a copy claims to cover must equal a plain model. */
 @Timeout(180)
@@ -322,6 +324,16 @@ class ServingCopiesTest {
 
   @Test
   void aCopyThatIsNineTenthsFullFollowsTwoLoadsAndAReplacement() {
+    followLoadsWhenNearlyFull(step -> step * 7 * LOADED);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void andAlsoIfTheLoadsHaveNewTerms() {
+    followLoadsWhenNearlyFull(step -> (22 + step) * LOADED);
+  }
+
+  private void followLoadsWhenNearlyFull(IntUnaryOperator firstOfLoad) {
     CopyCluster.Holder writer = cluster.holder("writer", CopyCluster.SETTINGS);
     List<Quad> inA = distinct(0, 20 * LOADED, GRAPHS.getFirst());
     write(writer, List.of(), List.of(), inA);
@@ -338,7 +350,7 @@ class ServingCopiesTest {
           step < 2 ? List.of() : List.of(GRAPHS.getFirst()),
           List.of(),
           step < 2
-              ? distinct(step * 7 * LOADED, LOADED, GRAPHS.getFirst())
+              ? distinct(firstOfLoad.applyAsInt(step), LOADED, GRAPHS.getFirst())
               : inA.subList(100, inA.size()));
       ServingCopy.State state = holder.copies.at(holder.snapshot());
       assertEquals(A | B, state.coverage().stores(P), "after step " + step);
