@@ -1,5 +1,7 @@
 package dev.hindsight.copy;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.copy.HeldCopies.Kept;
@@ -38,7 +40,8 @@ final class CopyRequests implements Network.Handler {
       case LentFiles.READ ->
           BlockingWork.call(threads, () -> lending.read(LentFiles.Chunk.decode(in)));
       case LentFiles.RETURN -> BlockingWork.call(threads, () -> lending.takeBack(in.fixed()));
-      case Lending.BORROW -> BlockingWork.call(threads, () -> lend(CopyScope.decode(in)));
+      case Lending.BORROW ->
+          BlockingWork.call(threads, () -> lend(CopyScope.decode(in), in.fixed()));
       case LoadNotices.EXPECT ->
           expect(ShardBatch.decode(in.bytes()))
               .handle((_, _) -> new byte[0])
@@ -48,7 +51,7 @@ final class CopyRequests implements Network.Handler {
   }
 
   /** A request for the copy counts as a query, so that a builder with no clients builds too. */
-  private byte[] lend(CopyScope scope) throws IOException {
+  private byte[] lend(CopyScope scope, long mostWornBytes) throws IOException {
     upkeep.asked();
     byte[] passed = lending.passOn(scope);
     if (passed != null) {
@@ -60,7 +63,11 @@ final class CopyRequests implements Network.Handler {
     Catalog catalog = Fiber.await(ledger.snapshot());
     Kept serving = held.current();
     if (serving != null && serving.copy().scope().equals(scope) && !serving.copy().hasEnded()) {
-      return lending.lend(serving.copy());
+      Copy own = serving.copy();
+      if (requireNonNull(own.tables()).wornBytes() <= mostWornBytes) {
+        return lending.lend(own);
+      }
+      return (upkeep.isWorn(own) ? Lending.Answer.LATER : Lending.Answer.NO).encode().toBytes();
     }
     // The borrower may have heard of a new placement before this gateway's next review.
     boolean coming = upkeep.willBuild(scope, catalog);

@@ -22,12 +22,14 @@ final class PeerCopies implements Borrowing.Peers {
   private final Network network;
   private final Lending lending;
   private final Copy copy;
+  private final long mostWornBytes;
   private @Nullable Position reached;
 
-  PeerCopies(Network network, Lending lending, Copy copy) {
+  PeerCopies(Network network, Lending lending, Copy copy, long mostWornBytes) {
     this.network = network;
     this.lending = lending;
     this.copy = copy;
+    this.mostWornBytes = mostWornBytes;
   }
 
   /**
@@ -41,7 +43,8 @@ final class PeerCopies implements Borrowing.Peers {
 
   @Override
   public Answer takeFrom(String node) throws IOException {
-    byte[] request = copy.scope().encode(new Encoder().number(Lending.BORROW)).toBytes();
+    byte[] request =
+        copy.scope().encode(new Encoder().number(Lending.BORROW)).fixed(mostWornBytes).toBytes();
     Decoder in = new Decoder(Fiber.await(network.call(node, Service.COPY, request, ANSWER_MILLIS)));
     Answer answer = in.oneOf(Answer.values());
     if (answer == Answer.YES) {

@@ -313,7 +313,7 @@ final class Upkeep implements AutoCloseable {
   }
 
   /** A successor that does not fit beside it leaves a gap, so then only a lack of room counts. */
-  private boolean isWorn(Copy copy) {
+  boolean isWorn(Copy copy) {
     long worn = requireNonNull(copy.tables()).wornBytes();
     long bytes = copy.bytes();
     if (held.outOfRoom().equals(copy.scope())) {
@@ -370,7 +370,11 @@ final class Upkeep implements AutoCloseable {
     restSeconds = Math.clamp(2 * restSeconds, 1, MOST_REST_SECONDS);
     Kept kept = begin(share.scope(), folder.resolve(UUID.randomUUID().toString()));
     long expectedBytes = held.sizes().bytes(catalog, share.scope());
-    PeerCopies peers = new PeerCopies(network, lending, kept.copy());
+    // A peer's copy has had the same writes, so it is no cure unless it was built since.
+    Kept worn = urgent ? null : held.current();
+    long mostWornBytes =
+        worn == null ? Long.MAX_VALUE : requireNonNull(worn.copy().tables()).wornBytes() / 2;
+    PeerCopies peers = new PeerCopies(network, lending, kept.copy(), mostWornBytes);
     Founding founding = () -> kept.base().build(peers, share.holders(), expectedBytes, urgent);
     threads.execute(() -> build(kept, founding, why));
   }

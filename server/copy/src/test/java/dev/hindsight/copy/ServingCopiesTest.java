@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntUnaryOperator;
@@ -155,12 +156,7 @@ class ServingCopiesTest {
     write(holder, List.of(), List.of(), draw(200));
     holder.awaitCovered(P, A | B);
     cluster.refuseSegments("b");
-    List<Quad> texts =
-        Stream.generate(() -> new BigInteger(1 << 16, random).toString(32))
-            .map(text -> new Quad(P, P, Term.string(text), GRAPHS.getFirst()))
-            .limit(700)
-            .toList();
-    write(holder, List.of(), List.of(), texts);
+    write(holder, List.of(), List.of(), wearingTexts());
     holder.askUntil(() -> holder.copies.status().building() != null);
     holder.askUntil(() -> holder.copies.status().building() == null);
     assertEquals(1, holder.copies.status().builds());
@@ -172,6 +168,33 @@ class ServingCopiesTest {
           return holder.copies.status().builds() == 2;
         });
     assertExact(holder.copies.at(holder.snapshot()));
+  }
+
+  private List<Quad> wearingTexts() {
+    return Stream.generate(() -> new BigInteger(1 << 16, random).toString(32))
+        .map(text -> new Quad(P, P, Term.string(text), GRAPHS.getFirst()))
+        .limit(700)
+        .toList();
+  }
+
+  @Test
+  void aWornCopyIsNotReplacedByAPeersThatIsAsWorn() {
+    CopyCluster.Holder first = cluster.holder("first", CopyCluster.SETTINGS);
+    write(first, List.of(), List.of(), draw(200));
+    first.awaitCovered(P, A | B);
+    // It has no room for a successor, so its copy stays worn.
+    CopyCluster.Holder second = cluster.holder("second", new CopySettings(16 << 20, Set.of()));
+    second.awaitCovered(P, A | B);
+    write(first, List.of(), List.of(), wearingTexts());
+
+    first.askUntil(() -> first.copies.status().builds() >= 2);
+
+    // A copy that was still worn would be replaced again within a second or two.
+    long end = System.nanoTime() + TimeUnit.SECONDS.toNanos(3);
+    first.askUntil(() -> System.nanoTime() - end > 0);
+
+    assertEquals(2, first.copies.status().builds());
+    assertExact(first.awaitCovered(P, A | B));
   }
 
   @Test
