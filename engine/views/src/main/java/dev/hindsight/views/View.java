@@ -248,7 +248,7 @@ final class View {
           memory,
           filled);
       boolean alone = filled.keySet().containsAll(keys);
-      Rows rows = alone ? read(keys, filled, filled, query) : null;
+      Rows rows = alone ? lead.ownStep(() -> read(keys, filled, filled, query)) : null;
       keep(filled, query.catalog());
       if (alone) {
         return rows;

@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets queries wait for one that is already doing what they need, in place of doing it too.
@@ -23,6 +24,9 @@ public final class SharedWork<K> {
   private static final long LOOK_MILLIS = 50;
 
   private static final int MOST_STILL_LOOKS = 20;
+
+  /** Few enough that a waiter which then proves heavy can still be refused. */
+  private static final int BRIEF_LOOKS = 6;
 
   private final Map<K, Lead> leads = new ConcurrentHashMap<>();
 
@@ -47,6 +51,18 @@ public final class SharedWork<K> {
     /** Whether another query has waited for it. */
     public boolean wasAwaited() {
       return awaited;
+    }
+
+    /**
+     * Does a step that each waiter will have to do too, and that they await only if it is brief.
+     */
+    public <T extends @Nullable Object> T ownStep(Supplier<T> step) {
+      patienceLooks = BRIEF_LOOKS;
+      try {
+        return step.get();
+      } finally {
+        patienceLooks = MOST_STILL_LOOKS;
+      }
     }
 
     /** The query as it must run, so that waiters see it at work. */
