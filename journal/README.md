@@ -121,6 +121,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Workloads](workloads.md) | The generator computes every answer from its own model, at any size. |
 | [The dashboards workload](dashboards-workload.md) | Panels read reports of their own, and each answer is checked at its version, also beside writes of unknown outcome. |
 | [The driver's cost](driver-cost.md) | The bytes around a cell's value are parsed once an answer, and the sample of queries grows with the graph. |
+| [A second look at copies](copies-second-look.md) | The parts of a shared scan go only by their version, and filters spare a variable predicate most tables. |
 | [Quick tests](quick-tests.md) | All modules' tests run from one queue, and one list gives them their tiers. |
 | [Fault checker](fault-checker.md) | It replays what clients saw, from copies and from the stores, with all rights and with some. |
 | [The manual against the brief](manual-against-brief.md) | Which exceptions went with their bugs, and why the others stay. |
