@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Data with very many predicates or graphs. */
-class WideDataTest {
+class ManyNamesTest {
   private final Random random = new Random(1);
 
   @TempDir Path folder;
