@@ -67,6 +67,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Long updates](long-updates.md) | Conflicts are checked by graph, and an update that keeps losing can claim a turn. |
 | [Unstaged writes](unstaged-writes.md) | A busy gateway's small writes commit first, and the ledger's leader delivers each entry to the replicas. |
 | [The feed, apart from the version](pushed-feed.md) | Blocks are compressed once and pushed by one parent, and only a short tail rides with a version. Relays form one tier. |
+| [The feed and the batched writes, tested by someone else](feed-under-faults.md) | No wrong answer and no lost write. Three bugs were fixed, and a restarted member replays for long. |
 | [How long ids and keys last](settled-writes.md) | For an age as well as a count, in packed arrays. |
 | [The cost of the feed](feed-cost.md) | A merged segment inherits its links, and a quick stream of writes merges less eagerly. |
 | [Reading a copy](reading-a-copy.md) | Keys go down the index together, filters skip the small layers, and sorts use ids. The format stays. |

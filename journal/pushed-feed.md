@@ -103,4 +103,4 @@ One run of 200 s, seed 31, on three packed nodes that were each a relay, with a 
 **One check failed:** during the first delay, 40 s after the start, a scan that had sent 737 rows ran into its deadline of 10 s. It had its snapshot by then, and the three cores were overloaded. That was not traced further.
 Another run, seed 32, had a pause, a pause of 90 s and two `miss-feed`s, and broke no promise.
 
-`miss-feed` commits 600 large writes while a gateway is away, which used to overrun the feed. By their size they now fit, so that fault tests a replay, and no longer a jump.
+`miss-feed` commits 600 large writes while a gateway is away, which used to overrun the feed. By their size they now fit, so that fault tests a replay. [`outlast-feed`](feed-under-faults.md) tests the jump.
