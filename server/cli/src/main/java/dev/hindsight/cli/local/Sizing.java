@@ -111,9 +111,14 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
     return memoryMib / config.nodes().size() >= 512;
   }
 
-  /** A paused replica's queries go to its peers. Every query waits for a paused ledger. */
-  private static boolean mustNotPause(NodeConfig node) {
-    return node.has(Role.LEDGER) || node.has(Role.RELAY);
+  /**
+   * A paused replica's queries go to its peers. Every query waits for a paused ledger. Many loops
+   * fill a heap so fast that their pauses would set the p99.
+   */
+  private boolean mustNotPause(NodeConfig node) {
+    return node.has(Role.LEDGER)
+        || node.has(Role.RELAY)
+        || (node.has(Role.GATEWAY) && loops(node) > FEW_CORES);
   }
 
   /** A gateway's collector has the cores of the loops that it has stopped. */
@@ -138,7 +143,7 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
   private List<String> heapShape(NodeConfig node, long heapMib) {
     if (mustNotPause(node)) {
       return List.of(
-          "-XX:SoftMaxHeapSize=" + Math.min(heapMib / 2, 512 + 384L * loops(node)) + "m");
+          "-XX:SoftMaxHeapSize=" + Math.min(heapMib / 2, 256 + 640L * loops(node)) + "m");
     }
     return node.has(Role.GATEWAY)
         ? List.of("-Xms" + Math.min(heapMib / 3, 448L * loops(node)) + "m")
