@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,12 @@ public final class Recounts {
   /** A store rests so many times as long as its count took. */
   private static final int REST_PER_WORK = 100;
 
+  /**
+   * While a store keeps changing and its counts prove right, the pause between them doubles up to
+   * this. Counting all stores in every round would stall a busy machine's queries each time.
+   */
+  private static final long MOST_PAUSE_MILLIS = 160_000;
+
   /** Each gateway waits so many times as long as the one before, so few of many ever count. */
   private static final int DELAY_PER_PLACE = 4;
 
@@ -55,6 +62,9 @@ public final class Recounts {
     long countedCommit;
     long restsUntilMillis = Long.MIN_VALUE;
     long changedMillis = Long.MAX_VALUE;
+    long pauseMillis;
+    long pausesUntilMillis = Long.MIN_VALUE;
+    long seenCommit;
     CompletableFuture<?> counting = CompletableFuture.completedFuture(null);
   }
 
@@ -70,9 +80,19 @@ public final class Recounts {
     long now = Timers.SYSTEM.nowMillis();
     for (Store store : known.layout().liveStores()) {
       Progress progress = stores.computeIfAbsent(store.id(), _ -> new Progress());
-      if (progress.counting.isDone() && lastCommit(known, store.id()) != progress.countedCommit) {
+      if (!progress.counting.isDone()) {
+        continue;
+      }
+      long commit = lastCommit(known, store.id());
+      if (commit == progress.seenCommit) {
+        progress.pauseMillis = 0;
+        progress.pausesUntilMillis = Long.MIN_VALUE;
+      }
+      progress.seenCommit = commit;
+      if (commit != progress.countedCommit) {
         progress.changedMillis = Math.min(progress.changedMillis, now);
-        if (now >= progress.restsUntilMillis && now - progress.changedMillis >= delayMillis) {
+        if (now >= Math.max(progress.restsUntilMillis, progress.pausesUntilMillis)
+            && now - progress.changedMillis >= delayMillis) {
           progress.counting = CompletableFuture.runAsync(() -> tend(store.id(), progress), threads);
         }
       }
@@ -90,10 +110,15 @@ public final class Recounts {
     long beganMillis = Timers.SYSTEM.nowMillis();
     try {
       Catalog catalog = committer.catalogs().latest();
-      correct(catalog, store, excesses(catalog, store));
+      Map<Term, Long> excesses = excesses(catalog, store);
+      long pause = excesses.isEmpty() ? progress.pauseMillis : 0;
+      correct(catalog, store, excesses);
       progress.countedCommit = lastCommit(catalog, store);
       long now = Timers.SYSTEM.nowMillis();
       progress.restsUntilMillis = now + REST_PER_WORK * (now - beganMillis);
+      // At random, so that stores fall out of step.
+      progress.pausesUntilMillis = now + ThreadLocalRandom.current().nextLong(pause / 2, pause + 1);
+      progress.pauseMillis = Math.clamp(2 * pause, 4000 * ROUND_SECONDS, MOST_PAUSE_MILLIS);
     } catch (HindsightException failure) {
       LOG.debug("A store is counted later: {}", failure.getMessage());
       progress.restsUntilMillis = 2 * Timers.SYSTEM.nowMillis() - beganMillis;
