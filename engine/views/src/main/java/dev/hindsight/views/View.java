@@ -101,7 +101,7 @@ final class View {
   /** The hashes of the keys that a query has come for, and not yet filled. */
   private final Set<Integer> wanted = ConcurrentHashMap.newKeySet();
 
-  /** The same for those whose fill is too much for a query. */
+  /** The same for those whose fill is too much for a query. It is made only if they recur. */
   private final Set<Integer> tooDear = ConcurrentHashMap.newKeySet();
 
   /** For those whose fill has failed. */
@@ -255,7 +255,7 @@ final class View {
       }
     } catch (Runner.OverBudget _) {
       bounded(tooDear).add(missing.hashCode());
-      fillLate(keys, query.parameters());
+      balance.keptUp(Fiber.computingNanos() - start);
       return null;
     } catch (HindsightException failure) {
       if (TooLarge.mayBe(failure)) {

@@ -364,6 +364,32 @@ final class ViewsTest {
 
   @Test
   void aNarrowFilterDoesNotWaitForAllOfItsPartition() {
+    String text = askWithANarrowFilter();
+
+    assertFalse(federation.ask(text.formatted(2)).fromView());
+
+    while (federation.metric("view_partitions") == 0) {
+      as(new CpuAccount(), () -> federation.views.awaitOthers(query(text.formatted(3)))).join();
+    }
+    kept(text.formatted(3));
+  }
+
+  @Test
+  void aFillThatIsGivenUpCountsAgainstItsViewAndIsNotRepeatedUnasked() {
+    federation.close();
+    federation =
+        new ViewedFederation(folder.resolve("strict"), new ViewSettings(0, 0, 1, 0, 1 << 30));
+    String text = askWithANarrowFilter();
+
+    federation.ask(text.formatted(2));
+    assertFalse(
+        as(new CpuAccount(), () -> federation.views.awaitOthers(query(text.formatted(3)))).join());
+    federation.views.tick();
+
+    assertEquals(1, federation.metric("views_dropped_total"));
+  }
+
+  private String askWithANarrowFilter() {
     federation.write(
         0,
         IntStream.range(0, 1000)
@@ -379,13 +405,7 @@ final class ViewsTest {
     String text =
         "SELECT (SUM(?w) AS ?n) { ?r :value ?v ; :in ?g . ?s :in ?g ; :value ?w FILTER(?v < %d) }";
     federation.ask(text.formatted(1));
-
-    assertFalse(federation.ask(text.formatted(2)).fromView());
-
-    while (federation.metric("view_partitions") == 0) {
-      as(new CpuAccount(), () -> federation.views.awaitOthers(query(text.formatted(3)))).join();
-    }
-    kept(text.formatted(3));
+    return text;
   }
 
   private String askForSum() {
