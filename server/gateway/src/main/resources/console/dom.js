@@ -67,5 +67,7 @@ export const clock = (time) => new Date(time).toLocaleTimeString("en-GB");
 /** A pattern with only the last segment of each IRI. */
 export const brief = (pattern) => pattern.replace(/<[^<>\s]*[/#:]([^<>\s/#:]+)>/g, ":$1");
 
-export const size = (bytes) =>
-  bytes >= 2 ** 30 ? `${roughly(bytes / 2 ** 30)} GiB` : `${roughly(bytes / 2 ** 20)} MiB`;
+export function size(bytes) {
+  const power = bytes >= 2 ** 30 ? 3 : bytes >= 2 ** 20 ? 2 : 1;
+  return `${roughly(bytes / 1024 ** power)} ${"KMG"[power - 1]}iB`;
+}
