@@ -54,15 +54,48 @@ In the second row, upkeep took 0.11 ms a panel, reading 0.02 and the rest of the
 **The roofline.** A write reaches about 35 views, and each looks up some 4 patterns twice: 280 look-ups, or 40 µs at a cache miss each. Measured, it is 720 µs a write at 375 a second, because a view moves about six writes at a time and each move is two whole runs.
 Moving less often is not possible while every answer is fresh. The next steps would be to skip the old run for an anchor that is new, and to share one run among views with the same patterns.
 
+## Warm-up under load
+
+At 20 million edges on four cores, with 100 viewers, all fills together take 6 to 9 s of CPU, which would be 2 s of those cores. Yet panels still timed out after 60 s of one run.
+Beside light work on a machine with no idle core, long fibers get a tenth of a core. So a fill of 0.6 s was refused as hopeless, or timed out. A refused one never began, and one that timed out was charged to its view, which was dropped for 15 s or more.
+
+| Change | Why |
+|---|---|
+| Up to half the cores' worth of awaited fills stay out of the last level (`Haste`) | They stand for many queries |
+| A second arrival for a missing partition has it filled in the background | Admission may refuse every query that would fill it |
+| A query that times out is not held against its view | It would have spent that time anyway |
+| A fill with a residual filter gets 20 times the query's expected work | It had a quarter of the timeout, 75 s by default, even for a query of 1 ms |
+| A partition that is too large rests alone | One common constant dropped the view of all others |
+| Waiters leave a holder of the turn that is stuck, and upkeep on the stores gets 0.5 s | It had 10 s, with every reader of the view behind it |
+
+The changes were not measured one by one. Each run below starts a cold process with its copy on disk, beside 300 other queries and 150 writes a second. The machine's load was 60 to 90, and each row is one run.
+"Merged" also has that hour's changes to admission, which refuse earlier.
+
+| Viewers | Build | Panels timed out | Refused | Last second with either | Views dropped | Other queries refused |
+|---|---|---|---|---|---|---|
+| 300 | Before | 1,418 | 6,796 | 23 | 3 | 2,167 |
+| 300 | These changes | 354 | 4,807 | 17 | 0 | 1,640 |
+| 300 | Merged | 329 | 6,573 | 17 | 0 | 2,235 |
+| 100 | Before | 319 | 553 | 22 | 0 | 46 |
+| 100 | These changes | 302 | 617 | 23 | 2 | 100 |
+| 100 | Merged | 50 | 461 | 18 | 0 | 427 |
+
+So the gain is clear with 300 viewers, and within the noise with 100, where other queries may pay for it. The two drops were not traced.
+
 ## Faults
 
 `faults --seed 3 --duration 110s --nodes 3 --faults kill,pause` ran twice on three cores, while the machine's load was 55 to 80. All of about 51,000 answers were exact each time, 817 and 901 of them from views.
 Both runs broke the promise of availability, with timeouts in the load's first 20 s: 218 queries, and 3 writes and a late 429, with a panel over all entries, and 40 queries with today's panel over one topic. The cause of those 40 was not traced.
 
+The smaller panel is checked as exactly, and adds a lifted constant, but it is a lighter test of availability. The panel over all entries was run again after the changes above: all 47,580 answers were exact, and 36 panels timed out.
+They were all sent in the load's first 23 s, while the copies took 11 and 19 s to build, and views need a copy. Those that were looked at had waited 6 to 8 s of their 10. None timed out later.
+
+A second checker compared 6,156 answers of views, for 17 new panels, with `cache=off` at the same version. It used two gateways of 400 MB, restricted tokens, `version=`, replacements, rollbacks, clears, large updates, cycles in a hierarchy, and a pause of the ledger's leader. None differed, and none was stale.
+
 ## Not done
 
 - The first minute was not timed on a large machine. On three cores, with 300 viewers, all panels had partitions after 155 s; with 900 and 500 other queries a second, not after 160 s.
-- On the compact copy, with 30 viewers beside 300 other queries and 350 writes a second, no view began again, but seven were dropped in the first 70 s and a quarter of the panels were still refused. That was not traced. The figures above were not taken again on it.
+- On the compact copy, with 30 viewers beside 300 other queries and 350 writes a second, no view began again, but seven were dropped in the first 70 s and a quarter of the panels were still refused. The likely cause is under [warm-up](#warm-up-under-load), but no run at 100 million edges was repeated.
 - Views are not placed. Each gateway keeps those that it is asked for, so upkeep, about a quarter of a core at 375 writes a second, is paid on every gateway that gets panels.
 - Equal queries share a run only if no write has touched their patterns between their snapshots. Answering a batch at its newest snapshot would need the version to be named after the run.
 - What a shape may read has one model, `Reach`. What a run did read still has two encodings: a `ReadSet` is stored in the ledger's log, and a `Footprint` is a quarter of its size.
