@@ -63,4 +63,34 @@ Over 100% means that the node was still warming up. At five times the peak the d
 - A query of 0.19 s took 0.22 s beside 200 look-ups a second, and 0.58 s beside 30 endless queries of another client (medians of four, with a test running beside them).
 - `bench heavy` at 3,000 a second raised the light p99 from 5.0 to 30.7 ms, and in its second round from 7.6 to 18.4, against a target of 1.5 times. Long fibers then left three times what light ones use. That is now six, and was not measured again.
 - Heavy queries at four times the capacity, with `cache=off`: 55 were answered and 37 timed out. Counting borrowed cores, and the share of a core that the loop really gets, made that 77 and 12.
-- Not measured: a gateway's restart under load, and what admission costs a light query.
+- Not measured: what admission costs a light query.
+
+## A second look
+
+By someone who wrote none of it, on a shared machine. Each figure is one run.
+
+`hindsight faults --seed 7101 --writes 400`, for 35 s on four cores, is overloaded from its cold start. [A loop let in too much](bugs/starved-loop-lets-in-too-much.md).
+
+| | Queries answered | Writes | 504s of queries, of writes | 429s after over 1 s |
+|---|---:|---:|---:|---:|
+| Lanes | 10,541 | 3,035 | 0, 0 | 217 |
+| Permits | 10,803 | 6,375 | 104, 2 | 2 |
+| With the eldest fibers' wait, of three levels | 6,839 | 4,799 | 0, 0 | 0 |
+| Of the two light levels, as kept | 7,947 | 5,263 | 0, 0 | 128 |
+| The same, with later commits and a busier machine | 5,963 | 3,800 | 0, 28 | 203 |
+
+So no query times out, but fewer are answered while the process warms up. The third level was left out since one slow scan had a client's look-ups refused. The 28 were conditional updates of the [first two seconds](bugs/cold-rivals-time-out.md).
+Seed 5304 for three minutes kept every promise that it tests, before and after the last fixes. A run before those broke five, when the whole machine ran out of memory and stood still for 137 s. None of them drew the fault `misleading`.
+
+With 500,000 edges, one node on two cores and the driver on two others, the peak was 2,790 a second:
+
+| | Served | Failed | Refusals' p99 | Normal after |
+|---|---:|---:|---:|---:|
+| Twice an earlier peak of 1,510 | All but 3,806 | 0 | 18 ms | 0 s |
+| Five times | 75% | 0 | 142 ms; under 31 in 14 of 15 seconds | 1 s |
+| 3,060 that retry at once | 80% | 0 | 541 ms | 1 s |
+
+- That peak is low because the 256 clients that find it are shed, and retry at once. Before shedding began they got 4,000 a second.
+- A query of 0.23 s took 0.30 s beside 190 look-ups a second, and 0.46 s beside 30 endless queries of another client (means of four).
+- At 1,530 a second, heavy queries took the light p99 from 7 to 22 ms in one round, and from 20 to 14 in another. In the first round, the first heavy queries had 1,135 light ones refused in two seconds. That was not traced; 20 new queries take 2 s of CPU before they count as long.
+- Three nodes on three cores, at 40% of their peak: restarting one of the two gateways had 3,664 queries refused over 14 s. Its JVM started on the cores that served.

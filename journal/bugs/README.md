@@ -111,6 +111,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An `EXISTS` in the `SELECT` of a grouping was refused for its own variables](exists-beside-grouping-refused.md)
 - [Each failed start of a ledger member leaked 16 MB](failed-ledger-start-leaks.md)
 - [A fifth member mixed its log with one that four had begun without it](fifth-member-mixes-its-log.md)
+- [Queries that waited for a view's fill became too old to refuse](fill-waiters-too-old-to-refuse.md)
 - [A folder's load gave one cause for all failed stores](folder-load-hides-unknown-outcome.md)
 - [Other engines' text searches and hints gave an empty answer](foreign-predicates-answer-empty.md)
 - [A multipart `POST /data` of quads invented a graph](form-of-quads-invents-graph.md)
@@ -167,6 +168,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [After an election on a full disk, the ledger never had a leader again](ledger-never-elects-after-a-full-disk.md)
 - [A write that only a left-out replica had applied ended up torn, doubled or out of order](left-out-replica-misleads-a-rebuild.md)
 - [A stray that the repair left was in two stores](leftover-stray-answers-differ.md)
+- [A client's `--max-cores` held back others, and missed its background fills](limit-holds-back-others.md)
 - [A subquery with LIMIT picked other rows for each batch](limit-subquery-run-again.md)
 - [A clear kept no state for what was loaded just before its commit](load-before-clear-not-counted.md)
 - [A compressed `LOAD` without a length that ended between two members looked whole](load-cut-between-members.md)
@@ -363,6 +365,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The cache served a deleted value after a change of replica](stale-cache-after-failover.md)
 - [Stalled downloads made an idle gateway refuse all answers over 1 MiB](stalled-downloads-refuse-others.md)
 - [One client's stalled downloads could take a gateway's whole account](stalled-downloads-take-all-memory.md)
+- [A new or starved gateway let in ten seconds of work](starved-loop-lets-in-too-much.md)
 - [A backup or restore of one store left out the keys from before an upgrade](store-backup-omits-old-keys.md)
 - [Backups of single stores did not restore in any order](store-backups-restore-in-one-order.md)
 - [Data sent with `store=secret` went to a dropped graph's former store](store-parameter-ignored-for-dropped-graph.md)
@@ -407,6 +410,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A token worked again if only a waived store had noted its revocation](waiver-revives-token.md)
 - [Nothing was served while stray graphs could not be repaired](waiver-stops-upgraded-cluster.md)
 - [A gateway that lost its folder shows metrics to its revoked root token while the ledger is down](wiped-gateway-shows-metrics-to-revoked-root.md)
+- [A worn copy was replaced by a peer's worn copy, again and again](worn-copy-replaced-by-worn-copy.md)
 - [Deletes ignored `store`, `using-graph-uri` and `delete`](write-parameters-not-heeded.md)
 - [A write just after an upgrade was undone by the repair of stray graphs](writes-before-stray-repair-undone.md)
 - [Writes were refused while only queries overloaded the gateway](writes-refused-at-peak-query-load.md)
