@@ -22,9 +22,7 @@ public record View(Shape shape, long key, int hidden) {
     COUNT_EXISTS,
     /** The number of a topic's entries that cite nothing, which is 0 if all can be read. */
     UNCITED,
-    /**
-     * The length of a large topic's notes whose source has a label below a bound. Views keep it.
-     */
+    /** The length of all notes whose source has a label below a bound: heavy enough to be kept. */
     PANEL,
     /** The graph of each of one entry's quads. */
     HOMES,

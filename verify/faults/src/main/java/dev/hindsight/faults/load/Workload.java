@@ -150,7 +150,8 @@ public final class Workload implements AutoCloseable {
     }
     streams.reads(
         readsPerSecond / 20,
-        random -> ask(new View(Shape.PANEL, random.nextInt(Entries.PANELS)), Mode.DEFAULT));
+        random ->
+            ask(new View(Shape.PANEL, 1 + random.nextInt(Entries.PANEL_BOUNDS)), Mode.DEFAULT));
   }
 
   private void keepTokens(boolean writes) throws IOException, InterruptedException {

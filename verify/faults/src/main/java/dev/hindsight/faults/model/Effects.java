@@ -152,11 +152,9 @@ public final class Effects {
     boolean hasNote = homes.shows(hidden, Homes.ofNote(entry));
     if (hidden == 0) {
       row(View.SCAN, name + "," + note, sign);
-      for (long key = topic * Entries.PANEL_BOUNDS;
-          key < Math.min(Entries.PANELS, (topic + 1) * Entries.PANEL_BOUNDS);
-          key++) {
-        if (Entries.label(source).compareTo(Entries.panelBound(key)) < 0) {
-          add(new View(Shape.PANEL, key), Digest.ofNumber((long) sign * note.length()));
+      for (int bound = 1; bound <= Entries.PANEL_BOUNDS; bound++) {
+        if (Entries.label(source).compareTo(Entries.label(bound)) < 0) {
+          add(new View(Shape.PANEL, bound), Digest.ofNumber((long) sign * note.length()));
         }
       }
     }

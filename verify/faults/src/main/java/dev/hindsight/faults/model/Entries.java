@@ -17,10 +17,8 @@ public final class Entries {
   public static final int COUNTERS = 4;
   public static final int FIRST_GROUP = ACCOUNTS + COUNTERS;
 
-  /** A panel's key names one of the largest topics, and one of so many bounds. */
-  static final int PANEL_BOUNDS = 9;
-
-  public static final int PANELS = 2 * PANEL_BOUNDS;
+  /** The bounds that panels have are the labels of sources 1 to this. */
+  public static final int PANEL_BOUNDS = 9;
 
   static final int OPENING_BALANCE = 20;
 
@@ -55,9 +53,5 @@ public final class Entries {
 
   static String label(long source) {
     return "source " + source;
-  }
-
-  static String panelBound(long key) {
-    return label(1 + key % PANEL_BOUNDS);
   }
 }

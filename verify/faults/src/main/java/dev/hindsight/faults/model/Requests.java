@@ -70,9 +70,9 @@ public final class Requests {
       case PANEL ->
           expand(
               """
-              SELECT (SUM(STRLEN(?note)) AS ?n) {?e <~about> <~topic/%d>; <~cites> ?s; <~note> ?note.
+              SELECT (SUM(STRLEN(?note)) AS ?n) {?e <~about> ?t; <~cites> ?s; <~note> ?note.
                 ?s <~label> ?label FILTER(?label < "%s")}"""
-                  .formatted(key / Entries.PANEL_BOUNDS, Entries.panelBound(key)));
+                  .formatted(Entries.label(key)));
       case HOMES -> expand("SELECT ?g ?p {GRAPH ?g {<~entry/%d> ?p ?o}}".formatted(key));
       case REACH ->
           expand("SELECT ?o {<~entry/%d> (<~about>|<~cites>|<~note>)+ ?o}".formatted(key));
