@@ -85,9 +85,9 @@ So the gain is clear with 300 viewers, and within the noise with 100, where othe
 ## Faults
 
 `faults --seed 3 --duration 110s --nodes 3 --faults kill,pause` ran twice on three cores, while the machine's load was 55 to 80. All of about 51,000 answers were exact each time, 817 and 901 of them from views.
-Both runs broke the promise of availability, with timeouts in the load's first 20 s: 218 queries, and 3 writes and a late 429, with a panel over all entries, and 40 queries with today's panel over one topic. The cause of those 40 was not traced.
+Both runs broke the promise of availability, with timeouts in the load's first 20 s: 218 queries, and 3 writes and a late 429, with a panel over all entries, and 40 queries with a panel over one topic (9496cf23). The cause of those 40 was not traced.
 
-The smaller panel is checked as exactly, and adds a lifted constant, but it is a lighter test of availability. The panel over all entries was run again after the changes above: all 47,580 answers were exact, and 36 panels timed out.
+The smaller panel is checked as exactly, and adds a lifted constant, but it is a lighter test of availability, so it was taken out again. The panel over all entries was run again after the changes above: all 47,580 answers were exact, and 36 panels timed out.
 They were all sent in the load's first 23 s, while the copies took 11 and 19 s to build, and views need a copy. Those that were looked at had waited 6 to 8 s of their 10. None timed out later.
 
 A second checker compared 6,156 answers of views, for 17 new panels, with `cache=off` at the same version. It used two gateways of 400 MB, restricted tokens, `version=`, replacements, rollbacks, clears, large updates, cycles in a hierarchy, and a pause of the ledger's leader. None differed, and none was stale.
