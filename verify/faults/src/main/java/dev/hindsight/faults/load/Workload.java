@@ -148,8 +148,9 @@ public final class Workload implements AutoCloseable {
     if (others.contains(Client.HOMES)) {
       streams.writes(1, random -> () -> homes.step(random));
     }
+    // Fewer than two a second could not give the answers of views that a short run must check.
     streams.reads(
-        readsPerSecond / 20,
+        Math.max(2, readsPerSecond / 20),
         random ->
             ask(new View(Shape.PANEL, 1 + random.nextInt(Entries.PANEL_BOUNDS)), Mode.DEFAULT));
   }
