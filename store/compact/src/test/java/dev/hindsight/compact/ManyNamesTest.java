@@ -73,6 +73,21 @@ class ManyNamesTest {
     }
   }
 
+  /** Their 64 tables, with those of the graphs, fill one block of filters exactly. */
+  @Test
+  void andSoAmong31Predicates() throws IOException {
+    List<Quad> quads =
+        IntStream.range(0, 31)
+            .mapToObj(
+                i ->
+                    new Quad(
+                        some("n", 3_000), Term.iri("urn:p" + i), some("n", 3_000), some("g", 2)))
+            .toList();
+    try (CompactStore store = build(quads)) {
+      check(store, Set.copyOf(quads));
+    }
+  }
+
   private static void check(CompactStore store, Set<Quad> all) {
     try (ShardView view = store.view(store.appliedVersion(), -1L)) {
       Reads reads = new Reads(view);

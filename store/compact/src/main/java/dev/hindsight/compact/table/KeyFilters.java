@@ -60,7 +60,7 @@ final class KeyFilters {
   int next(int key, int from, int end) {
     long[][] all = blocks;
     long wanted = EVEN << from;
-    for (int block = from / Long.SIZE; block * Long.SIZE < end; block++) {
+    for (int block = from / Long.SIZE; block < all.length && block * Long.SIZE < end; block++) {
       long found = all[block][place(key, 1)] & all[block][place(key, 2)] & wanted;
       if (found != 0) {
         return Math.min(end, block * Long.SIZE + Long.numberOfTrailingZeros(found));
