@@ -132,6 +132,19 @@ public final class Salvage {
 
   /** Writes the store to the folder as its own branch had it. It changes nothing in the cluster. */
   public Findings export() throws IOException {
+    try {
+      return exportAsSurveyed();
+    } catch (HindsightException failure) {
+      if (failure.code() != ErrorCode.NOT_READY) {
+        throw failure;
+      }
+      // A node that has just come back may have set a folder aside since it was listed.
+      fenced = settled(survey);
+      return exportAsSurveyed();
+    }
+  }
+
+  private Findings exportAsSurveyed() throws IOException {
     StoreExport earlier = StoreExport.in(folder);
     if (earlier != null
         && earlier.logs().getLast().equals(fenced.unfinished())
