@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,13 +24,20 @@ final class Incoming extends ChannelInboundHandlerAdapter {
   private final Services services;
   private final byte[] addressee;
   private final KnownLevel level;
+  private final BooleanSupplier stopping;
   private final Outbox outbox;
   private final Consumer<Frame> replies;
   private @Nullable Hello hello;
   private int toldLevel;
   private int bytesSincePong;
 
-  Incoming(Channel channel, Services services, byte[] addressee, KnownLevel level) {
+  Incoming(
+      Channel channel,
+      Services services,
+      byte[] addressee,
+      KnownLevel level,
+      BooleanSupplier stopping) {
+    this.stopping = stopping;
     this.channel = channel;
     this.services = services;
     this.addressee = addressee;
@@ -89,8 +97,9 @@ final class Incoming extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** A stopping node's own calls all fail, so it would report sound nodes as unreachable. */
   private void reply(Frame frame) {
-    if (tellLevel()) {
+    if (!stopping.getAsBoolean() && tellLevel()) {
       outbox.send(frame);
     }
   }

@@ -86,7 +86,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   private void accept(Channel channel) {
-    Incoming incoming = new Incoming(channel, services, Hello.addressedTo(cluster, self), level);
+    Incoming incoming =
+        new Incoming(channel, services, Hello.addressedTo(cluster, self), level, () -> closed);
     channel.pipeline().addLast(new FrameDecoder(incoming::onInput), incoming);
   }
 
