@@ -94,6 +94,24 @@ class NetworkTest {
   }
 
   @Test
+  void aStoppingNodeDoesNotReportItsOwnCallsFailure() {
+    CompletableFuture<Boolean> asked = new CompletableFuture<>();
+    networks
+        .start("c")
+        .serve(
+            Service.NODE,
+            _ -> {
+              asked.complete(true);
+              return new CompletableFuture<>();
+            });
+    b.serve(Service.NODE, _ -> call(b, "c").exceptionally(_ -> new byte[] {1}));
+    CompletableFuture<byte[]> reply = call(a, "b");
+    asked.join();
+    networks.stop("b");
+    assertEquals(ErrorCode.NODE_UNREACHABLE, failureOf(reply).code());
+  }
+
+  @Test
   void serviceWithNoHandlerIsNotReady() {
     assertEquals(ErrorCode.NOT_READY, failureOf(call(b, "a")).code());
   }
