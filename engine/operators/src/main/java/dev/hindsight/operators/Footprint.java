@@ -2,16 +2,14 @@ package dev.hindsight.operators;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Region;
 import java.util.Arrays;
 
 /**
- * What an answer depends on, as hashes of regions of the graph. A region is a predicate, or any,
- * with one subject, with one object, or with neither. A write that touches none of them, in any
- * store, leaves the answer as it is.
+ * The {@link Region}s that a run has read, by their digests. A write that touches none of them, in
+ * any store, leaves its answer as it is.
  */
 public final class Footprint {
-  /** In place of a term's hash, any term. */
-  public static final long ANY = 0;
 
   private static final int MAX_REGIONS = 8192;
 
@@ -20,15 +18,8 @@ public final class Footprint {
   private boolean tooLarge;
   private long asked;
 
-  /** The narrowest region that holds all matches of a pattern. */
-  public static long region(long subject, long predicate, long object) {
-    long hash =
-        (subject != ANY ? subject : Long.rotateLeft(object, 21)) * 0x9E3779B97F4A7C15L + predicate;
-    return (hash ^ (hash >>> 31)) * 0xBF58476D1CE4E5B9L;
-  }
-
-  public void add(long subject, long predicate, long object) {
-    add(region(subject, predicate, object));
+  public void add(Region region) {
+    add(region.digest());
   }
 
   /** Notes that a store's own replicas were asked. */
@@ -79,7 +70,7 @@ public final class Footprint {
     }
   }
 
-  public void add(long region) {
+  private void add(long region) {
     tooLarge |= size == MAX_REGIONS;
     if (!tooLarge) {
       if (size == regions.length) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Region;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
@@ -59,7 +60,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   private ShardView.@Nullable Cursor spareCursor;
   private ShardView.@Nullable Cursor briefCursor;
   private int hashedPredicate = UNBOUND;
-  private long predicateHash = Footprint.ANY;
+  private long predicateHash = Region.ANY;
   private long probes;
   private long entries;
 
@@ -166,10 +167,10 @@ public abstract class ShardRun extends Run implements TermValues.Source {
     return values;
   }
 
-  /** A term's {@link Term#hash}, or {@link Footprint#ANY} for none. */
+  /** A term's {@link Term#hash}, or {@link Region#ANY} for none. */
   public final long hash(int id) {
     if (id <= 0) {
-      return id == UNBOUND ? Footprint.ANY : requireNonNull(strangers).hash(-id);
+      return id == UNBOUND ? Region.ANY : requireNonNull(strangers).hash(-id);
     }
     view.read(id, scratch);
     return scratch.hash();
@@ -339,7 +340,12 @@ public abstract class ShardRun extends Run implements TermValues.Source {
         hashedPredicate = ids[1];
         predicateHash = hash(ids[1]);
       }
-      footprint.add(hash(ids[0]), predicateHash, ids[0] == UNBOUND ? hash(ids[2]) : Footprint.ANY);
+      footprint.add(
+          new Region(
+              predicateHash,
+              hash(ids[0]),
+              ids[0] == UNBOUND ? hash(ids[2]) : Region.ANY,
+              Region.ANY));
     }
     return peek(cursor, ids, named);
   }

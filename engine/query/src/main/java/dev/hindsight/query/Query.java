@@ -64,53 +64,17 @@ public record Query(
 
   /** The same query, reading another copy. */
   public Query on(ServingCopy other) {
-    return new Query(
-        shape,
-        parameters,
-        dataset,
-        catalog,
-        stores,
-        deadline,
-        baseline,
-        cache,
-        transaction,
-        footprint,
-        other,
-        congestion);
+    return with(stores, footprint, other, congestion);
   }
 
   /** The same query, waiting elsewhere. */
   public Query heldBy(Congestion other) {
-    return new Query(
-        shape,
-        parameters,
-        dataset,
-        catalog,
-        stores,
-        deadline,
-        baseline,
-        cache,
-        transaction,
-        footprint,
-        copy,
-        other);
+    return with(stores, footprint, copy, other);
   }
 
   /** The same query on those of its stores that are in a mask. */
   public Query within(long mask) {
-    return new Query(
-        shape,
-        parameters,
-        dataset,
-        catalog,
-        stores & mask,
-        deadline,
-        baseline,
-        cache,
-        transaction,
-        footprint,
-        copy,
-        congestion);
+    return with(stores & mask, footprint, copy, congestion);
   }
 
   /** A plan's id, for its user. Which plan runs follows from the counts of all stores. */
@@ -137,19 +101,23 @@ public record Query(
 
   /** The same with an empty footprint. */
   public Query watched() {
+    return with(stores, new Footprint(), copy, congestion);
+  }
+
+  private Query with(long mask, @Nullable Footprint notes, ServingCopy source, Congestion waits) {
     return new Query(
         shape,
         parameters,
         dataset,
         catalog,
-        stores,
+        mask,
         deadline,
         baseline,
         cache,
         transaction,
-        new Footprint(),
-        copy,
-        congestion);
+        notes,
+        source,
+        waits);
   }
 
   /** The same constants on another snapshot, as a trial needs. */

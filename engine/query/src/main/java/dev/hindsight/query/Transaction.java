@@ -3,6 +3,7 @@ package dev.hindsight.query;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +34,10 @@ public interface Transaction {
    *
    * @param stores the mask of the stores that may have a match now
    */
-  void read(ReadSet.Entry pattern, long stores);
+  void read(Region pattern, long stores);
 
   /** The same for a pattern in one graph, or in any for null. */
-  default void read(ReadSet.Entry pattern, @Nullable Term graph, Catalog catalog, long stores) {
+  default void read(Region pattern, @Nullable Term graph, Catalog catalog, long stores) {
     read(pattern.in(graph), stores);
     if (graph != null) {
       read(ReadSet.ofGraphIn(catalog.home(graph)), 0);

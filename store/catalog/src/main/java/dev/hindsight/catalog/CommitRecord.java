@@ -2,9 +2,11 @@ package dev.hindsight.catalog;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +66,23 @@ public record CommitRecord(
     /** Whether it may insert, and not only delete. */
     public boolean inserts() {
       return !subjects.isEmpty();
+    }
+
+    /**
+     * Whether any region that it touches passes a test, within all of its predicate or a wider one.
+     */
+    public boolean touchesAny(Region whole, Predicate<Region> test) {
+      if (keys == null) {
+        return test.test(whole.unlisted());
+      }
+      for (Key key : keys) {
+        if (test.test(whole.between(key.subject, Region.ANY))
+            || test.test(whole.between(Region.ANY, key.object))
+            || test.test(whole.between(key.subject, key.object))) {
+          return true;
+        }
+      }
+      return test.test(whole);
     }
 
     private void encode(Encoder out) {

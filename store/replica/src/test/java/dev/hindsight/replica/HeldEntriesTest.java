@@ -17,6 +17,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Region;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -77,8 +78,7 @@ class HeldEntriesTest {
   void aConditionalWriteToTwoStoresIsNotStaged() {
     List<Quad> both =
         Stream.concat(quads(LEFT, 0, 9).stream(), quads(RIGHT, 0, 9).stream()).toList();
-    cluster.write(
-        insert(both).withReads(new ReadSet(0, List.of(ReadSet.Entry.of(null, null, null)))));
+    cluster.write(insert(both).withReads(new ReadSet(0, List.of(Region.of(null, null, null)))));
 
     List<LogEntry> logged = VOTERS.stream().flatMap(node -> logOf(node).stream()).toList();
     assertTrue(logged.size() >= 2 && logged.stream().allMatch(LogEntry.Applied.class::isInstance));

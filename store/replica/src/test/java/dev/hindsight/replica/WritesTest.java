@@ -14,6 +14,7 @@ import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.wire.Fiber;
@@ -135,7 +136,7 @@ class WritesTest {
 
   @Test
   void aWriteWhoseReadsChangedConflicts() {
-    ReadSet reads = new ReadSet(0, List.of(ReadSet.Entry.of(null, PREDICATE, Term.integer(1))));
+    ReadSet reads = new ReadSet(0, List.of(Region.of(null, PREDICATE, Term.integer(1))));
     cluster.write(insert(quads(RIGHT, 0, 1)));
     cluster.write(insert(quads(RIGHT, 1, 2)).withReads(reads));
 

@@ -15,6 +15,7 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Region;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.wire.Fiber;
@@ -87,7 +88,7 @@ class WritesThroughFaultsTest {
   void filesThatOnlyFormerNodesGotAreSentAgain() {
     BulkLoad load = load();
     cluster.write(insert(QUADS.subList(0, 1)));
-    ReadSet outdated = new ReadSet(0, List.of(ReadSet.Entry.of(null, null, null)));
+    ReadSet outdated = new ReadSet(0, List.of(Region.of(null, null, null)));
     assertThrows(
         ReadsChanged.class,
         () -> Fiber.await(load.commit(Write.EMPTY.withReads(outdated), 60_000)));

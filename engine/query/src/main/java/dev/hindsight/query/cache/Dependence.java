@@ -3,11 +3,12 @@ package dev.hindsight.query.cache;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Summary;
+import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import dev.hindsight.operators.Footprint;
-import dev.hindsight.query.Reach;
 import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.Pattern;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -20,16 +21,16 @@ import java.util.stream.Stream;
  * @param listsCatalog whether it takes the names of graphs or predicates from the catalog
  */
 record Dependence(
-    List<Reach> patterns, List<Term> predicates, boolean anyPredicate, boolean listsCatalog) {
+    List<Pattern> patterns, List<Term> predicates, boolean anyPredicate, boolean listsCatalog) {
   /** Written when a graph is listed, or a prefix claimed or given up. */
-  static final long HOMES = Footprint.region(1, Footprint.ANY, Footprint.ANY);
+  static final Region HOMES = ReadSet.GRAPH_NAMES;
 
   static Dependence of(Outline outline) {
-    List<Reach> patterns = Reach.of(outline.shape());
+    List<Pattern> patterns = Pattern.allOf(outline.shape());
     return new Dependence(
         patterns,
         patterns.stream()
-            .map(Reach::predicate)
+            .map(Pattern::predicate)
             .flatMap(
                 it ->
                     it instanceof Operand.Constant(Term named) ? Stream.of(named) : Stream.empty())
@@ -42,21 +43,15 @@ record Dependence(
   /** All that a query may look up, for when its run has looked up too much to list. */
   Footprint atMost(Term[] parameters) {
     Footprint footprint = new Footprint();
-    for (Reach pattern : patterns) {
-      ReadSet.Entry triples = pattern.triples(parameters);
-      footprint.add(triples.subject(), triples.predicate(), triples.object());
+    for (Pattern pattern : patterns) {
+      footprint.add(pattern.region(parameters));
     }
     return footprint;
   }
 
-  /** Written when any triple of a predicate may have been. */
-  static long unlisted(long predicate) {
-    return Footprint.region(2, predicate, Footprint.ANY);
-  }
-
   /** Written when any triple of a store may have been. */
-  static long wholeStore(int store) {
-    return Footprint.region(3, store, Footprint.ANY);
+  static Region wholeStore(int store) {
+    return new Region(store, 3, Region.ANY, Region.ANY);
   }
 
   int bytes() {
@@ -68,14 +63,14 @@ record Dependence(
     // With any predicate, it may read a store that is added later.
     long stores = anyPredicate ? -1L : 0;
     for (Term predicate : predicates) {
-      footprint.add(unlisted(predicate.hash()));
+      footprint.add(Region.of(null, predicate, null).unlisted());
       stores |= summary.stores(predicate);
     }
     for (; stores != 0; stores &= stores - 1) {
       footprint.add(wholeStore(Long.numberOfTrailingZeros(stores)));
     }
     if (anyPredicate) {
-      footprint.add(unlisted(Footprint.ANY));
+      footprint.add(Region.of(null, null, null).unlisted());
     }
     if (listsCatalog) {
       footprint.add(HOMES);

@@ -216,7 +216,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     if (heard != null && change instanceof CommitRecord record) {
       clock.touch(record, after.version());
       if (rehomed) {
-        clock.touch(Dependence.HOMES, after.version());
+        clock.touch(Dependence.HOMES.digest(), after.version());
       }
     } else if (rehomed) {
       clock.touchAll(after.version());

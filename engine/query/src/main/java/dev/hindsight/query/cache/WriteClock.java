@@ -1,9 +1,10 @@
 package dev.hindsight.query.cache;
 
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.core.Region;
 import dev.hindsight.operators.Footprint;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Predicate;
 
 /**
  * For each region of a {@link Footprint}, a version at or after its last write. One thread at a
@@ -42,21 +43,19 @@ final class WriteClock {
       return;
     }
     for (long rest = record.wholeStores(); rest != 0; rest &= rest - 1) {
-      touch(Dependence.wholeStore(Long.numberOfTrailingZeros(rest)), version);
+      touch(Dependence.wholeStore(Long.numberOfTrailingZeros(rest)).digest(), version);
     }
+    Predicate<Region> touching =
+        region -> {
+          // One with both ends has its subject's digest.
+          if (region.subject() == Region.ANY || region.object() == Region.ANY) {
+            touch(region.digest(), version);
+          }
+          return false;
+        };
     for (CommitRecord.Effect effect : record.effects()) {
-      List<CommitRecord.Key> keys = effect.keys();
-      for (long predicate : new long[] {effect.predicate().hash(), Footprint.ANY}) {
-        if (keys == null) {
-          touch(Dependence.unlisted(predicate), version);
-          continue;
-        }
-        touch(Footprint.region(Footprint.ANY, predicate, Footprint.ANY), version);
-        for (CommitRecord.Key key : keys) {
-          touch(Footprint.region(key.subject(), predicate, Footprint.ANY), version);
-          touch(Footprint.region(Footprint.ANY, predicate, key.object()), version);
-        }
-      }
+      effect.touchesAny(Region.of(null, effect.predicate(), null), touching);
+      effect.touchesAny(Region.of(null, null, null), touching);
     }
   }
 

@@ -4,8 +4,8 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Counts;
+import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
-import dev.hindsight.operators.Footprint;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.plan.Pattern;
 import dev.hindsight.wire.Fiber;
@@ -60,7 +60,7 @@ public final class Covers {
         long both = repeating | 1L << proof.pair().covering();
         for (int i = 0; i < stores.length; i++) {
           if ((stores[i] & both) == both
-              && subjectHashes[i] != Footprint.ANY
+              && subjectHashes[i] != Region.ANY
               && proof.exceptions().lacks(subjectHashes[i], version)) {
             stores[i] &= ~repeating;
           }

@@ -9,8 +9,8 @@ import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
-import dev.hindsight.operators.Footprint;
 import dev.hindsight.storage.KeyHashes;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -56,7 +56,7 @@ public final class KeyFilters implements MemoryAccount.Cache {
 
     /**
      * Drops the keys that a shard cannot hold from a list, and returns how many are left. An end
-     * that is not bound has the hash {@link Footprint#ANY}.
+     * that is not bound has the hash {@link Region#ANY}.
      */
     int keep(int shard, int[] keys, int count, long[] subjectHashes, long[] objectHashes);
   }
@@ -157,7 +157,7 @@ public final class KeyFilters implements MemoryAccount.Cache {
         long subject = subjectHashes[keys[i]];
         long object = objectHashes[keys[i]];
         boolean lacks =
-            (pairs != null && subject != Footprint.ANY && object != Footprint.ANY)
+            (pairs != null && subject != Region.ANY && object != Region.ANY)
                 ? pairs.lacks(KeyHashes.ofPair(subject, object), version)
                 : (lacks(subjects, subject, version) || lacks(objects, object, version));
         keys[kept] = keys[i];
@@ -168,7 +168,7 @@ public final class KeyFilters implements MemoryAccount.Cache {
   }
 
   private static boolean lacks(@Nullable HeldFilter held, long hash, long version) {
-    return held != null && hash != Footprint.ANY && held.lacks(hash, version);
+    return held != null && hash != Region.ANY && held.lacks(hash, version);
   }
 
   void wasted(Term predicate, Kind kind, Shard shard) {

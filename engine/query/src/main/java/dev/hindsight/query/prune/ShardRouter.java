@@ -6,9 +6,9 @@ import dev.hindsight.algebra.Dataset;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
-import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Summary;
+import dev.hindsight.core.Region;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
@@ -67,7 +67,7 @@ public final class ShardRouter {
     this.keySlots = keySlots;
     Summary summary = catalog.summary();
     Term fixed = pattern == null ? null : pattern.fixedPredicate();
-    predicateHash = fixed == null ? Footprint.ANY : fixed.hash();
+    predicateHash = fixed == null ? Region.ANY : fixed.hash();
     long proven = pattern == null ? 0 : stores;
     ofSubjects = new NamespaceProof(summary, proven, fixed, End.SUBJECT);
     ofObjects = new NamespaceProof(summary, proven, fixed, End.OBJECT);
@@ -118,8 +118,8 @@ public final class ShardRouter {
     for (int i = 0; i < masks.length; i++) {
       int predicate = predicates.id(first + i);
       if (transaction != null) {
-        ReadSet.Entry read =
-            ReadSet.Entry.of(
+        Region read =
+            Region.of(
                 termOf(run, subjects.id(first + i)),
                 predicate == Terms.UNBOUND ? pattern.fixedPredicate() : run.term(predicate),
                 termOf(run, objects.id(first + i)));
@@ -134,9 +134,11 @@ public final class ShardRouter {
       }
       if (footprint != null) {
         footprint.add(
-            subjectHashes[i],
-            predicate == Terms.UNBOUND ? predicateHash : run.hash(predicate),
-            objectHashes[i]);
+            new Region(
+                predicate == Terms.UNBOUND ? predicateHash : run.hash(predicate),
+                subjectHashes[i],
+                objectHashes[i],
+                Region.ANY));
       }
       if (predicate != Terms.UNBOUND) {
         masks[i] &= catalog.summary().stores(run.term(predicate));
@@ -169,7 +171,7 @@ public final class ShardRouter {
         int count = 0;
         for (int i = 0; i < masks.length; i++) {
           picked[count] = i;
-          boolean here = subjects[i] == Footprint.ANY || shard.owns(subjects[i]);
+          boolean here = subjects[i] == Region.ANY || shard.owns(subjects[i]);
           count += here ? (int) (masks[i] >>> store & 1) : 0;
         }
         count = filter.keep(shard.id(), picked, count, subjects, objects);

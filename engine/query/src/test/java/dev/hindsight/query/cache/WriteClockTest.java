@@ -3,7 +3,7 @@ package dev.hindsight.query.cache;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.operators.Footprint;
+import dev.hindsight.core.Region;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
@@ -82,6 +82,6 @@ class WriteClockTest {
   }
 
   private static long region(long subject) {
-    return Footprint.region(subject, 1, Footprint.ANY);
+    return new Region(1, subject, Region.ANY, Region.ANY).digest();
   }
 }

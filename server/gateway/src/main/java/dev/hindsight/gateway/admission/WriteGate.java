@@ -3,6 +3,7 @@ package dev.hindsight.gateway.admission;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.Refusal;
+import dev.hindsight.core.Region;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
@@ -45,7 +46,7 @@ public final class WriteGate {
   private record Heard(CommitRecord record, long nanos) {}
 
   private final CommitDelay delay = new CommitDelay();
-  private final Map<Object, Set<ReadSet.Entry>> admitted = new ConcurrentHashMap<>();
+  private final Map<Object, Set<Region>> admitted = new ConcurrentHashMap<>();
   private final ArrayDeque<Heard> heard = new ArrayDeque<>();
   private volatile long lostNanos;
   private volatile long busySinceNanos;
@@ -82,7 +83,7 @@ public final class WriteGate {
    * @param strained whether the gateway has lately refused requests
    * @throws Refusal if it might not finish in time
    */
-  public void check(Set<ReadSet.Entry> reads, boolean strained, long timeoutNanos, long now) {
+  public void check(Set<Region> reads, boolean strained, long timeoutNanos, long now) {
     long commitNanos = Math.max(1, delay.nanos(now));
     long spare = timeoutNanos / commitNanos - (strained ? COMMITS_UNDER_STRAIN : 0);
     if (spare < 0) {
@@ -106,7 +107,7 @@ public final class WriteGate {
   }
 
   /** Counts an update as a rival of those that read the same, until it is {@link #withdraw}n. */
-  public void admit(Object update, Set<ReadSet.Entry> reads) {
+  public void admit(Object update, Set<Region> reads) {
     admitted.put(update, reads);
   }
 
@@ -119,11 +120,11 @@ public final class WriteGate {
     return now - busySinceNanos > BRISK_NANOS && delay.isCold(now);
   }
 
-  private long rivals(Set<ReadSet.Entry> reads) {
+  private long rivals(Set<Region> reads) {
     return admitted.values().stream().filter(other -> !Collections.disjoint(reads, other)).count();
   }
 
-  private boolean hasChanged(Set<ReadSet.Entry> reads, long sinceNanos) {
+  private boolean hasChanged(Set<Region> reads, long sinceNanos) {
     List<Heard> recent;
     synchronized (heard) {
       recent = List.copyOf(heard);

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.access.Caller;
 import dev.hindsight.gateway.access.Limits;
@@ -240,7 +240,7 @@ public final class Call implements AutoCloseable {
   }
 
   /** Refuses a write that might not finish in time, unless it is too late for that. */
-  public void checkWrite(Set<ReadSet.Entry> reads) {
+  public void checkWrite(Set<Region> reads) {
     Admission admission = backend.admission();
     if (mayRefuse()) {
       admission.writes().check(reads, admission.isStrained(), timeoutNanos(), System.nanoTime());

@@ -4,10 +4,12 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
-import dev.hindsight.query.Reach;
 import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.plan.Pattern;
+import java.util.List;
 
 /**
  * Fails a query that may need a store which is waived or fenced, or graphs that await their repair.
@@ -26,9 +28,9 @@ public record OutageGate(QueryRunner next) implements QueryRunner {
     long out = catalog.outages().stores();
     long unrepaired = Strays.putOff(catalog);
     if ((out | unrepaired) != 0) {
-      for (Reach reach : Reach.of(query.shape())) {
-        requireInService(catalog, reach.stores(query, out));
-        Strays.requireNone(catalog, reach.strayStores(query, unrepaired), query.stores());
+      for (Pattern pattern : Pattern.allOf(query.shape())) {
+        requireInService(catalog, stores(pattern, query, out));
+        Strays.requireNone(catalog, strayStores(pattern, query, unrepaired), query.stores());
       }
     }
     return query;
@@ -42,5 +44,38 @@ public record OutageGate(QueryRunner next) implements QueryRunner {
           ErrorCode.STORE_UNREACHABLE,
           catalog.outages().explain(catalog.layout().store(Long.numberOfTrailingZeros(out))));
     }
+  }
+
+  /**
+   * The mask of the stores that hold a pattern's graphs.
+   *
+   * @param unknown those that may hold graphs of which the catalog knows nothing
+   */
+  private static long stores(Pattern pattern, Query query, long unknown) {
+    List<Term> graphs = pattern.graphs(query);
+    if (graphs == null) {
+      return query.stores() & query.catalog().layout().allStores();
+    }
+    long stores = 0;
+    for (Term each : graphs) {
+      int home = query.catalog().home(each);
+      stores |= home < 0 ? unknown : 1L << home;
+    }
+    return query.stores() & stores;
+  }
+
+  /** Those of some stores whose {@link Strays} a pattern may match. */
+  private static long strayStores(Pattern pattern, Query query, long among) {
+    Catalog catalog = query.catalog();
+    Term wanted = pattern.predicate(query.parameters());
+    long stores =
+        among & query.stores() & (wanted == null ? among : catalog.summary().stores(wanted));
+    List<Term> graphs = pattern.graphs(query);
+    return graphs == null || stores == 0
+        ? stores
+        : stores
+            & graphs.stream()
+                .mapToLong(each -> Strays.mayHold(catalog, each))
+                .reduce(0, (some, more) -> some | more);
   }
 }

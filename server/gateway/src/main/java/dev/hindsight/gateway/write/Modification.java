@@ -1,12 +1,12 @@
 package dev.hindsight.gateway.write;
 
 import dev.hindsight.algebra.Dataset;
-import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.call.Call;
-import dev.hindsight.query.Reach;
+import dev.hindsight.query.plan.Pattern;
 import dev.hindsight.rdf.Nodes;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
@@ -51,12 +51,13 @@ record Modification(
   }
 
   /** What the WHERE clauses of an update may read, in time to refuse it. */
-  static Set<ReadSet.Entry> likelyReads(List<Update> operations) {
-    Set<ReadSet.Entry> reads = new HashSet<>();
+  static Set<Region> likelyReads(List<Update> operations) {
+    Set<Region> reads = new HashSet<>();
     for (Update operation : operations) {
       if (spelledOut(operation) instanceof UpdateModify modify) {
         ParsedQuery where = Queries.select(modify.getWherePattern(), List.of());
-        Reach.of(where.shape()).forEach(pattern -> reads.add(pattern.triples(where.parameters())));
+        Pattern.allOf(where.shape())
+            .forEach(pattern -> reads.add(pattern.region(where.parameters())));
       }
     }
     return reads;

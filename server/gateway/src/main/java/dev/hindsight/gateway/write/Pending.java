@@ -7,6 +7,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import dev.hindsight.query.Transaction;
 import dev.hindsight.wire.Fiber;
@@ -33,7 +34,7 @@ final class Pending implements Transaction, AutoCloseable {
   private final Set<Quad> deletes = new LinkedHashSet<>();
   private final QuadSet inserts = new QuadSet();
   private final Map<Term, String> homes = new HashMap<>();
-  private final Set<ReadSet.Entry> reads = new LinkedHashSet<>();
+  private final Set<Region> reads = new LinkedHashSet<>();
   private long emptiedStores;
   private GraphHomes emptiedHomes = GraphHomes.EMPTY;
   private long storesRead;
@@ -85,14 +86,12 @@ final class Pending implements Transaction, AutoCloseable {
   }
 
   @Override
-  public void read(ReadSet.Entry pattern, long stores) {
+  public void read(Region pattern, long stores) {
     storesRead |= stores;
     reads.add(
         reads.size() < MAX_READS
             ? pattern
-            : reads.size() < 2 * MAX_READS
-                ? pattern.widened()
-                : ReadSet.Entry.of(null, null, null));
+            : reads.size() < 2 * MAX_READS ? pattern.widened() : Region.of(null, null, null));
   }
 
   /** What it has read, as of a version. */
@@ -118,7 +117,7 @@ final class Pending implements Transaction, AutoCloseable {
     return !reads.isEmpty();
   }
 
-  Set<ReadSet.Entry> reads() {
+  Set<Region> reads() {
     return reads;
   }
 

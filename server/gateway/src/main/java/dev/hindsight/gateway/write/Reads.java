@@ -5,6 +5,7 @@ import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Call;
@@ -46,7 +47,7 @@ final class Reads {
   void quadsOf(Term predicate, List<List<Term>> pairs, Consumer<Quad> quads) {
     long stores = call.catalog().summary().stores(predicate);
     for (List<Term> pair : pairs) {
-      pending.read(ReadSet.Entry.of(pair.getFirst(), predicate, pair.getLast()), stores);
+      pending.read(Region.of(pair.getFirst(), predicate, pair.getLast()), stores);
       Fiber.breathe();
     }
     new Lookups(call, new AlreadyNoted(pending)).quadsOf(predicate, pairs, quads);
@@ -86,10 +87,10 @@ final class Reads {
       OutageGate.requireInService(call.catalog(), call.rights().read());
     }
     Quad proof = home == GraphHomes.NONE ? null : new Lookups(call, null).anyQuad(graph);
-    ReadSet.Entry read =
+    Region read =
         proof == null
-            ? ReadSet.Entry.of(null, null, null)
-            : ReadSet.Entry.of(proof.subject(), proof.predicate(), proof.object());
+            ? Region.of(null, null, null)
+            : Region.of(proof.subject(), proof.predicate(), proof.object());
     pending.read(read, graph, call.catalog(), home == GraphHomes.NONE ? 0 : 1L << home);
     return proof != null;
   }
@@ -126,6 +127,6 @@ final class Reads {
     public void readGraphNames() {}
 
     @Override
-    public void read(ReadSet.Entry pattern, long stores) {}
+    public void read(Region pattern, long stores) {}
   }
 }

@@ -11,6 +11,7 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Call;
@@ -176,12 +177,12 @@ final class RightOfWay implements AutoCloseable {
                     > (long) (Admission.WAIT_SHARE * (double) call.timeoutNanos())));
   }
 
-  private static List<ReadSet.Entry> few(List<ReadSet.Entry> entries) {
-    List<ReadSet.Entry> few =
+  private static List<Region> few(List<Region> entries) {
+    List<Region> few =
         entries.size() <= MOST_ENTRIES
             ? entries
-            : entries.stream().map(ReadSet.Entry::widened).distinct().toList();
-    return few.size() <= MOST_ENTRIES ? few : List.of(ReadSet.Entry.of(null, null, null));
+            : entries.stream().map(Region::widened).distinct().toList();
+    return few.size() <= MOST_ENTRIES ? few : List.of(Region.of(null, null, null));
   }
 
   private Catalog snapshot() {

@@ -13,6 +13,7 @@ import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Backend;
@@ -252,10 +253,10 @@ public final class StrayGraphs {
     Map<Term, Integer> sources = new HashMap<>();
     moved.forEach(graph -> sources.put(graph, catalog.home(graph)));
     evicted.forEach(graph -> sources.put(graph, store.id()));
-    List<ReadSet.Entry> read = new ArrayList<>();
+    List<Region> read = new ArrayList<>();
     long stores = 0;
     for (Map.Entry<Term, Integer> source : sources.entrySet()) {
-      read.add(ReadSet.Entry.of(null, null, null).in(source.getKey()));
+      read.add(Region.of(null, null, null).in(source.getKey()));
       read.add(ReadSet.ofGraphIn(source.getValue()));
       // A prefix that its store claimed meanwhile would be lost.
       read.add(ReadSet.graphNamesOf(source.getValue()));

@@ -1,8 +1,8 @@
 package dev.hindsight.gateway.write;
 
-import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Region;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.WriteGate;
 import dev.hindsight.gateway.call.Call;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a SPARQL update as one serializable write. */
 public final class Updates {
   /** What an update does, and what it is likely to read. */
-  private record Parsed(Consumer<UpdateRun> operations, Set<ReadSet.Entry> reads) {}
+  private record Parsed(Consumer<UpdateRun> operations, Set<Region> reads) {}
 
   private final Call call;
   private final String text;

@@ -7,11 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,8 +28,8 @@ class WriteGateTest {
   private static final long TIMEOUT = 10_000 * MILLI;
   private static final Term VALUE = Term.iri("urn:value");
   private static final Term COUNTER = Term.iri("urn:counter");
-  private static final Set<ReadSet.Entry> READS = Set.of(ReadSet.Entry.of(COUNTER, VALUE, null));
-  private static final Set<ReadSet.Entry> OTHER = Set.of(ReadSet.Entry.of(VALUE, VALUE, null));
+  private static final Set<Region> READS = Set.of(Region.of(COUNTER, VALUE, null));
+  private static final Set<Region> OTHER = Set.of(Region.of(VALUE, VALUE, null));
   private static final CommitRecord INCREMENT =
       CommitRecord.builder()
           .insert(
@@ -45,7 +45,7 @@ class WriteGateTest {
     on.delay().ended(this, now);
   }
 
-  private boolean admits(WriteGate on, Set<ReadSet.Entry> reads, boolean strained, long timeout) {
+  private boolean admits(WriteGate on, Set<Region> reads, boolean strained, long timeout) {
     try {
       on.check(reads, strained, timeout, now);
       return true;

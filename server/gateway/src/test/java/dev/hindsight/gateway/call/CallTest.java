@@ -5,9 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Permits;
@@ -310,7 +310,7 @@ class CallTest extends OnOneCall {
 
   @Test
   void theWriteGateSparesARequestThatIsTooOldToRefuse() throws Exception {
-    Set<ReadSet.Entry> reads = Set.of(ReadSet.Entry.of(null, Term.iri("urn:value"), null));
+    Set<Region> reads = Set.of(Region.of(null, Term.iri("urn:value"), null));
     WriteGate gate = admission.writes();
     gate.delay().began("stuck", System.nanoTime() - TimeUnit.HOURS.toNanos(1));
     gate.admit("rival", reads);

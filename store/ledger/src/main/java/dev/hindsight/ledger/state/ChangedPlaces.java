@@ -7,6 +7,7 @@ import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.StoreOperation;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,7 +68,7 @@ final class ChangedPlaces {
   }
 
   /** The entries that may have changed, without marks. */
-  List<ReadSet.Entry> doubtful(ReadSet reads) {
+  List<Region> doubtful(ReadSet reads) {
     long version = reads.version();
     int[] homes = reads.homes();
     boolean known = version >= since && homes.length > 0;
@@ -79,12 +80,12 @@ final class ChangedPlaces {
             && Arrays.stream(homes)
                 .allMatch(
                     home -> (home == GraphHomes.NONE ? lastClaim : vagueByStore[home]) <= version);
-    List<ReadSet.Entry> doubtful = new ArrayList<>();
-    for (ReadSet.Entry entry : reads.entries()) {
+    List<Region> doubtful = new ArrayList<>();
+    for (Region entry : reads.entries()) {
       boolean holds =
-          entry.graph() != ReadSet.ANY
+          entry.graph() != Region.ANY
               && (storesHold || (listed && byGraph[bucket(entry.graph())] <= version));
-      if (!entry.isMark() && !holds) {
+      if (!ReadSet.isMark(entry) && !holds) {
         doubtful.add(entry);
       }
     }

@@ -5,6 +5,7 @@ import dev.hindsight.catalog.Degrees;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -124,10 +125,10 @@ final class RecentWrites {
   }
 
   private boolean changedAtAll(ReadSet reads) {
-    if (reads.entries().stream().noneMatch(ReadSet.Entry::isMark)) {
+    if (reads.entries().stream().noneMatch(ReadSet::isMark)) {
       return anyChanged(reads);
     }
-    List<ReadSet.Entry> doubtful = places().doubtful(reads);
+    List<Region> doubtful = places().doubtful(reads);
     return !doubtful.isEmpty()
         && anyChanged(new ReadSet(reads.version(), doubtful, reads.stores()));
   }
@@ -146,7 +147,7 @@ final class RecentWrites {
             .filter(entry -> !entry.equals(ReadSet.GRAPH_NAMES))
             .allMatch(
                 entry ->
-                    entry.predicate() != ReadSet.ANY
+                    entry.predicate() != Region.ANY
                         && changedByPredicate[bucket(entry.predicate())] <= reads.version())) {
       return false;
     }

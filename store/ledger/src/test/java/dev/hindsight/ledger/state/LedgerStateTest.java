@@ -18,6 +18,7 @@ import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Command.Holder;
@@ -67,7 +68,7 @@ class LedgerStateTest {
     return execute(new Command.Amend(Writes.id(version()), change));
   }
 
-  private Outcome update(long readVersion, ReadSet.Entry read) {
+  private Outcome update(long readVersion, Region read) {
     return execute(
         new Command.Commit(
             insert(version(), "x", "x", "x"),
@@ -237,18 +238,18 @@ class LedgerStateTest {
       for (int at = 0; at < 3; at++) {
         read[at] = (bound >> at & 1) == 0 ? null : written[at];
       }
-      assertRefused(Reason.READ_CHANGED, update(0, ReadSet.Entry.of(read[0], read[1], read[2])));
-      assertCommitted(update(version(), ReadSet.Entry.of(read[0], read[1], read[2])));
+      assertRefused(Reason.READ_CHANGED, update(0, Region.of(read[0], read[1], read[2])));
+      assertCommitted(update(version(), Region.of(read[0], read[1], read[2])));
       if (bound != 0) {
         read[Integer.numberOfTrailingZeros(bound)] = iri("other");
-        assertCommitted(update(0, ReadSet.Entry.of(read[0], read[1], read[2])));
+        assertCommitted(update(0, Region.of(read[0], read[1], read[2])));
       }
     }
   }
 
   @Test
   void wholesaleWritesConflictWithEveryKey() {
-    ReadSet.Entry read = ReadSet.Entry.of(iri("s"), iri("p"), null);
+    Region read = Region.of(iri("s"), iri("p"), null);
     for (CommitRecordBuilder big :
         List.of(
             CommitRecord.builder().deleteMany(1, iri("p"), 5),
@@ -266,8 +267,8 @@ class LedgerStateTest {
     IntStream.range(0, RecentWrites.WINDOW_WEIGHT / 2)
         .forEach(_ -> execute(write("s", "busy", holders)));
 
-    assertRefused(Reason.READ_CHANGED, update(0, ReadSet.Entry.of(iri("s"), iri("p"), null)));
-    assertCommitted(update(1, ReadSet.Entry.of(iri("s"), iri("p"), null)));
+    assertRefused(Reason.READ_CHANGED, update(0, Region.of(iri("s"), iri("p"), null)));
+    assertCommitted(update(1, Region.of(iri("s"), iri("p"), null)));
   }
 
   @Test
@@ -392,7 +393,7 @@ class LedgerStateTest {
                     List.copyOf(lives),
                     random.nextBoolean()
                         ? null
-                        : new ReadSet(past, List.of(ReadSet.Entry.of(iri("s1"), null, null))),
+                        : new ReadSet(past, List.of(Region.of(iri("s1"), null, null))),
                     random.nextBoolean() ? "" : "k" + random.nextInt(500));
           };
       sent.add(command);

@@ -16,6 +16,7 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,12 +54,12 @@ class RecentWritesTest {
     add(record);
   }
 
-  private boolean changed(ReadSet.Entry... entries) {
+  private boolean changed(Region... entries) {
     return recent.changed(new ReadSet(1, List.of(entries), 1));
   }
 
   private boolean changed(Term graph, int home) {
-    return changed(ReadSet.Entry.of(null, VALUE, null).in(graph), ReadSet.ofGraphIn(home));
+    return changed(Region.of(null, VALUE, null).in(graph), ReadSet.ofGraphIn(home));
   }
 
   @Test
@@ -70,7 +71,7 @@ class RecentWritesTest {
     recent = RecentWrites.decode(new Decoder(saved));
     assertArrayEquals(saved, encoded());
     assertFalse(changed(MINE, 0));
-    assertTrue(changed(ReadSet.Entry.of(null, VALUE, null), ReadSet.ofGraphIn(0)));
+    assertTrue(changed(Region.of(null, VALUE, null), ReadSet.ofGraphIn(0)));
     add(write(MINE, 0));
     assertTrue(changed(MINE, 0));
   }
@@ -111,20 +112,20 @@ class RecentWritesTest {
 
   @Test
   void aCountHoldsUntilTheGraphHasGrownByItsBound() {
-    ReadSet.Entry[] count = {ReadSet.ofGrowthUnder(3).in(MINE), ReadSet.ofGraphIn(0)};
+    Region[] count = {ReadSet.ofGrowthUnder(3).in(MINE), ReadSet.ofGraphIn(0)};
     insert(MINE);
     insert(MINE);
     insert(Term.iri("urn:other"));
     add(write(MINE, 0));
     assertFalse(changed(count));
-    assertTrue(changed(count[0], count[1], ReadSet.Entry.of(null, VALUE, null).in(MINE)));
+    assertTrue(changed(count[0], count[1], Region.of(null, VALUE, null).in(MINE)));
     insert(MINE);
     assertTrue(changed(count));
   }
 
   @Test
   void aCountDoesNotOutliveInsertsThatAreNotListedOrAreForgotten() {
-    ReadSet.Entry[] count = {ReadSet.ofGrowthUnder(1_000_000).in(MINE), ReadSet.ofGraphIn(0)};
+    Region[] count = {ReadSet.ofGrowthUnder(1_000_000).in(MINE), ReadSet.ofGraphIn(0)};
     CommitRecordBuilder many = write(MINE, 0);
     for (int i = 0; i <= CommitRecordBuilder.MAX_KEYS; i++) {
       many.insert(SHARD, new Quad(Term.iri("urn:s" + i), VALUE, VALUE, MINE));

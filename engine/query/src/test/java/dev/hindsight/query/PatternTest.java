@@ -3,11 +3,12 @@ package dev.hindsight.query;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.query.plan.Pattern;
 import dev.hindsight.sparql.Queries;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ReachTest {
+class PatternTest {
   @ParameterizedTest
   @CsvSource({
     "'', true",
@@ -23,6 +24,7 @@ class ReachTest {
 
     assertEquals(
         expected,
-        Reach.of(shape).stream().anyMatch(each -> each.predicate() instanceof Operand.Variable));
+        Pattern.allOf(shape).stream()
+            .anyMatch(each -> each.predicate() instanceof Operand.Variable));
   }
 }
