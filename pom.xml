@@ -148,6 +148,11 @@
         <version>5.3.2</version>
       </dependency>
       <dependency>
+        <groupId>org.apache.jena</groupId>
+        <artifactId>jena-rdfpatch</artifactId>
+        <version>6.2.0</version>
+      </dependency>
+      <dependency>
         <groupId>com.github.jsonld-java</groupId>
         <artifactId>jsonld-java</artifactId>
         <version>0.13.6</version>

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param rejects hears of each bad line, which is then skipped; without it a bad line is an error.
  *     Only N-Triples and N-Quads can skip. It is called from several threads, one at a time.
  * @param keepsLabels whether blank nodes keep their labels, and so are not new. Only N-Triples and
- *     N-Quads can.
+ *     N-Quads can. Those of a patch always do.
  * @param delivery what its sender said of it
  */
 public record Document(
@@ -26,7 +26,10 @@ public record Document(
   static final String GIVE_A_BASE = "; give a base, with --base or base=";
 
   public Document {
-    if (keepsLabels && syntax != Syntax.N_TRIPLES && syntax != Syntax.N_QUADS) {
+    if (keepsLabels
+        && syntax != Syntax.N_TRIPLES
+        && syntax != Syntax.N_QUADS
+        && syntax != Syntax.PATCH) {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST, name + ": only N-Triples and N-Quads can keep their labels");
     }

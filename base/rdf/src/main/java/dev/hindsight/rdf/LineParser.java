@@ -34,6 +34,7 @@ final class LineParser {
   private record Qualifier(byte[] source, byte[] encoded) {}
 
   private final boolean quads;
+  private final boolean patch;
   private final boolean restoring;
   private final byte[] blankPrefix;
   private final QuadSink sink;
@@ -46,7 +47,8 @@ final class LineParser {
   private int at;
 
   LineParser(Document document, String blankPrefix, QuadSink sink) {
-    quads = document.syntax() == Syntax.N_QUADS;
+    quads = document.syntax().namesGraphs();
+    patch = document.syntax() == Syntax.PATCH;
     restoring = document.keepsLabels();
     this.blankPrefix = Term.blank(blankPrefix).bytes();
     this.sink = sink;
@@ -55,12 +57,8 @@ final class LineParser {
   /** Parses the line at an offset, and returns the offset of the character that ends it. */
   int parse(byte[] bytes, int start) throws BadLine {
     input = bytes;
-    at = start;
-    // Joined files carry a byte order mark at the start of each.
-    if (input[at] == (byte) 0xEF && input[at + 1] == (byte) 0xBB && input[at + 2] == (byte) 0xBF) {
-      at += 3;
-    }
-    if (isAtEnd()) {
+    at = afterByteOrderMark(bytes, start);
+    if (!patch && isAtEnd()) {
       return at;
     }
     resource(subject, "a subject");
@@ -98,9 +96,42 @@ final class LineParser {
   private void object(String role) throws BadLine {
     if (next() == '"') {
       literal();
+    } else if (patch && input[at] != '<' && input[at] != '_') {
+      bareLiteral(role);
     } else {
       resource(object, role);
     }
+  }
+
+  private void bareLiteral(String role) throws BadLine {
+    int end = at;
+    while (TermRules.isLetter(input[end])
+        || TermRules.isDigit(input[end])
+        || "+-.".indexOf(input[end]) >= 0) {
+      end++;
+    }
+    end -= end > at && input[end - 1] == '.' ? 1 : 0;
+    Term literal = PatchParser.bareLiteral(input, at, end);
+    if (literal == null) {
+      throw expected(role);
+    }
+    at = end;
+    within(object.set(literal));
+  }
+
+  /** Joined files carry one at the start of each. */
+  static int afterByteOrderMark(byte[] bytes, int at) {
+    return bytes[at] == (byte) 0xEF && bytes[at + 1] == (byte) 0xBB && bytes[at + 2] == (byte) 0xBF
+        ? at + 3
+        : at;
+  }
+
+  static int endOfLine(byte[] bytes, int from) {
+    int at = from;
+    while (!endsLine(bytes[at])) {
+      at++;
+    }
+    return at;
   }
 
   static boolean endsLine(byte unit) {
@@ -124,7 +155,9 @@ final class LineParser {
   }
 
   private void resource(Slice into, String role) throws BadLine {
-    if (next() == '<') {
+    if (next() == '<' && patch && input[at + 1] == '_' && input[at + 2] == ':') {
+      bracketedBlank(into);
+    } else if (input[at] == '<') {
       iri(into);
     } else if (input[at] == '_' && input[at + 1] == ':') {
       blank(into);
@@ -168,7 +201,7 @@ final class LineParser {
       ascii &= input[at++] >= 0;
     }
     if (!ascii && !restoring) {
-      checkLabel(start);
+      checkLabel(start, at);
     }
     while (input[at - 1] == '.') {
       at--;
@@ -180,9 +213,22 @@ final class LineParser {
     prefixed(into, blankPrefix, start, end);
   }
 
+  /** As Jena writes a blank node that keeps its label. */
+  private void bracketedBlank(Slice into) throws BadLine {
+    int start = at + "<_:".length();
+    int end = unescapeUpTo('>');
+    if (end == start || (!restoring && input[end - 1] == '.')) {
+      throw new BadLine(start, "a blank node's label cannot be empty or end in '.'");
+    }
+    if (!restoring) {
+      checkLabel(start, end);
+    }
+    prefixed(into, blankPrefix, start, end);
+  }
+
   /** Otherwise a no-break space after a label would make it another node's. */
-  private void checkLabel(int start) throws BadLine {
-    int[] label = new String(input, start, at - start, UTF_8).codePoints().toArray();
+  private void checkLabel(int start, int end) throws BadLine {
+    int[] label = new String(input, start, end - start, UTF_8).codePoints().toArray();
     for (int i = 0; i < label.length; i++) {
       int point = label[i];
       if (!(i == 0 ? RiotChars.isPNChars_U_N(point) : point == '.' || RiotChars.isPNChars(point))) {

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,11 @@ final class LineReader {
     }
   }
 
+  /** As {@link LineParser#parse}. */
+  private interface Parser {
+    int parse(byte[] bytes, int start) throws LineParser.BadLine;
+  }
+
   private final InputStream input;
   private final Document document;
   private final String blankPrefix;
@@ -74,9 +80,9 @@ final class LineReader {
     if (cut(first)) {
       List<CompletableFuture<Void>> others = new ArrayList<>();
       for (QuadSink sink : sinks.subList(1, ended ? 1 : sinks.size())) {
-        others.add(CompletableFuture.runAsync(() -> work(new Block(), sink), threads));
+        others.add(CompletableFuture.runAsync(() -> work(new Block(), parsersFor(sink)), threads));
       }
-      work(first, sinks.getFirst());
+      work(first, parsersFor(sinks.getFirst()));
       CompletableFuture.allOf(others.toArray(CompletableFuture<?>[]::new)).join();
     }
     if (failure != null) {
@@ -88,14 +94,39 @@ final class LineReader {
     }
   }
 
-  private void work(Block block, QuadSink sink) {
+  /** Reads a patch, on the caller's thread alone, since the order of its rows counts. */
+  void read(Patch patch) {
+    if (document.rejects() != null) {
+      throw document.failure(ErrorCode.BAD_REQUEST, 0, 0, "no line of a patch can be skipped");
+    }
+    Block block = new Block();
+    if (cut(block)) {
+      work(block, () -> new PatchParser(document, patch)::parse);
+    }
+    if (failure != null) {
+      throw failure;
+    }
+    if (patch.isInTransaction()) {
+      throw document.failure(
+          ErrorCode.BAD_DATA,
+          nextLine - 1,
+          0,
+          "the patch is cut short: its last TX has no TC or TA");
+    }
+  }
+
+  private Supplier<Parser> parsersFor(QuadSink sink) {
+    return () -> new LineParser(document, blankPrefix, sink)::parse;
+  }
+
+  private void work(Block block, Supplier<Parser> parsers) {
     try {
-      LineParser parser = new LineParser(document, blankPrefix, sink);
+      Parser parser = parsers.get();
       do {
         parse(block, parser);
         if (block.isLong()) {
           block.resize(BLOCK_BYTES);
-          parser = new LineParser(document, blankPrefix, sink);
+          parser = parsers.get();
           turn.unlock();
         }
       } while (cut(block));
@@ -109,34 +140,26 @@ final class LineReader {
     }
   }
 
-  private void parse(Block block, LineParser parser) {
+  private void parse(Block block, Parser parser) {
     byte[] bytes = block.bytes;
     int badByte = new Utf8Check().firstBad(bytes, 0, block.length);
     long line = block.firstLine;
     for (int at = 0; at < block.length; line++) {
       int end;
-      if (badByte >= 0 && badByte <= endOfLine(bytes, at)) {
+      if (badByte >= 0 && badByte <= LineParser.endOfLine(bytes, at)) {
         reject(line, badByte - at + 1, Utf8Check.PROBLEM);
-        end = endOfLine(bytes, at);
+        end = LineParser.endOfLine(bytes, at);
         badByte = new Utf8Check().firstBad(bytes, end, block.length);
       } else {
         try {
           end = parser.parse(bytes, at);
         } catch (LineParser.BadLine bad) {
           reject(line, bad.offset - at + 1, String.valueOf(bad.getMessage()));
-          end = endOfLine(bytes, bad.offset);
+          end = LineParser.endOfLine(bytes, bad.offset);
         }
       }
       at = end + (bytes[end] == '\r' && end + 1 < block.length && bytes[end + 1] == '\n' ? 2 : 1);
     }
-  }
-
-  private static int endOfLine(byte[] bytes, int from) {
-    int at = from;
-    while (!LineParser.endsLine(bytes[at])) {
-      at++;
-    }
-    return at;
   }
 
   private void reject(long line, int column, String problem) {

@@ -29,12 +29,14 @@ import org.tukaani.xz.MemoryLimitException;
  * @param threads runs the extra readers of a long line-based document; they block
  * @param contexts opens a JSON-LD context that a document refers to, or refuses to
  * @param emptyFiles hears the name of each file that has no statement, and may refuse it
+ * @param patches gives what takes the rows of a patch, or refuses it
  */
 public record RdfReader(
     Executor threads,
     Function<URI, InputStream> contexts,
     OmissionSink omissions,
-    Consumer<String> emptyFiles) {
+    Consumer<String> emptyFiles,
+    Function<Document, Patch> patches) {
   private static final int BUFFER_BYTES = 1 << 16;
   private static final int SIGNATURE_BYTES = 6;
 
@@ -47,13 +49,25 @@ public record RdfReader(
   private static final Pattern XML_START =
       Pattern.compile("<(?:[?!]|[^\\s<>]++(?:\\s|$)|[\\w.-]++>)");
 
-  /** One that takes empty files. */
+  /** One that takes empty files, and no patch. */
   public RdfReader(Executor threads, Function<URI, InputStream> contexts, OmissionSink omissions) {
-    this(threads, contexts, omissions, _ -> {});
+    this(
+        threads,
+        contexts,
+        omissions,
+        _ -> {},
+        patch -> {
+          throw patch.failure(
+              ErrorCode.UNSUPPORTED_MEDIA_TYPE, 0, 0, "it is a patch; send it to /load");
+        });
   }
 
   public RdfReader onEmptyFile(Consumer<String> listener) {
-    return new RdfReader(threads, contexts, omissions, listener);
+    return new RdfReader(threads, contexts, omissions, listener, patches);
+  }
+
+  public RdfReader onPatch(Function<Document, Patch> taker) {
+    return new RdfReader(threads, contexts, omissions, emptyFiles, taker);
   }
 
   /**
@@ -121,7 +135,7 @@ public record RdfReader(
       if (problem != null) {
         throw document.failure(ErrorCode.UNSUPPORTED_MEDIA_TYPE, 0, 0, problem);
       }
-      if (WatchedSink.gotNothing(watched)) {
+      if (document.syntax() != Syntax.PATCH && WatchedSink.gotNothing(watched)) {
         emptyFiles.accept(document.name());
       }
     }
@@ -130,6 +144,10 @@ public record RdfReader(
   /** Returns the encoding in which it read the text. */
   private Charset readText(InputStream text, Document document, List<WatchedSink> sinks)
       throws IOException {
+    if (document.syntax() == Syntax.PATCH) {
+      new LineReader(text, document).read(patches.apply(document));
+      return UTF_8;
+    }
     if (document.syntax() == Syntax.N_TRIPLES || document.syntax() == Syntax.N_QUADS) {
       new LineReader(text, document).read(sinks, threads);
       return UTF_8;

@@ -13,7 +13,8 @@ public enum Syntax {
   TURTLE("text/turtle", "ttl", "turtle", "n3", "application/x-turtle", "text/n3"),
   TRIG("application/trig", "trig", "application/x-trig"),
   RDF_XML("application/rdf+xml", "rdf", "rdfxml", "owl", "rdfs", "xml", "application/xml"),
-  JSON_LD("application/ld+json", "jsonld", "json-ld", "json", "application/json");
+  JSON_LD("application/ld+json", "jsonld", "json-ld", "json", "application/json"),
+  PATCH("application/rdf-patch", "rdfp", "patch", "text/rdf-patch");
 
   private static final Pattern PACKED =
       Pattern.compile("(?i)\\.(gz|gzip|bz2|bzip2|xz|zst|zstd|zip)$");
@@ -31,7 +32,7 @@ public enum Syntax {
 
   /** Whether it is made for several graphs. JSON-LD may hold them too, but seldom does. */
   public boolean namesGraphs() {
-    return this == N_QUADS || this == TRIG;
+    return this == N_QUADS || this == TRIG || this == PATCH;
   }
 
   /** The syntax with this short name or media type, in any case. */
@@ -52,7 +53,9 @@ public enum Syntax {
 
   /** The syntax that a name such as {@code DRUGS.NT.GZ} stands for. */
   public static @Nullable Syntax ofFile(String name) {
-    return named(extensionOf(name));
+    String extension = extensionOf(name);
+    // Such a file is mostly the output of diff.
+    return extension.equals("patch") ? null : named(extension);
   }
 
   /** In lower case, and not that of its compression. */

@@ -33,7 +33,7 @@ class ExactTermsTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = "PATCH", mode = EnumSource.Mode.EXCLUDE)
   void aNulInADatatypeIsRefused(Syntax syntax) {
     assertEquals(
         ErrorCode.BAD_DATA,
@@ -42,7 +42,7 @@ class ExactTermsTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = "PATCH", mode = EnumSource.Mode.EXCLUDE)
   void aDatatypeIsNotKeptForTheLifeOfTheProcess(Syntax syntax) {
     String datatype = "urn:unit:" + syntax;
     assertEquals(Term.typed("5", datatype), withDatatype(datatype, syntax).object());

@@ -86,7 +86,7 @@ class RdfReaderTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = "PATCH", mode = EnumSource.Mode.EXCLUDE)
   void byteOrderMarksAndWindowsLineEndsLoad(Syntax syntax) {
     assertEquals(
         List.of(List.of(Term.iri("urn:a"), Term.iri("urn:p"), Term.string("é"))),
@@ -94,7 +94,7 @@ class RdfReaderTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = "PATCH", mode = EnumSource.Mode.EXCLUDE)
   void otherEncodingsAreRefusedNotMisread(Syntax syntax) {
     byte[] latin = oneTriple(syntax).getBytes(ISO_8859_1);
     HindsightException failure = assertThrows(HindsightException.class, () -> read(latin, syntax));
@@ -102,7 +102,7 @@ class RdfReaderTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = "PATCH", mode = EnumSource.Mode.EXCLUDE)
   void anIriWithASpaceIsRefused(Syntax syntax) {
     String message = failure("\n" + oneTriple(syntax).replace("urn:a", "urn:folic acid"), syntax);
     assertTrue(message.startsWith(syntax == Syntax.JSON_LD ? "drugs" : "drugs, line "), message);
@@ -164,7 +164,7 @@ class RdfReaderTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = "PATCH", mode = EnumSource.Mode.EXCLUDE)
   void everySyntaxKeepsBlankNodesOfTwoFilesApart(Syntax syntax) {
     String text =
         oneTriple(syntax)

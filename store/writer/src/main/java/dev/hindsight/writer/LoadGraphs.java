@@ -49,7 +49,11 @@ final class LoadGraphs {
   /** The store for a graph's quads, or {@link Homes#NONE} if they are deleted and it has none. */
   synchronized int enter(Term graph, boolean deleting) {
     int store = deleting ? homes.forRemoval(graph) : homes.likelyForInsert(graph);
-    if (store == Homes.NONE || homes.moves(graph)) {
+    if (store == Homes.NONE) {
+      // A wide load gives the graphs that it fills their homes before it commits.
+      return names.getOrDefault(graph, Homes.NONE);
+    }
+    if (homes.moves(graph)) {
       return store;
     }
     GraphHomes.Claim claim = catalog.homes().claimOn(graph);

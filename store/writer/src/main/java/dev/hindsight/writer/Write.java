@@ -140,8 +140,12 @@ public record Write(
   }
 
   public Write withoutQuads() {
+    return withQuads(List.of(), List.of());
+  }
+
+  public Write withQuads(List<Quad> deleted, List<Quad> inserted) {
     return new Write(
-        clearedGraphs, List.of(), List.of(), homes, stores, reads, idempotencyKey, cancelled);
+        clearedGraphs, deleted, inserted, homes, stores, reads, idempotencyKey, cancelled);
   }
 
   /** The size of the terms of all quads. */

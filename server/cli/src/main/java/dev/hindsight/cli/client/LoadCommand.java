@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.config.Usage;
+import dev.hindsight.rdf.Syntax;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,7 +34,8 @@ import picocli.CommandLine.Parameters;
     name = "load",
     description = {
       "Bulk load RDF files, plain or compressed. Each store's files load whole or not at all.",
-      "With no --store or --graph, a file goes to the store that its name gives: sider.nt.gz to sider."
+      "With no --store or --graph, a file goes to the store that its name gives: sider.nt.gz to sider.",
+      "RDF Patch files (.rdfp) that are called after no store are one write to any stores."
     })
 public final class LoadCommand implements Callable<Integer> {
   private static final int RETRIES_WHEN_BUSY = 120;
@@ -52,7 +54,8 @@ public final class LoadCommand implements Callable<Integer> {
   @Option(
       names = "--format",
       paramLabel = "FORMAT",
-      description = "nt, nq, ttl, trig, rdf or jsonld. Default: by file name, and trig for input.")
+      description =
+          "nt, nq, ttl, trig, rdf, jsonld or patch. Default: by file name, and trig for input.")
   @Nullable String format;
 
   @Option(names = "--base", paramLabel = "IRI", description = "The base of relative IRIs.")
@@ -91,6 +94,9 @@ public final class LoadCommand implements Callable<Integer> {
               .map(problem -> file + ": " + problem)
               .orElse("cannot tell the syntax of " + file + " from its name; give --format"));
     }
+    Usage.require(
+        files.stream().map(this::isPatch).distinct().count() == 1,
+        "a patch cannot be loaded along with other kinds of file; load them in turn");
     totalBytes = sizeOf(files);
     long start = System.nanoTime();
     try (GatewayClient client = gateway.connect();
@@ -98,7 +104,7 @@ public final class LoadCommand implements Callable<Integer> {
       if (store != null || graph != null) {
         load(client, store, files);
       } else {
-        Usage.require(!files.contains(Upload.STANDARD_INPUT), "give --store or --graph with -");
+
         List<String> stores =
             client
                 .json(client.request("/stores"))
@@ -106,11 +112,21 @@ public final class LoadCommand implements Callable<Integer> {
                 .valueStream()
                 .map(each -> each.path("name").asText())
                 .toList();
+        if (isPatch(files.getFirst())
+            && files.stream().allMatch(file -> LoadPlan.storeOf(file, stores).isEmpty())) {
+          load(client, null, files);
+          return 0;
+        }
+        Usage.require(!files.contains(Upload.STANDARD_INPUT), "give --store or --graph with -");
         long triples = loadAll(client, LoadPlan.byStore(files, stores));
         say("In all, %,d triples in %.1f s.".formatted(triples, (System.nanoTime() - start) / 1e9));
       }
     }
     return 0;
+  }
+
+  private boolean isPatch(Path file) {
+    return (format == null ? Syntax.ofFile(file.toString()) : Syntax.named(format)) == Syntax.PATCH;
   }
 
   private long loadAll(GatewayClient client, Map<String, List<Path>> plan) {
@@ -148,6 +164,15 @@ public final class LoadCommand implements Callable<Integer> {
       Omissions.report(answer);
     }
     long triples = answer.path("triples").asLong();
+    if (answer.has("added")) {
+      say(
+          "The patch deleted %,d quads and added %,d at version %d."
+              .formatted(
+                  answer.path("deleted").asLong(),
+                  answer.path("added").asLong(),
+                  answer.path("version").asLong()));
+      return triples;
+    }
     long skipped = answer.path("skipped").asLong();
     say(
         "%s: %s %,d triples at version %d%s."

@@ -68,13 +68,8 @@ final class LoadPlan {
   static Map<String, List<Path>> byStore(List<Path> files, List<String> stores) {
     Map<String, List<Path>> plan = new LinkedHashMap<>();
     for (Path file : files) {
-      String name = nameOf(file);
       String store =
-          stores.stream()
-              .filter(each -> name.regionMatches(true, 0, each + ".", 0, each.length() + 1))
-              .max(
-                  Comparator.comparingInt(String::length)
-                      .thenComparing(each -> name.startsWith(each)))
+          storeOf(file, stores)
               .orElseThrow(
                   () ->
                       new HindsightException(
@@ -84,6 +79,13 @@ final class LoadPlan {
       plan.computeIfAbsent(store, _ -> new ArrayList<>()).add(file);
     }
     return plan;
+  }
+
+  static Optional<String> storeOf(Path file, List<String> stores) {
+    String name = nameOf(file);
+    return stores.stream()
+        .filter(each -> name.regionMatches(true, 0, each + ".", 0, each.length() + 1))
+        .max(Comparator.comparingInt(String::length).thenComparing(each -> name.startsWith(each)));
   }
 
   private static String nameOf(Path file) {

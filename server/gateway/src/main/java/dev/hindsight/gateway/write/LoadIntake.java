@@ -11,6 +11,8 @@ import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.audit.NamedGraphs;
 import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.rdf.Document;
+import dev.hindsight.rdf.Patch;
 import dev.hindsight.rdf.QuadSink;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
@@ -18,6 +20,9 @@ import dev.hindsight.writer.Write;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class LoadIntake {
   private static final int HELD_QUADS = 2000;
   private static final int HELD_BYTES = 512 << 10;
+
+  /** What is found of these goes in one message to each shard. */
+  private static final int GRAPHLESS_BYTES = 2 << 20;
 
   private final Call call;
   private final Commits commits;
@@ -38,7 +46,10 @@ final class LoadIntake {
   private final Catalog catalog;
   private final List<Sink> sinks = new ArrayList<>();
   private final NamedGraphs graphs = new NamedGraphs();
+  private final List<Sink> forParsers;
   private @Nullable BulkLoad bulk;
+  private @Nullable Patch patch;
+  private int foundCount;
 
   /** Call it in the request's fiber. What is in {@code rest} commits along with the statements. */
   LoadIntake(
@@ -63,12 +74,36 @@ final class LoadIntake {
       checkGraph(usualGraph);
     }
     for (int i = 0; i < threads; i++) {
-      sinks.add(new Sink());
+      sinks.add(new Sink(deleting));
     }
+    forParsers = List.copyOf(sinks);
   }
 
   List<? extends QuadSink> sinks() {
-    return sinks;
+    return forParsers;
+  }
+
+  /** What takes the rows of all the request's patches, in order. */
+  Patch patch(Document document) {
+    if (deleting || (mode != UploadedFiles.Mode.ADD && mode != UploadedFiles.Mode.ADD_FORM)) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          document.name()
+              + " is a patch, which says itself what it deletes; it cannot replace or be deleted");
+    }
+    if (patch == null) {
+      Term graph = mode == UploadedFiles.Mode.ADD_FORM ? commits.store().graph() : usualGraph;
+      boolean placed =
+          !graph.equals(commits.store().graph())
+              || Stream.of("store", "graph", "default")
+                  .anyMatch(name -> call.parameters().one(name) != null);
+      patch = new Patch(call.backend().scratch(), graph, placed ? 0 : GRAPHLESS_BYTES);
+    }
+    return patch;
+  }
+
+  boolean isPatch() {
+    return patch != null;
   }
 
   /** Says where the next file's statements go if they name no graph. */
@@ -77,7 +112,15 @@ final class LoadIntake {
   }
 
   long count() {
-    return sinks.stream().mapToLong(sink -> sink.count).sum();
+    return count(false) + count(true);
+  }
+
+  long count(boolean deleted) {
+    return sinks.stream()
+            .filter(sink -> sink.deletes == deleted)
+            .mapToLong(sink -> sink.count)
+            .sum()
+        + (deleted ? foundCount : 0);
   }
 
   /** Refuses early, and by name, what the commit would. */
@@ -102,6 +145,17 @@ final class LoadIntake {
 
   /** Passes on what the sinks still hold. It blocks. */
   void close() {
+    if (patch != null) {
+      if (count() > 0) {
+        throw new HindsightException(
+            ErrorCode.BAD_REQUEST,
+            "a patch cannot be loaded along with other kinds of file; load them in turn");
+      }
+      Sink deletions = new Sink(true);
+      sinks.add(deletions);
+      patch.drainTo(deletions, sinks.getFirst());
+    }
+
     // However small, a replacement or a restore is a bulk write, so that it can be rolled back.
     if (bulk != null || rest.stores().bulk() != 0 || mode == UploadedFiles.Mode.REPLACE_STORE) {
       sinks.forEach(sink -> sink.feed().close());
@@ -115,18 +169,46 @@ final class LoadIntake {
 
   /** Commits as one of the request's {@link Attempts}, and returns the version. */
   long commit(Pending pending) {
+    List<Quad> found = inAnyGraph(pending);
     if (bulk != null) {
-      long count = count();
-      RequestEvents.note(rest, graphs, deleting ? 0 : count, deleting ? count : 0, call.exchange());
+      RequestEvents.note(rest, graphs, count(false), count(true), call.exchange());
       return mode == UploadedFiles.Mode.REPLACE_STORE
           ? commits.replaceStore(bulk, rest.homes(), pending)
-          : commits.commit(bulk, rest, pending);
+          : commits.commit(bulk, rest.withQuads(found, List.of()), pending);
     }
-    List<Quad> quads = sinks.stream().flatMap(sink -> sink.held.stream()).toList();
     return commits.commit(
-        Write.of(rest.clearedGraphs(), deleting ? quads : List.of(), deleting ? List.of() : quads)
-            .withHomes(rest.homes()),
+        rest.withQuads(Stream.concat(found.stream(), held(true)).toList(), held(false).toList()),
         pending);
+  }
+
+  private Stream<Quad> held(boolean deleted) {
+    return sinks.stream()
+        .filter(sink -> sink.deletes == deleted)
+        .flatMap(sink -> sink.held.stream());
+  }
+
+  /** The quads that the caller can see of the triples that a patch deletes with no graph. */
+  private List<Quad> inAnyGraph(Pending pending) {
+    List<Quad> found = new ArrayList<>();
+    if (patch != null) {
+      Set<List<Term>> triples = patch.deletedEverywhere();
+      Fiber.inOneGo(
+              triples.size(),
+              () ->
+                  triples.stream()
+                      .collect(
+                          Collectors.groupingBy(
+                              triple -> triple.get(1),
+                              Collectors.mapping(
+                                  triple -> List.of(triple.getFirst(), triple.getLast()),
+                                  Collectors.toList()))))
+          .forEach(
+              (predicate, pairs) ->
+                  new Reads(call, pending)
+                      .quadsOf(predicate, pairs, quad -> found.add(pending.hold(quad))));
+    }
+    foundCount = found.size();
+    return found;
   }
 
   /** Does nothing after a commit. */
@@ -139,10 +221,15 @@ final class LoadIntake {
   private final class Sink implements QuadSink {
     private final Slice usual = new Slice().set(usualGraph);
     private final List<Quad> held = new ArrayList<>();
+    private final boolean deletes;
     private byte[] checked = {};
     private long bytes;
     private long count;
     private BulkLoad.@Nullable Feed feed;
+
+    Sink(boolean deletes) {
+      this.deletes = deletes;
+    }
 
     @Override
     public void accept(Slice subject, Slice predicate, Slice object, @Nullable Slice named) {
@@ -179,7 +266,7 @@ final class LoadIntake {
 
     BulkLoad.Feed feed() {
       if (feed == null) {
-        feed = deleting ? bulk().deleter() : bulk().inserter();
+        feed = deletes ? bulk().deleter() : bulk().inserter();
         held.forEach(feed::add);
         held.clear();
       }

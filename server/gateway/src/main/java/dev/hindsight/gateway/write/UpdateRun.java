@@ -56,7 +56,10 @@ final class UpdateRun {
   private static final long PASSED_BYTES = 512 << 10;
 
   private static final String ACCEPT =
-      Stream.of(Syntax.values()).map(Syntax::mediaType).collect(Collectors.joining(", "));
+      Stream.of(Syntax.values())
+          .filter(syntax -> syntax != Syntax.PATCH)
+          .map(Syntax::mediaType)
+          .collect(Collectors.joining(", "));
 
   private final Call call;
   private final Store store;

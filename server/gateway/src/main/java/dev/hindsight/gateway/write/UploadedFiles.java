@@ -201,19 +201,21 @@ public final class UploadedFiles {
                         }
                         return intake.commit(pending);
                       }));
-      return new Result(
-          upload.omissions.addedTo(
-              Json.object(
-                  "version",
-                  version,
-                  "triples",
-                  intake.count(),
-                  "skipped",
-                  upload.rejects.size(),
-                  "rejects",
-                  upload.rejects)),
-          upload.meantForGraph,
-          commits.creates());
+      Map<String, Object> report =
+          Json.object(
+              "version",
+              version,
+              "triples",
+              intake.count(),
+              "skipped",
+              upload.rejects.size(),
+              "rejects",
+              upload.rejects);
+      if (intake.isPatch()) {
+        report.put("added", intake.count(false));
+        report.put("deleted", intake.count(true));
+      }
+      return new Result(upload.omissions.addedTo(report), upload.meantForGraph, commits.creates());
     } finally {
       intake.abort();
     }
@@ -279,7 +281,7 @@ public final class UploadedFiles {
               ? name + ": " + foreign.problem()
               : "the syntax of "
                   + name
-                  + " is not known; give its format: nt, nq, ttl, trig, rdf or jsonld");
+                  + " is not known; give its format: nt, nq, ttl, trig, rdf, jsonld or patch");
     }
     return syntax;
   }
@@ -321,7 +323,10 @@ public final class UploadedFiles {
   }
 
   private void parse(InputStream file, Document document) {
-    readerFor(call, omissions).onEmptyFile(this::checkEmpty).read(file, document, intake.sinks());
+    readerFor(call, omissions)
+        .onEmptyFile(this::checkEmpty)
+        .onPatch(intake::patch)
+        .read(file, document, intake.sinks());
   }
 
   private void checkEmpty(String file) {

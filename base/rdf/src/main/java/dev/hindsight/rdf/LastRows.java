@@ -1,0 +1,210 @@
+package dev.hindsight.rdf;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.core.Checksums;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.TermTable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the highest rank that each distinct row was given, in bounded memory. Rows are partitioned
+ * by hash into a scratch file, and each partition is then reduced in a table, or partitioned again
+ * if it does not fit. A few megabytes never reach the disk. For one thread at a time.
+ */
+public final class LastRows implements AutoCloseable {
+  private static final int PARTITION_BITS = 6;
+  private static final int BLOCK_BYTES = 64 << 10;
+  private static final long TABLE_BYTES = 8 << 20;
+
+  /** What a table takes for each row, beyond its bytes. */
+  private static final int ROW_OVERHEAD_BYTES = 28;
+
+  /** Takes each distinct row once. The slice is valid during the call only. */
+  public interface Visitor {
+    void accept(Slice row, long rank);
+  }
+
+  private record Block(long offset, int length, int checksum) {}
+
+  private static final class Partition {
+    final List<Block> written = new ArrayList<>();
+    Encoder held = new Encoder(256);
+  }
+
+  private final Path scratch;
+  private final long tableBytes;
+
+  /** So many of the hashes' highest bits are the same in all its rows. Tables use the lowest. */
+  private final int usedBits;
+
+  private final @Nullable Partition[] partitions = new Partition[1 << PARTITION_BITS];
+  private final MemoryAccount.Holding memory = MemoryAccount.PROCESS.open();
+  private @Nullable RandomAccessFile file;
+  private long fileBytes;
+  private long heldBytes;
+
+  /** Its file in the scratch folder has no name, so that no crash leaves it behind. */
+  public LastRows(Path scratch) {
+    this(scratch, TABLE_BYTES, 0);
+  }
+
+  LastRows(Path scratch, long tableBytes, int usedBits) {
+    this.scratch = scratch;
+    this.tableBytes = tableBytes;
+    this.usedBits = usedBits;
+  }
+
+  /** Copies a row. No rank is negative. */
+  public void add(Slice row, long rank) {
+    int index = (int) ((row.hash() << usedBits) >>> (Long.SIZE - PARTITION_BITS));
+    Partition partition = partitions[index];
+    if (partition == null) {
+      partition = new Partition();
+      partitions[index] = partition;
+    } else {
+      heldBytes -= partition.held.array().length;
+    }
+    Encoder held = partition.held.number(rank).slice(row);
+    if (held.size() >= BLOCK_BYTES) {
+      partition.written.add(write(held));
+      held.clear();
+      partition.held = held.array().length > 4 * BLOCK_BYTES ? new Encoder(256) : held;
+    }
+    heldBytes += partition.held.array().length;
+    charge(heldBytes);
+  }
+
+  private void charge(long bytes) {
+    if (bytes > memory.bytes()) {
+      memory.resizePatiently(bytes);
+    }
+  }
+
+  private Block write(Encoder rows) {
+    try {
+      if (file == null) {
+        Path path = Files.createTempFile(Files.createDirectories(scratch), "rows-", "");
+        file = new RandomAccessFile(path.toFile(), "rw");
+        Files.delete(path);
+      }
+      file.write(rows.array(), 0, rows.size());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    fileBytes += rows.size();
+    return new Block(fileBytes - rows.size(), rows.size(), Checksums.of(rows.array(), rows.size()));
+  }
+
+  private Decoder read(Block block) {
+    try {
+      byte[] bytes = new byte[block.length];
+      requireNonNull(file).seek(block.offset);
+      file.readFully(bytes);
+      if (Checksums.of(bytes, bytes.length) != block.checksum) {
+        throw new IOException("a scratch file in " + scratch + " was damaged");
+      }
+      return new Decoder(bytes);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Hands over the rows, in no order, as if those whose rank does not count had not been added. */
+  public void drain(LongPredicate counts, Visitor visitor) {
+    for (Partition partition : partitions) {
+      if (partition != null) {
+        try (Table table = new Table()) {
+          partition.written.forEach(block -> table.addAll(read(block), counts));
+          table.addAll(new Decoder(partition.held.array(), 0, partition.held.size()), counts);
+          table.drain(visitor);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+    IOUtils.closeQuietly(file);
+  }
+
+  /** The distinct rows of one partition. */
+  private final class Table implements AutoCloseable {
+    private final Slice row = new Slice();
+    private TermTable rows = new TermTable();
+
+    private long[] ranks = new long[16];
+    private long bytes;
+
+    /** Has all the rows once they have proved too many. */
+    private @Nullable LastRows finer;
+
+    void addAll(Decoder block, LongPredicate counts) {
+      while (block.hasMore()) {
+
+        long rank = block.number();
+        block.slice(row);
+        if (counts.test(rank)) {
+          if (finer == null) {
+            add(rank);
+          } else {
+            finer.add(row, rank);
+          }
+        }
+      }
+      charge(heldBytes + 2 * bytes);
+    }
+
+    private void add(long rank) {
+      int before = rows.size();
+      int id = rows.intern(row.array(), row.offset(), row.length());
+      if (id == ranks.length) {
+        ranks = Arrays.copyOf(ranks, 2 * id);
+      }
+
+      ranks[id] = Math.max(ranks[id], rank);
+      bytes += id > before ? row.length() + ROW_OVERHEAD_BYTES : 0;
+      if (bytes > tableBytes && rows.size() > 1 && usedBits + PARTITION_BITS < Long.SIZE) {
+        finer = new LastRows(scratch, tableBytes, usedBits + PARTITION_BITS);
+        for (int each = 1; each <= rows.size(); each++) {
+          rows.read(each, row);
+          finer.add(row, ranks[each]);
+        }
+        rows = new TermTable();
+      }
+    }
+
+    void drain(Visitor visitor) {
+      if (finer != null) {
+        memory.resize(heldBytes);
+        finer.drain(_ -> true, visitor);
+      }
+
+      for (int id = 1; id <= rows.size(); id++) {
+        rows.read(id, row);
+        visitor.accept(row, ranks[id]);
+      }
+    }
+
+    @Override
+    public void close() {
+      if (finer != null) {
+        finer.close();
+      }
+    }
+  }
+}
