@@ -9,16 +9,19 @@ import "./health.js";
 import { clearOutcome } from "./outcome.js";
 import { queryPage } from "./query.js";
 import { redraw } from "./redraw.js";
+import { resourcePage } from "./resource.js";
 import { runningPage } from "./running.js";
 import { shapesPage } from "./shapes.js";
 import { storesPage } from "./stores.js";
 import { viewsPage } from "./views.js";
+import { restoreScrolling } from "./visit.js";
 
 const REFRESH_MILLIS = 2000;
 
 /** Each fetches what it needs, and returns a function that draws it. */
 const pages = {
   query: queryPage,
+  resource: resourcePage,
   data: dataPage,
   shapes: shapesPage,
   stores: storesPage,
@@ -45,15 +48,15 @@ async function act(action) {
   if (failure) showProblem(failure.message);
 }
 
-async function refresh(asked) {
+/** With `arrived`, the address has just changed. */
+async function refresh(asked, arrived = false) {
   const own = ++turn;
   clearTimeout(timer);
   const [named, argument] = location.hash.slice(1).split("/");
   const name = Object.hasOwn(pages, named) ? named : "query";
-  for (const page of Object.keys(pages)) {
-    if (page !== name) byId(page).hidden = true;
-    document.querySelector(`nav [href="#${page}"]`).ariaCurrent = page === name ? "page" : null;
-  }
+  for (const page of Object.keys(pages)) if (page !== name) byId(page).hidden = true;
+  for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#${name}` ? "page" : null;
+  document.body.classList.toggle("loading", asked);
   if (asked) actionFailed = false;
   if (asked || !document.hidden) {
     try {
@@ -61,6 +64,7 @@ async function refresh(asked) {
       if (own !== turn) return;
       byId(name).hidden = false;
       redraw(byId(name), draw, asked);
+      if (arrived) restoreScrolling();
       if (!actionFailed) showProblem("");
     } catch (failure) {
       if (own !== turn) return;
@@ -69,6 +73,8 @@ async function refresh(asked) {
       byId(name).hidden = true;
       // Asking again with the same token would only fill the audit log.
       if (failure.status === 401 || failure.status === 403) return;
+    } finally {
+      if (own === turn) document.body.classList.remove("loading");
     }
   }
   timer = setTimeout(refresh, REFRESH_MILLIS, false);
@@ -82,5 +88,8 @@ byId("sign-in").addEventListener("submit", (event) => {
   refresh(true);
 });
 byId("shape-filter").addEventListener("input", () => refresh(true));
-addEventListener("hashchange", () => refresh(true));
+addEventListener("hashchange", () => {
+  document.title = "Hindsight";
+  refresh(true, true);
+});
 refresh(true);

@@ -1,6 +1,7 @@
 // An answer as a table. It is read line by line, so a huge one costs only its first rows.
 
 import { brokeOff, call, form } from "./api.js";
+import { withCharts } from "./display.js";
 import { bar, card, chip, count, html, millis, note, shapeLink, table } from "./dom.js";
 import { CSV_NOTE, downloads } from "./downloads.js";
 import { term } from "./terms.js";
@@ -35,6 +36,8 @@ export async function results(request, prefixes, signal) {
     rows.length > SHOWN_ROWS
       ? `The first ${count(SHOWN_ROWS)} rows; a download has all`
       : `${count(rows.length)} ${rows.length === 1 ? "row" : "rows"}`;
+  const shown = rows.slice(0, SHOWN_ROWS);
+  const cells = table(headings, shown.map((row) => row.map((cell) => term(cell, prefixes))));
   return card(
     bar(
       size,
@@ -45,6 +48,6 @@ export async function results(request, prefixes, signal) {
       downloads(request, isGraph),
     ),
     !isGraph && note(CSV_NOTE),
-    table(headings, rows.slice(0, SHOWN_ROWS).map((row) => row.map((cell) => term(cell, prefixes)))),
+    isGraph ? cells : withCharts(cells, headings, shown),
   );
 }

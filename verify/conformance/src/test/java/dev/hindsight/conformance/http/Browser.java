@@ -67,6 +67,10 @@ final class Browser implements AutoCloseable {
     driver.get(url);
   }
 
+  void back() {
+    driver.navigate().back();
+  }
+
   void resize(int width) {
     driver.manage().window().setSize(new Dimension(width, HEIGHT));
   }
@@ -81,6 +85,13 @@ final class Browser implements AutoCloseable {
         "return [...document.querySelectorAll(arguments[0])]"
             + ".filter(each => each.checkVisibility()).map(each => each.textContent)";
     return ((List<?>) script(code, selector)).stream().map(String::valueOf).toList();
+  }
+
+  List<String> attributes(String selector, String name) {
+    String code =
+        "return [...document.querySelectorAll(arguments[0])]"
+            + ".map(each => each.getAttribute(arguments[1]))";
+    return ((List<?>) script(code, selector, name)).stream().map(String::valueOf).toList();
   }
 
   void awaitText(String selector, String words) {

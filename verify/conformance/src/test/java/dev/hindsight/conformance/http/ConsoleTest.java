@@ -8,13 +8,12 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 
 /** The console's editor, answers and plans. */
 class ConsoleTest extends InBrowser {
-  private static final int PHONE_WIDTH = 375;
-
   @Test
   void markupAndFormulasStayText() throws IOException {
     submit(
@@ -25,7 +24,7 @@ class ConsoleTest extends InBrowser {
     submit("Run", "SELECT ?s ?o { ?s ?p ?o } ORDER BY STR(?o)", "3 rows");
     assertEquals(List.of(MARKUP, "=1+1", "a\t\"é\"\n\\n"), browser.texts(".literal"));
     assertEquals("javascript:alert(1)", browser.texts(".iri").getFirst());
-    assertEquals(List.of(), browser.texts(".iri[href]"));
+    assertEquals(List.of(), browser.texts(".iri:not([href^='#resource/'])"));
     browser.screenshot("results");
 
     browser.click("CSV");
@@ -147,6 +146,58 @@ class ConsoleTest extends InBrowser {
   }
 
   @Test
+  void groupsAreDrawnAsBarsFromZero() throws IOException {
+    submit(
+        "Run",
+        """
+        SELECT ?effect (SUM(?n) AS ?change) {
+          VALUES (?effect ?n) { ("%s" 20) ("%1$s" 10) (<urn:effect:rash> -10) ("unknown" "many") }
+        } GROUP BY ?effect ORDER BY DESC(?change)
+        """
+            .formatted(MARKUP),
+        "3 rows");
+    browser.click("Bars");
+    assertEquals(List.of(MARKUP, "rash"), browser.texts(".bars .key"));
+    assertEquals(List.of("30", "-10"), browser.texts(".bars .figure"));
+    assertEquals(
+        List.of("margin-left: 25%; width: 75%;", "margin-left: 0%; width: 25%;"),
+        browser.attributes(".bars i", "style"));
+    browser.awaitText(".plot", "lack of a number: 1");
+    browser.screenshot("bars");
+    browser.click("Table");
+    assertEquals(3, browser.texts("#outcome tbody tr").size());
+
+    submit("Run", "SELECT ('a' AS ?key) ('1' AS ?text) {}", "1 row");
+    assertEquals(List.of(), browser.texts(".switch"));
+  }
+
+  @Test
+  void aSecondKeyMakesALineForEachValueAndDatesLieByTheirDistance() throws IOException {
+    submit(
+        "Run",
+        """
+        PREFIX xsd: <http://www.w3.org/2001/XMLSchema#>
+        SELECT ?day ?drug (SUM(?n) AS ?reports) {
+          VALUES (?text ?drug ?n) {
+            ("2024-01-05" "a" 4) ("2024-01-01" "a" 2) ("2024-01-02" "a" 0) ("2024-01-02" "b" 3) }
+        } GROUP BY (xsd:date(?text) AS ?day) ?drug ORDER BY ?drug DESC(?day)
+        """,
+        "4 rows");
+    browser.click("Line");
+    assertEquals(
+        List.of("a, 2024-01-05: 4", "a, 2024-01-02: 0", "a, 2024-01-01: 2"),
+        browser.texts(".series.hue-0 circle"));
+    assertEquals(List.of("b, 2024-01-02: 3"), browser.texts(".series.hue-1 circle"));
+    double[] corners =
+        Stream.of(browser.attributes(".series path", "d").getFirst().substring(1).split("[L,]"))
+            .mapToDouble(Double::parseDouble)
+            .toArray();
+    assertEquals(0.25, (corners[2] - corners[0]) / (corners[4] - corners[0]), 1e-6);
+    assertEquals(0.5, (corners[1] - corners[3]) / (corners[5] - corners[3]), 1e-6);
+    browser.screenshot("lines");
+  }
+
+  @Test
   void aDownloadCanBeStopped() {
     load("a", numbered(3000));
     submit("Run", "SELECT * { ?a ?p ?b . ?c ?q ?d . ?e ?r ?f }", "The first 1,000 rows");
@@ -239,11 +290,5 @@ class ConsoleTest extends InBrowser {
       cancelOldest();
       endless.join();
     }
-  }
-
-  private void assertFits(String page) throws IOException {
-    browser.screenshot("phone-" + page);
-    long width = (Long) browser.script("return document.documentElement.scrollWidth");
-    assertTrue(width <= PHONE_WIDTH, page + " is " + width + " wide");
   }
 }

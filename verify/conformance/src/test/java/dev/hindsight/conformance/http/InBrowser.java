@@ -1,6 +1,7 @@
 package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Drives the console in a real browser. Screenshots are left in {@code target/screenshots}. */
 abstract class InBrowser extends OnSmallCluster {
+  static final int PHONE_WIDTH = 375;
   static final String MARKUP = "<img src=x onerror='document.title=1'><b>bold</b> &amp;";
   static final String ENDLESS =
       "SELECT * { ?a ?p ?b . ?c ?q ?d . ?e ?r ?f . ?g ?s ?h FILTER(CONCAT(?b, ?d, ?f, ?h) = \"%s\") }"
@@ -59,6 +61,12 @@ abstract class InBrowser extends OnSmallCluster {
     write(text);
     browser.click(button);
     browser.awaitText("#outcome", expected);
+  }
+
+  void assertFits(String page) throws IOException {
+    browser.screenshot("phone-" + page);
+    long width = (Long) browser.script("return document.documentElement.scrollWidth");
+    assertTrue(width <= PHONE_WIDTH, page + " is " + width + " wide");
   }
 
   void cancelOldest() {

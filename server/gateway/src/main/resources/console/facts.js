@@ -1,0 +1,57 @@
+// Reads one resource's facts, all at one version.
+
+import { labelling } from "./labels.js";
+import { storesOf } from "./names.js";
+import { valueOf } from "./terms.js";
+
+export const OUTGOING = "$resource ?predicate ?value";
+export const INCOMING = "?value ?predicate $resource";
+
+/** Sorting by name looks up the name of every value, so larger groups go by their terms. */
+export const MOST_SORTED_BY_NAME = 10_000;
+
+const BY_NAME = "ORDER BY (!BOUND(?name)) LCASE(?name) ?value";
+const BY_TERM = "ORDER BY ?value";
+
+export async function openFacts(resource, snapshot) {
+  const { named, bindings, predicates: labelPredicates } = await labelling();
+  const select = (query, more) => snapshot.select(query, { ...bindings, resource, ...more });
+
+  /** Gives `{ value, name, stores }` for each value that a subquery chooses. */
+  async function values({ direction, predicate }, chosen, order) {
+    const rows = await select(`SELECT ?value ?name ?graph { ${chosen} GRAPH ?graph { ${direction} } } ${order}`, { predicate });
+    const storeOf = await storesOf(rows.map(({ graph }) => valueOf(graph)));
+    return [...Map.groupBy(rows, ({ value }) => value)].map(([value, own]) => ({
+      value,
+      name: own[0].name,
+      stores: Map.groupBy(own.map(({ graph }) => valueOf(graph)).sort(), storeOf),
+    }));
+  }
+
+  const [{ name }] = await select(`SELECT ?name { ${named(["?self"], "BIND($resource AS ?self)")} }`);
+  return {
+    name,
+    labelPredicates,
+
+    /** The facts of one direction, counted by predicate. */
+    async groups(direction, offset, limit) {
+      const counted = `{
+        SELECT ?predicate (COUNT(*) AS ?size) { ${direction} }
+        GROUP BY ?predicate ORDER BY ?predicate LIMIT ${limit} OFFSET ${offset}
+      }`;
+      const rows = await select(`SELECT * { ${named(["?predicate", "?size"], counted)} } ORDER BY ?predicate`);
+      return rows.map((row) => ({ ...row, direction, size: Number(valueOf(row.size)) }));
+    },
+
+    /** Whichever values of a group come first, which costs the same however many it has. */
+    sample: (group, limit) =>
+      values(group, named(["?value"], `{ SELECT ?value { ${group.direction} } LIMIT ${limit} }`), BY_NAME),
+
+    page(group, offset, limit) {
+      const slice = `LIMIT ${limit} OFFSET ${offset}`;
+      return group.size > MOST_SORTED_BY_NAME
+        ? values(group, named(["?value"], `{ SELECT ?value { ${group.direction} } ${BY_TERM} ${slice} }`), BY_TERM)
+        : values(group, `{ SELECT ?value ?name { ${named(["?value"], group.direction)} } ${BY_NAME} ${slice} }`, BY_NAME);
+    },
+  };
+}

@@ -1,0 +1,249 @@
+package dev.hindsight.conformance.http;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Keys;
+
+/** The console's way in for those who write no SPARQL. */
+class ConsoleBrowsingTest extends InBrowser {
+  private static final String IDS = "http://ids.example/";
+  private static final String PREFIXES =
+      """
+      PREFIX : <http://ids.example/>
+      PREFIX lab: <http://lab.example/terms#>
+      PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#>
+      PREFIX skos: <http://www.w3.org/2004/02/skos/core#>
+      """;
+
+  /** As real sources do, these overlap, and name things with predicates of their own. */
+  @BeforeEach
+  void addDrugs() {
+    insert(
+        "a",
+        """
+        :D1 a lab:Drug ; rdfs:label "Warfarin"@en, "Varfarina"@pt ; lab:targets :G1 ;
+          lab:dose [ lab:milligrams 5 ] .
+        :D2 a lab:Drug ; rdfs:label "Acetylsalicylic acid"@en ; skos:altLabel "Aspirin"@en ;
+          lab:interactsWith :D1 .
+        lab:interactsWith rdfs:label "interacts with" .
+        """);
+    insert(
+        "b",
+        """
+        :D1 a lab:Drug .
+        :G1 a lab:Gene ; lab:symbol "VKORC1" ; skos:altLabel "EDTP308" .
+        :D3 rdfs:label "Warfarin prodrug"@en ; lab:interactsWith :D1 .
+        GRAPH :trials { :D1 lab:status "approved" }
+        """);
+  }
+
+  private void insert(String store, String triples) {
+    String update = PREFIXES + "INSERT DATA { " + triples + " }";
+    client.send("POST", "/update?store=" + store, "application/sparql-update", update).ok();
+  }
+
+  private static List<String> each(int from, int to, IntFunction<String> text) {
+    return IntStream.range(from, to).mapToObj(text).toList();
+  }
+
+  private void visit(String iri) {
+    browser.script("location.hash = '#resource/' + encodeURIComponent(arguments[0])", iri);
+  }
+
+  /** Each fact as its predicate, value and stores. */
+  private Object facts(String direction) {
+    return browser.script(
+        """
+        return [...document.querySelectorAll(arguments[0] + ' li')].map((fact) =>
+          [fact.closest('.group').querySelector('a'), ...fact.querySelectorAll('.value, .store')]
+            .map((part) => part.textContent.replace(/^_:.*/, '_:')).join(' | '));
+        """,
+        direction);
+  }
+
+  /** Their names are in the opposite order to their IRIs. */
+  private void addReports() {
+    IntFunction<String> report =
+        i -> ":R%d lab:suspects :D2 ; rdfs:label 'Report %d' .".formatted(999 - i, i);
+    insert("a", String.join("\n", each(100, 160, report)));
+    insert("b", String.join("\n", each(100, 130, report)));
+  }
+
+  private void signInWithOnlyStoreA(String name) {
+    Client root = cluster.gateway("root-token", List.of(), List.of()).token("root-token");
+    String order = "{\"name\": \"%s\", \"read\": [\"a\"]}".formatted(name);
+    String token =
+        root.send("POST", "/tokens", "application/json", order).json().get("token").asText();
+    browser.open(root.url());
+    visit(IDS + "D1");
+    browser.awaitText("#problem", "Enter a token");
+    // Nothing that a stronger token saw in this tab may stay.
+    browser.type("#token", "root-token", Keys.ENTER);
+    browser.awaitText("#outgoing", "VKORC1");
+    browser.script("document.querySelector('#token').value = ''");
+    browser.type("#token", token, Keys.ENTER);
+    browser.awaitText("#incoming .bar", "1 fact");
+  }
+
+  @Test
+  void aResultOpensAPageWithFactsInBothDirectionsAndTheirStores() throws IOException {
+    submit("Run", PREFIXES + "SELECT ?drug { ?drug lab:targets [] }", "1 row");
+    browser.click(":D1");
+    browser.awaitText("h1", "Warfarin");
+    assertEquals(
+        List.of(
+            "type | http://lab.example/terms#Drug | a | b",
+            "label | Varfarina@pt | a",
+            "label | Warfarin@en | a",
+            "dose | _: | a",
+            "status | approved | b",
+            "targets | VKORC1 | a"),
+        facts("#outgoing"));
+    assertEquals(List.of("1", "2", "1", "1", "1"), browser.texts("#outgoing h3 .chip"));
+    assertEquals(
+        List.of(
+            "interacts with | Acetylsalicylic acid | a", "interacts with | Warfarin prodrug | b"),
+        facts("#incoming"));
+    browser.screenshot("resource");
+    browser.click("Share");
+    String link = browser.attributes("#resource input", "value").getFirst();
+
+    browser.click(browser.texts("#outgoing a[title^='_:']").getFirst());
+    browser.awaitText("#outgoing", "milligrams");
+    assertEquals(List.of("dose | Warfarin | a"), facts("#incoming"));
+    browser.back();
+    browser.awaitText("h1", "Warfarin");
+    browser.back();
+    browser.awaitText("#outcome", "1 row");
+
+    browser.open(link);
+    browser.awaitText("h1", "Warfarin");
+  }
+
+  @Test
+  void pagesShareOneVersionAndTheBackButtonReturnsToThePlace() {
+    addReports();
+    visit(IDS + "D2");
+    browser.click("Show all 60");
+    browser.awaitText(".pager", "1–25 of 60");
+    assertEquals(each(100, 125, i -> "Report " + i), browser.texts("#incoming .value"));
+    insert("b", ":R0 lab:suspects :D2 ; rdfs:label 'A late report'");
+    browser.click("Next");
+    browser.awaitText(".pager", "26–50 of 60");
+    assertEquals(each(125, 150, i -> "Report " + i), browser.texts("#incoming .value"));
+
+    Object scrolled = browser.script("return scrollY");
+    assertNotEquals(0L, scrolled);
+    browser.click("Report 149");
+    browser.awaitText("h1", "Report 149");
+    browser.back();
+    browser.awaitText(".pager", "26–50 of 61");
+    assertEquals(scrolled, browser.script("return scrollY"));
+    browser.click("Next");
+    browser.awaitText(".pager", "51–61 of 61");
+    assertEquals(List.of("Next"), browser.texts(".pager :disabled"));
+  }
+
+  @Test
+  void whenItsVersionIsGoneTheWholePageMovesOnAndSaysSo() {
+    addReports();
+    visit(IDS + "D2");
+    browser.click("Show all 60");
+    browser.awaitText(".pager", "1–25 of 60");
+    insert("b", ":R0 lab:suspects :D2 . :D2 lab:status 'withdrawn'");
+    intercept("sparql", "async () => Response.json({ code: 'VERSION_GONE' }, { status: 503 })");
+    browser.click("Next");
+    browser.awaitText(".pager", "26–50 of 61");
+    browser.awaitText("#outgoing", "withdrawn");
+    browser.awaitText(".remark", "no longer kept");
+  }
+
+  @Test
+  void aHubIsCountedAndPagedWithoutFetchingItsLinks() {
+    load("a", numbered(30_000).replaceAll("\".*\"", "<urn:hub>"));
+    visit("urn:hub");
+    browser.click("Show all 30,000");
+    browser.click("Next");
+    browser.awaitText(".pager", "26–50 of 30,000");
+    assertEquals(
+        each(0, 30_000, i -> "urn:s" + i).stream().sorted().skip(25).limit(25).toList(),
+        browser.texts("#incoming .value"));
+    assertEquals(
+        List.of(),
+        browser.script(
+            "return performance.getEntriesByName(location.origin + '/sparql')"
+                + ".map(each => each.decodedBodySize).filter(bytes => bytes > 5000)"));
+  }
+
+  @Test
+  void manyPredicatesComeInBatches() {
+    insert("a", String.join("\n", each(0, 70, i -> ":list lab:_%d %1$d .".formatted(i))));
+    visit(IDS + "list");
+    browser.awaitText("#outgoing .bar", "over 60 facts");
+    browser.click("More predicates");
+    browser.awaitText("#outgoing .bar", "70 facts");
+    assertEquals(70, browser.texts("#outgoing .literal").stream().distinct().count());
+  }
+
+  @Test
+  void markupInALabelAndSyntaxInALinkStayText() {
+    String odd = IDS + "caf%C3%A9/é?a=$value&b='#%";
+    insert(
+        "a",
+        "<%s> rdfs:label \"%s\" ; <%1$s> <%1$s>, <javascript:alert(1)>".formatted(odd, MARKUP));
+    visit("javascript:alert(1)");
+    browser.awaitText("#incoming", MARKUP);
+    assertEquals(List.of(MARKUP + " | " + MARKUP + " | a"), facts("#incoming"));
+    assertEquals(List.of(), browser.texts("#resource a:not([href^='#'])"));
+    browser.pointAt("#incoming .value a");
+    browser.clickWherePointing();
+    browser.awaitText("h1", MARKUP);
+    assertEquals(List.of(odd), browser.texts("#resource code"));
+
+    visit("urn:a> ?p ?o } #");
+    browser.awaitText("#resource", "This is not an IRI: urn:a> ?p ?o } #");
+    browser.script("location.hash = '#resource/urn%3Acut%2'");
+    browser.awaitText("#resource", "link is damaged");
+    visit("urn:absent");
+    browser.awaitText("#resource", "No store that you may read");
+  }
+
+  @Test
+  void aLimitedTokenBrowsesOnlyItsOwnStores() {
+    signInWithOnlyStoreA("ann");
+    assertEquals(List.of("interacts with | Acetylsalicylic acid | a"), facts("#incoming"));
+    browser.awaitText("#outgoing .bar", "5 facts");
+    browser.awaitText("#outgoing .value", IDS + "G1");
+    assertFalse(browser.texts(".store").contains("b"));
+    visit(IDS + "D3");
+    browser.awaitText("#resource", "No store that you may read");
+    assertEquals(List.of("D3"), browser.texts("h1"));
+  }
+
+  @Test
+  void longNamesFitAPhone() throws IOException {
+    String name = "methyl".repeat(30);
+    insert("a", ":%s rdfs:label '%1$s' ; lab:%1$s :%1$s, :%1$s2 ; lab:mass 3".formatted(name));
+    browser.resize(PHONE_WIDTH);
+    try {
+      submit("Run", PREFIXES + "SELECT ?drug ?mass { ?drug lab:mass ?mass }", "1 row");
+      for (String chart : List.of("Line", "Bars")) {
+        browser.click(chart);
+        assertFits(chart);
+      }
+      visit(IDS + name);
+      browser.awaitText("h1", name);
+      assertFits("resource");
+    } finally {
+      browser.resize(Browser.WIDTH);
+    }
+  }
+}
