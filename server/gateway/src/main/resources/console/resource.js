@@ -70,22 +70,19 @@ function heading(iri, title, version, isPredicate) {
 }
 
 /** Reads at the newest version, and returns a function that draws. */
-async function open(iri, act, remark) {
+async function open(iri, remark) {
   const page = byId("resource");
   const resource = resourceTerm(iri ?? "");
   snapshot?.close();
   if (!resource) return () => page.replaceChildren(failureNote(iri ? `This is not an IRI: ${iri}` : DAMAGED_LINK));
 
   const own = (snapshot = new Snapshot());
-  const reopen = () => {
-    if (own !== snapshot || page.hidden) return;
-    act(() =>
-      open(iri, act, `Version ${own.version} is no longer kept, so the whole page has moved to the newest.`).then(
-        (draw) => draw(),
-        (failure) => failure.name === "AbortError" || Promise.reject(failure),
-      ),
+  const reopen = () =>
+    own === snapshot &&
+    open(iri, `Version ${own.version} is no longer kept, so the whole page has moved to the newest.`).then(
+      (draw) => draw(),
+      (failure) => failure.name !== "AbortError" && page.replaceChildren(failureNote(failure.message)),
     );
-  };
   const facts = await openFacts(resource, own);
   const cards = await Promise.all([
     directionCard(facts, OUTGOING, "outgoing", "About it", reopen),
@@ -106,4 +103,4 @@ async function open(iri, act, remark) {
 }
 
 /** It stays at its version, so it is drawn only when it is asked for. */
-export const resourcePage = (act, link = "", asked) => (asked ? open(decoded(link), act) : () => {});
+export const resourcePage = (act, link = "", asked) => (asked ? open(decoded(link)) : () => {});
