@@ -24,6 +24,7 @@
     <module>store/writer</module>
     <module>store/replica</module>
     <module>engine/algebra</module>
+    <module>engine/text</module>
     <module>engine/functions</module>
     <module>engine/sparql</module>
     <module>engine/operators</module>
@@ -151,6 +152,27 @@
         <groupId>org.apache.jena</groupId>
         <artifactId>jena-rdfpatch</artifactId>
         <version>6.2.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.lucene</groupId>
+        <artifactId>lucene-analysis-common</artifactId>
+        <version>10.3.1</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.lucene</groupId>
+        <artifactId>lucene-queryparser</artifactId>
+        <version>10.3.1</version>
+        <exclusions>
+          <!-- The classic parser needs neither. -->
+          <exclusion>
+            <groupId>org.apache.lucene</groupId>
+            <artifactId>lucene-queries</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>org.apache.lucene</groupId>
+            <artifactId>lucene-sandbox</artifactId>
+          </exclusion>
+        </exclusions>
       </dependency>
       <dependency>
         <groupId>com.github.jsonld-java</groupId>

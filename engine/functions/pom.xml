@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>dev.hindsight</groupId>
+      <artifactId>hindsight-text</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.hindsight</groupId>
       <artifactId>hindsight-rdf</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -91,6 +91,12 @@
     </dependency>
     <dependency>
       <groupId>dev.hindsight</groupId>
+      <artifactId>hindsight-text</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
+      <groupId>dev.hindsight</groupId>
       <artifactId>hindsight-functions</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

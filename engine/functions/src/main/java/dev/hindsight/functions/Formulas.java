@@ -11,6 +11,7 @@ import dev.hindsight.core.TermKind;
 import dev.hindsight.core.Terms;
 import dev.hindsight.functions.Formula.Calculation;
 import dev.hindsight.functions.Formula.Condition;
+import dev.hindsight.text.Search;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -117,6 +118,8 @@ final class Formulas {
       case "concat" -> variadic(in, (_, values) -> Strings.concat(values));
       case "langmatches" -> TagCondition.orElse(relation(in, Strings::languageMatches), arguments);
       case "regex" -> regex(in, arguments);
+      case Search.MATCHES -> (Condition) new TextScore(in[0], in[1])::truth;
+      case Search.SCORE -> new TextScore(in[0], in[1]);
       case "replace" -> variadic(in, Regex::replace);
       case "md5" -> unary(in, term -> Strings.digest(term, "MD5"));
       case "sha1", "sha256", "sha384", "sha512" ->

@@ -4,9 +4,11 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
+import dev.hindsight.text.Search;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -69,6 +71,8 @@ public record KnownCall(
     if (function.contains(":")) {
       Library.body(function, arguments.size());
       checkPicture();
+    } else if (function.equals(Search.MATCHES)) {
+      Search.of(Objects.requireNonNull(constant(1)));
     } else if (isRegex()) {
       checkRegex();
     } else {

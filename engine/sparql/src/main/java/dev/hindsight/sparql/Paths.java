@@ -47,7 +47,7 @@ final class Paths {
         names.operand(triple.getObject()));
   }
 
-  private Operand predicate(Node node) {
+  Operand predicate(Node node) {
     Term bound = names.bindings().termOfShape(node);
     if (bound != null) {
       return new Operand.Constant(bound);

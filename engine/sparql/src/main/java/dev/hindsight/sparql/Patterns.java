@@ -80,6 +80,9 @@ final class Patterns {
         List<Expression> conditions = conditions(group, filters);
         yield filters.filter(seeded(input, conditions), conditions);
       }
+      // Another endpoint may take other arguments for a search.
+      case ElementPathBlock block when !names.isRemote() ->
+          join(new TextQueries(names).translate(block.getPattern().getList()));
       case ElementPathBlock block ->
           join(block.getPattern().getList().stream().map(paths::translate).toList());
       case ElementTriplesBlock block ->

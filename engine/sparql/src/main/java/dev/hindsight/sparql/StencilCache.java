@@ -11,7 +11,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.apache.jena.query.Query;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +74,7 @@ final class StencilCache {
         return null;
       }
 
-      known = Queries.withinStack(() -> learnRoles(skeleton, base));
+      known = Queries.withinStack(() -> learnRoles(skeleton, base, _ -> true));
       roles.put(known.outline, known);
     }
     Term[] terms = new Term[skeleton.holes().size()];
@@ -101,7 +103,10 @@ final class StencilCache {
     Variant variant = new Variant(known.outline, fixed.toString());
     Stencil stencil = stencils.getIfPresent(variant);
     if (stencil == null) {
-      stencil = learnStencil(skeleton, base, terms, firstEqual);
+      stencil =
+          closesArguments(skeleton, base, known)
+              ? null
+              : learnStencil(skeleton, base, terms, firstEqual);
       if (stencil == null) {
         return null;
       }
@@ -116,10 +121,38 @@ final class StencilCache {
     return parsed;
   }
 
-  private static Roles learnRoles(Skeleton skeleton, String base) {
+  /**
+   * Closes the holes that a search makes part of its shape, and says whether any were open. While a
+   * marker stood for {@code text:query}, its predicate and limit passed for members of a plain
+   * list.
+   */
+  private boolean closesArguments(Skeleton skeleton, String base, Roles known) {
+    if (IntStream.range(0, skeleton.holes().size())
+        // One that the lexer cannot resolve, such as a relative IRI, may be it too.
+        .mapToObj(
+            hole ->
+                Objects.requireNonNullElse(
+                    skeleton.term(hole, known.prefixes), TextQueries.PREDICATE))
+        .noneMatch(TextQueries.PREDICATE::equals)) {
+      return false;
+    }
+    Roles exact = Queries.withinStack(() -> learnRoles(skeleton, base, known.open::get));
+    if (exact.open.equals(known.open)) {
+      return false;
+    }
+    roles.put(exact.outline, exact);
+    return true;
+  }
+
+  private static Roles learnRoles(Skeleton skeleton, String base, IntPredicate mayBeOpen) {
     Query query =
         JenaParser.parse(
-            skeleton.filled(hole -> Skeleton.written(skeleton.marker(hole, false))), base);
+            skeleton.filled(
+                hole ->
+                    mayBeOpen.test(hole)
+                        ? Skeleton.written(skeleton.marker(hole, false))
+                        : skeleton.written(hole)),
+            base);
     Set<Term> replaceable = Stencil.replaceable(Translator.translate(query).query());
     BitSet open = new BitSet();
     for (int hole = 0; hole < skeleton.holes().size(); hole++) {

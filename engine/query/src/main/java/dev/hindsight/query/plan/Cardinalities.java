@@ -6,6 +6,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.Degrees;
 import dev.hindsight.core.Term;
+import dev.hindsight.text.Search;
 import org.jspecify.annotations.Nullable;
 
 /** Fan-outs from the catalog's counts alone, and the signatures under which history knows them. */
@@ -125,6 +126,7 @@ final class Cardinalities {
               ? 0.8
               : 0.1;
       case "regex", "contains", "strstarts", "strends" -> 0.1;
+      case Search.MATCHES -> 0.001;
       case "!=", "notin" -> 0.95;
       case "in" -> Math.min(0.8, 0.15 * (arguments.size() - 1));
       case "!" -> 1 - 0.9 * selectivity(arguments.getFirst());

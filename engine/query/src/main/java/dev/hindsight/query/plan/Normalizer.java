@@ -360,8 +360,13 @@ final class Normalizer {
   }
 
   /** The variables of a sorted SELECT, as they were written. */
+  @SuppressWarnings("ReferenceEquality") // A subquery may look the same.
   private List<Integer> selected(Algebra.Project project) {
-    return Slots.of(project.slots()).equals(Slots.of(shape.outputs()))
+    Algebra outermost = shape.root();
+    while (outermost instanceof Algebra.Window || outermost instanceof Algebra.Distinct) {
+      outermost = outermost.operands().getFirst();
+    }
+    return project == outermost && Slots.of(project.slots()).equals(Slots.of(shape.outputs()))
         ? shape.outputs()
         : project.slots();
   }

@@ -25,7 +25,7 @@ import org.apache.jena.sparql.syntax.Element;
 import org.apache.jena.sparql.syntax.ElementData;
 import org.apache.jena.sparql.syntax.ElementGroup;
 import org.apache.jena.sparql.syntax.ElementNamedGraph;
-import org.apache.jena.sparql.syntax.ElementPathBlock;
+import org.apache.jena.sparql.syntax.ElementTriplesBlock;
 import org.jspecify.annotations.Nullable;
 
 /** The queries that the gateway asks for itself, on a call's snapshot and with its rights. */
@@ -142,7 +142,7 @@ public record Lookups(Call call, @Nullable Transaction transaction) {
   }
 
   private static Element pattern(Node predicate) {
-    ElementPathBlock block = new ElementPathBlock();
+    ElementTriplesBlock block = new ElementTriplesBlock();
     block.addTriple(Triple.create(SUBJECT, predicate, OBJECT));
     ElementGroup group = new ElementGroup();
     group.addElement(block);

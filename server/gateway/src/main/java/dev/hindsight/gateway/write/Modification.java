@@ -23,7 +23,7 @@ import org.apache.jena.sparql.modify.request.UpdateModify;
 import org.apache.jena.sparql.syntax.Element;
 import org.apache.jena.sparql.syntax.ElementGroup;
 import org.apache.jena.sparql.syntax.ElementNamedGraph;
-import org.apache.jena.sparql.syntax.ElementPathBlock;
+import org.apache.jena.sparql.syntax.ElementTriplesBlock;
 import org.apache.jena.update.Update;
 
 /**
@@ -95,12 +95,12 @@ record Modification(
   }
 
   private static Element patternOf(UpdateDeleteWhere delete) {
-    Map<Optional<Node>, ElementPathBlock> blocks = new LinkedHashMap<>();
+    Map<Optional<Node>, ElementTriplesBlock> blocks = new LinkedHashMap<>();
     for (var quad : delete.getQuads()) {
       blocks
           .computeIfAbsent(
               Optional.of(quad.getGraph()).filter(_ -> Template.namesGraph(quad)),
-              _ -> new ElementPathBlock())
+              _ -> new ElementTriplesBlock())
           .addTriple(quad.asTriple());
     }
     ElementGroup pattern = new ElementGroup();

@@ -56,7 +56,10 @@ class UpdatesTest extends OnSmallCluster {
   void aDeleteTakesAStoredPredicateThatOtherEnginesCompute() {
     String triple = "<urn:x> <http://jena.apache.org/text#query> 'aspirin'";
     for (String delete :
-        List.of("DELETE DATA { " + triple + " }", "DELETE WHERE { <urn:x> ?p ?o }")) {
+        List.of(
+            "DELETE DATA { " + triple + " }",
+            "DELETE WHERE { " + triple + " }",
+            "DELETE WHERE { <urn:x> ?p ?o }")) {
       client.update("INSERT DATA { " + triple + " }").ok();
       client.update(delete).ok();
       assertEquals(List.of(), client.quads());

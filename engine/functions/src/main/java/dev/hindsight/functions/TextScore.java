@@ -1,0 +1,31 @@
+package dev.hindsight.functions;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import dev.hindsight.core.Terms;
+import dev.hindsight.text.Scorer;
+import dev.hindsight.text.Search;
+
+/** A literal's score for the words of a {@code text:query}. It is true if the literal matches. */
+record TextScore(Formula literal, Formula words) implements Formula {
+  @Override
+  public Term term(Row row) {
+    return Term.of(TermKind.FLOAT, Float.toString(score(row)));
+  }
+
+  @Override
+  public Boolean truth(Row row) {
+    return score(row) > 0;
+  }
+
+  private float score(Row row) {
+    Scope scope = row.scope();
+    Scorer scorer =
+        scope.local(
+            this, () -> new Scorer(Search.of(requireNonNull(words.term(row))), scope::checkpoint));
+    int id = literal.id(row);
+    return id == Terms.UNBOUND ? 0 : scorer.score(row.read(id));
+  }
+}

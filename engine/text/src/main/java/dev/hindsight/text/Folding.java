@@ -1,0 +1,73 @@
+package dev.hindsight.text;
+
+import java.text.Normalizer;
+import java.util.Locale;
+import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes case and accents off text. Each character is folded by itself, and as its other cases are.
+ * So if one text holds another, in any case, the same is true once both are folded.
+ */
+public final class Folding {
+  private static final int MOST_CHARS_OF_ONE = 4;
+  private static final @Nullable String[] KNOWN = new String[Character.MAX_VALUE + 1];
+
+  private Folding() {}
+
+  public static String fold(String text) {
+    int ascii = 0;
+    while (ascii < text.length() && text.charAt(ascii) < 0x80) {
+      ascii++;
+    }
+    if (ascii == text.length()) {
+      return text.toLowerCase(Locale.ROOT);
+    }
+    StringBuilder folded = new StringBuilder(text.length());
+    for (int at = 0; at < text.length(); ) {
+      int next = text.codePointAt(at);
+      folded.append(fold(next));
+      at += Character.charCount(next);
+    }
+    return folded.toString();
+  }
+
+  private static String fold(int codePoint) {
+    String folded = codePoint < KNOWN.length ? KNOWN[codePoint] : null;
+    if (folded == null) {
+      folded = Character.toString(codePoint);
+      for (String before = ""; !folded.equals(before); folded = simplified(folded)) {
+        before = folded;
+      }
+      if (codePoint < KNOWN.length) {
+        KNOWN[codePoint] = folded;
+      }
+    }
+    return folded;
+  }
+
+  private static String simplified(String text) {
+    StringBuilder bare = new StringBuilder();
+    Normalizer.normalize(text, Normalizer.Form.NFKD)
+        .toUpperCase(Locale.ROOT)
+        .codePoints()
+        .filter(next -> !isAccent(next))
+        .forEach(bare::appendCodePoint);
+    // Lucene knows some letters in only one of their cases.
+    return toAscii(toAscii(bare.toString()).toLowerCase(Locale.ROOT));
+  }
+
+  private static String toAscii(String text) {
+    char[] ascii = new char[MOST_CHARS_OF_ONE * text.length()];
+    return new String(
+        ascii, 0, ASCIIFoldingFilter.foldToASCII(text.toCharArray(), 0, ascii, 0, text.length()));
+  }
+
+  /** The vowel signs of Indic scripts and the voicing marks of kana make other words, and stay. */
+  private static boolean isAccent(int codePoint) {
+    Character.UnicodeScript script = Character.UnicodeScript.of(codePoint);
+    return Character.getType(codePoint) == Character.NON_SPACING_MARK
+        && (script == Character.UnicodeScript.INHERITED || script == Character.UnicodeScript.HEBREW)
+        && !Character.UnicodeBlock.HIRAGANA.equals(Character.UnicodeBlock.of(codePoint));
+  }
+}

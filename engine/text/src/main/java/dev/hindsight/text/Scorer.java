@@ -1,0 +1,176 @@
+package dev.hindsight.text;
+
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.TermKind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.DoubleSupplier;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+
+/**
+ * Scores literals for one search, on one thread. A score is the {@linkplain Clause weight} of what
+ * matches over the literal's length, so it is about the share of the literal that was searched for.
+ */
+public final class Scorer {
+  /** Longer literals count as this long. */
+  public static final int MOST_LENGTH = 4095;
+
+  private static final int CHARS_BETWEEN_PAUSES = 16 << 10;
+
+  /** Weighs the next word of a text. */
+  private interface WordTest {
+    float weigh(CharTermAttribute word, boolean isFirst);
+  }
+
+  private final List<WordTest> tests = new ArrayList<>();
+  private final String language;
+  private final Runnable pause;
+  private final DoubleSupplier total;
+
+  /** By test, its best word so far. */
+  private final float[] weights;
+
+  private boolean atStart;
+
+  /** It calls {@code pause} now and then within a long text. */
+  public Scorer(Search search, Runnable pause) {
+    this.pause = pause;
+    language = search.words().language();
+    total = compile(search.clause());
+    weights = new float[tests.size()];
+  }
+
+  /** The length that divides a term's score, in characters. */
+  public static int length(Slice term) {
+    int length = 0;
+    for (int at = term.textOffset(); at < term.end() && length < MOST_LENGTH; at++) {
+      length += (term.array()[at] & 0xC0) == 0x80 ? 0 : 1;
+    }
+    return Math.max(1, length);
+  }
+
+  /** It is 0 unless the term is a literal that matches. */
+  public float score(Slice term) {
+    if (!term.kind().isLiteral() || !isInLanguage(term)) {
+      return 0;
+    }
+    int length = length(term);
+    String text = term.text();
+    Arrays.fill(weights, 0);
+    atStart = true;
+    for (int from = 0, to; from < text.length(); from = to) {
+      if (from > 0) {
+        pause.run();
+      }
+      to = text.indexOf(' ', from + CHARS_BETWEEN_PAUSES);
+      to = to < 0 ? text.length() : to;
+      Words.split(Folding.fold(text.substring(from, to)), this::weigh);
+    }
+    return (float) total.getAsDouble() / length;
+  }
+
+  private boolean isInLanguage(Slice term) {
+    return language.isEmpty()
+        || (term.kind() == TermKind.LANGUAGE
+            && (term.qualifier() + "-").startsWith(language + "-"));
+  }
+
+  private void weigh(CharTermAttribute word) {
+    for (int test = 0; test < weights.length; test++) {
+      weights[test] = Math.max(weights[test], tests.get(test).weigh(word, atStart));
+    }
+    atStart = false;
+  }
+
+  private DoubleSupplier compile(Clause clause) {
+    return switch (clause) {
+      case Clause.Everything all -> all::weight;
+      case Clause.Phrase phrase -> best(new PhraseTest(phrase));
+      case Clause.Prefix prefix ->
+          best((word, _) -> startsWith(word, prefix.start()) ? prefix.weight() : 0);
+      case Clause.Wildcard wild ->
+          best(
+              (word, _) ->
+                  wild.automaton().run(word.buffer(), 0, word.length()) ? wild.weight() : 0);
+      case Clause.Fuzzy fuzzy -> {
+        EditDistance distance = new EditDistance(fuzzy.word(), fuzzy.mostEdits());
+        yield best(
+            (word, _) -> {
+              int edits = distance.to(word.buffer(), word.length());
+              return edits <= fuzzy.mostEdits() ? fuzzy.weightAfter(edits) : 0;
+            });
+      }
+      case Clause.Group(var required, var optional, var excluded) ->
+          new Sum(compile(required), compile(optional), compile(excluded));
+    };
+  }
+
+  private List<DoubleSupplier> compile(List<Clause> clauses) {
+    return clauses.stream().map(this::compile).toList();
+  }
+
+  private DoubleSupplier best(WordTest test) {
+    int index = tests.size();
+    tests.add(test);
+    return () -> weights[index];
+  }
+
+  private static boolean startsWith(CharTermAttribute word, String start) {
+    boolean same = word.length() >= start.length();
+    for (int at = 0; same && at < start.length(); at++) {
+      same = word.buffer()[at] == start.charAt(at);
+    }
+    return same;
+  }
+
+  private static final class PhraseTest implements WordTest {
+    private final List<String> words;
+    private final float weight;
+
+    /** Bit n is set if the text so far ends with the phrase's first n + 1 words. */
+    private long reached;
+
+    PhraseTest(Clause.Phrase phrase) {
+      words = phrase.words();
+      weight = phrase.weight();
+    }
+
+    @Override
+    public float weigh(CharTermAttribute word, boolean isFirst) {
+      long open = isFirst ? 1 : reached << 1 | 1;
+      reached = 0;
+      for (int at = 0; at < words.size() && open >>> at != 0; at++) {
+        if (word.length() == words.get(at).length() && startsWith(word, words.get(at))) {
+          reached |= open & (1L << at);
+        }
+      }
+      return reached >>> (words.size() - 1) != 0 ? weight : 0;
+    }
+  }
+
+  private record Sum(
+      List<DoubleSupplier> required, List<DoubleSupplier> optional, List<DoubleSupplier> excluded)
+      implements DoubleSupplier {
+    @Override
+    public double getAsDouble() {
+      double sum = 0;
+      for (DoubleSupplier clause : required) {
+        double weight = clause.getAsDouble();
+        if (weight == 0) {
+          return 0;
+        }
+        sum += weight;
+      }
+      for (DoubleSupplier clause : excluded) {
+        if (clause.getAsDouble() > 0) {
+          return 0;
+        }
+      }
+      for (DoubleSupplier clause : optional) {
+        sum += clause.getAsDouble();
+      }
+      return sum;
+    }
+  }
+}

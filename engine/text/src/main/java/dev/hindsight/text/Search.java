@@ -1,0 +1,39 @@
+package dev.hindsight.text;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The words of a {@code text:query}, parsed.
+ *
+ * @param words as they were written. With a language tag, only literals of that language match.
+ */
+public record Search(Term words, Clause clause) {
+  /** The function of a literal and the words that says whether it matches. No query can name it. */
+  public static final String MATCHES = "textmatch";
+
+  /** The same for its score. */
+  public static final String SCORE = "textscore";
+
+  /** One query asks for its search several times. A lost update does no harm. */
+  private static final @Nullable Search[] RECENT = new Search[32];
+
+  /** Throws an error for the client if they are malformed or too complex. */
+  public static Search of(Term words) {
+    int place = words.hashCode() & (RECENT.length - 1);
+    Search search = RECENT[place];
+    if (search == null || !search.words.equals(words)) {
+      if (words.kind() != TermKind.STRING && words.kind() != TermKind.LANGUAGE) {
+        throw new HindsightException(
+            ErrorCode.QUERY_SYNTAX,
+            "text:query needs a string to search for, not %.200s".formatted(words));
+      }
+      search = new Search(words, SearchParser.read(words.text()));
+      RECENT[place] = search;
+    }
+    return search;
+  }
+}

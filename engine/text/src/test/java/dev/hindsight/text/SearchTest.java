@@ -1,0 +1,128 @@
+package dev.hindsight.text;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SearchTest {
+  private static float score(Term words, Term literal) {
+    return new Scorer(Search.of(words), () -> {}).score(new Slice().set(literal));
+  }
+
+  private static float score(String words, String literal) {
+    return score(Term.string(words), Term.string(literal));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          warfarin              | Warfarin sodium     | warfarins
+          warf*                 | Sodium WARFARIN     | dwarf
+          *far?n                | warfarin            | warfarins
+          warferin~             | warfarin            | wafers
+          wrafarin~1            | warfarin            | wrafarines
+          "vitamin k"           | vitamin vitamin-K 1 | k vitamin
+          a AND b               | b a                 | a
+          a OR b                | b                   | c
+          a b                   | b                   | c
+          a - b                 | b                   | c
+          a NOT b               | a c                 | a b
+          a AND (NOT b)         | a c                 | a b
+          NOT b                 | a                   | b
+          +a -"b c"             | a c b               | a b c
+          il-6                  | IL 6 receptor       | 6 il
+          il-6*                 | IL-6R               | il 7
+          sjogren               | Sjögren syndrome    | sjgren
+          MÉNIÈRE               | meniere             | manier
+          strasse               | Straße              | strase
+          lodz                  | Łódź                | lod
+          ΟΔΟΣ                  | οδός                | οδοί
+          варфарин~1            | Варфарін            | фарин
+          华法林                | 华法林钠            | 林法华
+          华法林~               | 华法林钠            | 阿司匹林
+          "CHEBI:10033"         | chebi:10033         | chebi:1003
+          """)
+  void findsOneAndNotTheOther(String words, String found, String other) {
+    assertTrue(score(words, found) > 0);
+    assertEquals(0, score(words, other));
+  }
+
+  @Test
+  void scoreIsTheShareOfTheLiteralThatMatches() {
+    assertEquals(1, score("warfarin~", "Warfarin"));
+    assertEquals(0.25, score("warferin~", "Warfarin"));
+    assertEquals(8f / 15, score("warfarin", "Warfarin sodium"));
+    assertEquals(14f / 15, score("warfarin sodium", "Warfarin sodium"));
+  }
+
+  @Test
+  void taggedWordsKeepToTheirLanguageAndNoneFindAnIri() {
+    assertEquals(1, score(Term.language("gift", "de"), Term.language("Gift", "de-CH")));
+    assertEquals(0, score(Term.language("gift", "de"), Term.language("gift", "en")));
+    assertEquals(0, score(Term.string("*"), Term.iri("urn:gift")));
+  }
+
+  @Test
+  void phraseIsFoundAcrossThePausesOfALongText() {
+    for (int before = 8188; before < 8196; before++) {
+      assertTrue(score("\"a b c\"", "x ".repeat(before) + "a b c") > 0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ''          | 1
+          a AND       | 6
+          (a b        | 5
+          a ) b       | 3
+          ab "cd      | 4
+          ab cd:e     | 6
+          ab /c.*/    | 4
+          "a b"~2     | 6
+          ab^2        | 3
+          """)
+  void badSyntaxIsRefusedWithItsPosition(String words, int position) {
+    var refusal = assertThrows(HindsightException.class, () -> Search.of(Term.string(words)));
+    assertEquals(ErrorCode.QUERY_SYNTAX, refusal.code());
+    assertTrue(refusal.toString().contains("at character " + position + ":"), refusal.toString());
+  }
+
+  @Test
+  void whatWouldExplodeIsRefused() {
+    for (String words :
+        List.of("*a" + "?".repeat(40), "(".repeat(900), "a~ ".repeat(65), "a".repeat(3000))) {
+      var refusal = assertThrows(HindsightException.class, () -> Search.of(Term.string(words)));
+      assertEquals(ErrorCode.LIMIT_EXCEEDED, refusal.code());
+    }
+  }
+
+  @Test
+  void everyCharacterFoldsAsItsOtherCasesDo() {
+    for (int next = 0; next < 0x20000; next++) {
+      String text = Character.toString(next);
+      for (String other :
+          List.of(
+              text.toLowerCase(Locale.ROOT),
+              text.toUpperCase(Locale.ROOT),
+              Character.toString(Character.toLowerCase(next)),
+              Character.toString(Character.toUpperCase(next)))) {
+        assertEquals(Folding.fold(text), Folding.fold(other), text);
+      }
+    }
+  }
+}
