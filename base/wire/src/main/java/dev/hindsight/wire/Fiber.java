@@ -56,6 +56,11 @@ public final class Fiber extends Continuation {
   long lineNanos;
   long expectedNanos;
 
+  /** Whether it counts in that backlog without being ready, and since when. */
+  boolean isAway;
+
+  long leftAtNanos;
+
   /** For how long it has stood in that queue, and how many of its share had ended before. */
   long queuedNanos;
 
@@ -401,11 +406,11 @@ public final class Fiber extends Continuation {
     }
     queue.ran(level, isBorrowed, fromNanos, now);
     if (isDone()) {
-      share.learn(Math.min(heldNanos, RunQueue.LONG_NANOS));
+      share.learn(Math.min(heldNanos, RunQueue.LONG_NANOS), usedNanos);
     } else if (isGivingWay) {
       queue.add(this);
     } else if (isComingBack && earnedLevel() < RunQueue.LONG) {
-      queue.expect(this);
+      queue.expectBack(this, now);
     }
     isGivingWay = false;
     isComingBack = false;

@@ -66,6 +66,9 @@ public final class RunQueue {
   /** A newcomer is not expected to wait more than so many times as long as the eldest has. */
   private static final int MOST_GROWTH = 4;
 
+  /** Fibers that are away for longer than this are held up, and no longer just on their way. */
+  private static final long LONGEST_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private static final FastThreadLocal<RunQueue> OWN = new FastThreadLocal<>();
   private static final Map<EventExecutor, RunQueue> ALL = new ConcurrentHashMap<>();
 
@@ -94,6 +97,12 @@ public final class RunQueue {
   private int pending;
   private long pendingNanos;
   private int pendingShares;
+
+  /** Those of them that are not ready yet: how many, their work, and the sum of when they left. */
+  private int away;
+
+  private long awayNanos;
+  private long leftAtNanos;
 
   private long windowNanos = ranUntilNanos;
   private long lightNanos;
@@ -149,9 +158,14 @@ public final class RunQueue {
     return pending;
   }
 
-  /** The time that those are expected to take. */
-  public long backlogNanos() {
-    return pendingNanos;
+  /**
+   * The time that those are expected to take. A loop that keeps up has as much work away, on a trip
+   * such as that for a snapshot, as it does during the trip. That much delays nobody.
+   */
+  public long backlogNanos(long now) {
+    // They left one after another, so the first has been away for twice the mean.
+    long tripNanos = away == 0 ? 0 : 2 * (away * now - leftAtNanos) / away;
+    return pendingNanos - Math.clamp(tripNanos, 0, Math.min(awayNanos, LONGEST_TRIP_NANOS));
   }
 
   /** How many of them would go before another of this share. */
@@ -161,7 +175,7 @@ public final class RunQueue {
 
   /** For how long that one would wait. */
   public long waitNanos(Share share, long now) {
-    long fair = Math.min(pendingNanos, share.pendingNanos * pendingShares);
+    long fair = Math.min(backlogNanos(now), share.pendingNanos * pendingShares);
     long limited = (long) ((double) share.pendingNanos / share.account.cores());
     return Math.max(
         Math.max(fair, limited + share.account.debtNanos(now)), waitByEldest(share, now));
@@ -218,6 +232,7 @@ public final class RunQueue {
   void add(Fiber fiber) {
     int level = fiber.level();
     Share share = fiber.share;
+    cameBack(fiber);
     fiber.readyNanos = System.nanoTime();
     fiber.endedBefore = fiber.queuedNanos == 0 ? share.ended : fiber.endedBefore;
     fiber.lineNanos = level == LONG ? fiber.readyNanos : fiber.bornNanos;
@@ -240,7 +255,7 @@ public final class RunQueue {
   }
 
   /** Counts the fiber in the backlog until its next step. One that has taken long will again. */
-  void expect(Fiber fiber) {
+  private void expect(Fiber fiber) {
     if (fiber.expectedNanos == 0) {
       Share share = fiber.share;
       long used = Math.max(1, fiber.usedNanos);
@@ -249,7 +264,29 @@ public final class RunQueue {
     }
   }
 
+  /** The same for one that will be ready soon. */
+  void expectBack(Fiber fiber, long now) {
+    expect(fiber);
+    fiber.isAway = true;
+    fiber.leftAtNanos = now;
+    countAway(fiber, 1);
+  }
+
+  private void cameBack(Fiber fiber) {
+    if (fiber.isAway) {
+      fiber.isAway = false;
+      countAway(fiber, -1);
+    }
+  }
+
+  private void countAway(Fiber fiber, int sign) {
+    away += sign;
+    awayNanos += sign * fiber.expectedNanos;
+    leftAtNanos += sign * fiber.leftAtNanos;
+  }
+
   void forget(Fiber fiber) {
+    cameBack(fiber);
     if (fiber.expectedNanos != 0) {
       count(fiber.share, -1, -fiber.expectedNanos);
       fiber.expectedNanos = 0;

@@ -10,8 +10,11 @@ import java.util.stream.Stream;
  * For that loop's thread.
  */
 public final class Share {
-  /** Its usual cost follows about so many fibers. */
-  private static final int REMEMBERED = 32;
+  /** Its usual cost follows the fibers of about so much work, within these numbers. */
+  private static final long REMEMBERED_NANOS = 100_000_000;
+
+  private static final int LEAST_REMEMBERED = 32;
+  private static final int MOST_REMEMBERED = 512;
 
   private static final Comparator<Fiber> IN_LINE =
       (one, other) -> Long.signum(one.lineNanos - other.lineNanos);
@@ -44,8 +47,14 @@ public final class Share {
     return account;
   }
 
-  void learn(long nanos) {
-    ended++;
-    usualNanos += (nanos - usualNanos) / Math.min(REMEMBERED, ended);
+  /** One fiber that met a pause must not make the whole queue behind it look dear. */
+  void learn(long heldNanos, long usedNanos) {
+    long nanos =
+        ended++ == 0
+            ? heldNanos
+            : Math.min(heldNanos, Math.max(usedNanos, LEAST_REMEMBERED * usualNanos));
+    int remembered =
+        Math.clamp(REMEMBERED_NANOS / (usualNanos + 1), LEAST_REMEMBERED, MOST_REMEMBERED);
+    usualNanos += (nanos - usualNanos) / Math.min(remembered, ended);
   }
 }

@@ -19,6 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -156,6 +157,39 @@ class RunQueueTest {
         };
     assertEquals(List.of(101, 2), own.submit(ahead).syncUninterruptibly().getNow());
     snapshot.complete(true);
+  }
+
+  @Test
+  void workThatIsAwayIsABacklogOnlyIfItOutlastsTheTrip() {
+    Share share = new Share(new CpuAccount());
+    share.learn(MILLI, MILLI);
+    CompletableFuture<Boolean> snapshot = new CompletableFuture<>();
+    IntFunction<Callable<Long>> backlogAfter =
+        fibers ->
+            () -> {
+              for (int i = 0; i < fibers; i++) {
+                Fiber.start(
+                    own.next(),
+                    () -> {
+                      Fiber.join(share);
+                      return Fiber.await(Fiber.soon(snapshot));
+                    });
+              }
+              return RunQueue.of(own.next()).backlogNanos(System.nanoTime() + 1000 * MILLI);
+            };
+    assertEquals(0, own.submit(backlogAfter.apply(40)).syncUninterruptibly().getNow());
+    assertTrue(own.submit(backlogAfter.apply(960)).syncUninterruptibly().getNow() >= 250 * MILLI);
+    snapshot.complete(true);
+  }
+
+  @Test
+  void aPauseHardlyChangesWhatFibersAreExpectedToCost() {
+    Share share = new Share(new CpuAccount());
+    for (int i = 0; i < 1000; i++) {
+      share.learn(MILLI / 5, MILLI / 5);
+    }
+    share.learn(100 * MILLI, 5 * MILLI);
+    assertEquals(MILLI / 5.0, (double) share.usualNanos, MILLI / 50.0);
   }
 
   /** As in a new process: no fiber has ended, so none has shown what it costs. */

@@ -10,6 +10,8 @@ final class ArrivalRate {
   /** A pause of up to {@link #RECENT_NANOS} raises the recent rate by less than this factor. */
   private static final double RISE = 2;
 
+  private static final double ABOVE_CHANCE = 1.3;
+
   private double recentPerNano;
   private double usualPerNano;
   private long lastNanos;
@@ -28,8 +30,12 @@ final class ArrivalRate {
     usualPerNano = usualPerNano * Math.exp(-gapNanos / USUAL_NANOS) + 1.0 / USUAL_NANOS;
   }
 
+  boolean isAboveUsual() {
+    return recentPerNano > ABOVE_CHANCE * usualPerNano;
+  }
+
   /** Whether steady traffic has just doubled. A burst out of silence does not count. */
-  boolean hasRisen() {
+  boolean hasDoubled() {
     return lastNanos - steadySinceNanos > USUAL_NANOS && recentPerNano > RISE * usualPerNano;
   }
 }

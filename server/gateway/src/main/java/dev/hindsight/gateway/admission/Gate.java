@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * Decides whether a newcomer may join one resource's queue. Whoever has joined is served.
  *
  * <p>A request is refused if its wait would take too much of its timeout. A queue of brief work is
- * also kept short under overload, which it tells from a burst by whether it drains. Its owner
+ * also kept short under overload. A burst or a pause leaves a queue that drains, and clients who
+ * wait for their answers one that stays as it is. Only overload leaves one that grows. Its owner
  * guards it.
  */
 final class Gate {
@@ -33,23 +34,28 @@ final class Gate {
   /** Of brief work, fewer than this say little about the wait. */
   private static final int TELLING = 4;
 
-  /** A queue shorter than this is drained. Under overload it is kept to half as much. */
-  private static final long SHORT_NANOS = 20 * MILLI;
+  /** Under overload a queue is kept to this. */
+  private static final long SHORT_NANOS = 10 * MILLI;
+
+  /** A shorter queue may stand for ever. An overload, however slight, makes it longer. */
+  private static final long LONG_NANOS = 100 * MILLI;
 
   /** No burst is queued for longer. */
   private static final long LONGEST_NANOS = 2000 * MILLI;
 
-  /** A queue is overload once it has stood for so long: if it is long, if it is not, or anyhow. */
-  private static final long LONG_STANDS_NANOS = 100 * MILLI;
+  /** A long queue has so long to begin to drain: if more requests come than usual, and if not. */
+  private static final long BRIEF_PATIENCE_NANOS = 200 * MILLI;
 
-  private static final long SHORT_STANDS_NANOS = 500 * MILLI;
-  private static final long ANY_STANDS_NANOS = 1000 * MILLI;
+  private static final long PATIENCE_NANOS = 1000 * MILLI;
 
-  /** Catching up after a stall takes so many times as long, at four fifths of the capacity. */
-  private static final int CATCHING_UP = 4;
+  /** From its peak it must fall at a pace that ends it within this time. */
+  private static final long DRAINING_NANOS = 8000 * MILLI;
 
-  /** Overload is over once nobody has been shed for this long. */
+  /** Overload is over once, for this long, few of the arrivals have been shed. */
   private static final long SHEDDING_NANOS = 300 * MILLI;
+
+  /** Pauses alone make a short queue overflow for up to one in so many. */
+  private static final int RARELY = 16;
 
   /** A new process gets several times faster in this time, so its queue says nothing yet. */
   static final long WARMING_NANOS = 30_000 * MILLI;
@@ -60,20 +66,23 @@ final class Gate {
 
   private @Nullable ArrivalRate demand;
   private long openedNanos;
+
+  /** When the queue was last not long, and the most that it has held since. */
   private long drainedNanos;
-  private long servedNanos;
-  private long excusedUntilNanos;
-  private long shedNanos;
+
+  private int peak;
+  private long peakNanos;
+
+  private boolean shedding;
+  private long countedSinceNanos;
+  private int arrived;
+  private int shed;
 
   /** {@code waitShare} is the most of its time that a request should be expected to wait for. */
   Gate(String what, double waitShare, boolean brief) {
     refusal = new Refusal("too many " + what + " are waiting");
     this.waitShare = waitShare;
     this.brief = brief;
-  }
-
-  void served(long now) {
-    servedNanos = now;
   }
 
   /**
@@ -95,39 +104,40 @@ final class Gate {
       demand = new ArrivalRate(now);
       openedNanos = now;
       drainedNanos = now;
-      servedNanos = now;
-      excusedUntilNanos = now;
-      shedNanos = now - SHEDDING_NANOS;
     }
     demand.countOne(now);
-    long stallNanos = now - servedNanos;
-    long excusedNanos = Math.min(CATCHING_UP * stallNanos, ANY_STANDS_NANOS);
-    if (stallNanos > SHORT_NANOS && excusedNanos > excusedUntilNanos - now) {
-      excusedUntilNanos = now + excusedNanos;
+    boolean grows = grows(outlook, demand, now) && now - openedNanos > WARMING_NANOS;
+    if (shedding ? now - countedSinceNanos > SHEDDING_NANOS : grows) {
+      shedding = grows || (shed * RARELY > arrived && now - countedSinceNanos < PATIENCE_NANOS);
+      countedSinceNanos = now;
+      arrived = 0;
+      shed = 0;
     }
-    boolean shedding = now - shedNanos < SHEDDING_NANOS;
-    long shortNanos = shedding ? SHORT_NANOS / 2 : SHORT_NANOS;
-    if (outlook.count < FEW || outlook.nanos <= shortNanos) {
-      drainedNanos = now;
+    if (!shedding) {
+      return outlook.ahead >= MANY && outlook.waitNanos > LONGEST_NANOS;
     }
-    if (outlook.ahead < FEW || outlook.waitNanos <= shortNanos) {
-      return false;
-    }
-    if (now - openedNanos > WARMING_NANOS
-        && (shedding || stands(outlook, demand.hasRisen(), now))) {
-      shedNanos = now;
-      return true;
-    }
-    return outlook.ahead >= MANY && outlook.waitNanos > LONGEST_NANOS;
+    boolean over = outlook.ahead >= FEW && outlook.waitNanos > SHORT_NANOS;
+    arrived++;
+    shed += over ? 1 : 0;
+    return over;
   }
 
-  private boolean stands(Outlook outlook, boolean demandHasRisen, long now) {
-    long stoodNanos = now - drainedNanos;
-    if (now - excusedUntilNanos < 0) {
-      return stoodNanos > ANY_STANDS_NANOS;
+  /** Follows the queue's length, and says whether it shows an overload. */
+  private boolean grows(Outlook outlook, ArrivalRate arrivals, long now) {
+    if (outlook.count < FEW || outlook.nanos <= LONG_NANOS) {
+      drainedNanos = now;
+      peak = 0;
+    } else if (outlook.count >= peak) {
+      peak = outlook.count;
+      peakNanos = now;
     }
     // Waiting to be sure of a surge would let it take all of its clients' connections.
-    return (demandHasRisen && outlook.count > MANY * 3 / 2)
-        || stoodNanos > (outlook.nanos > 2 * SHORT_NANOS ? LONG_STANDS_NANOS : SHORT_STANDS_NANOS);
+    if (outlook.count > MANY * 3 / 2
+        && outlook.waitNanos > 2 * SHORT_NANOS
+        && arrivals.hasDoubled()) {
+      return true;
+    }
+    return now - drainedNanos > (arrivals.isAboveUsual() ? BRIEF_PATIENCE_NANOS : PATIENCE_NANOS)
+        && outlook.count >= peak * (1 - (double) (now - peakNanos) / DRAINING_NANOS);
   }
 }

@@ -368,7 +368,6 @@ public abstract class Job implements Congestion, AutoCloseable {
     if (kind != null) {
       long now = System.nanoTime();
       resources.count(kind, false, -1);
-      resources.cpu.served(now);
       resources.spacing.served(now);
       kind = null;
     }

@@ -76,7 +76,7 @@ final class LoopResources {
     cpu.judge(
         new Gate.Outlook(
             queue.backlog(),
-            queue.backlogNanos(),
+            queue.backlogNanos(now),
             queue.aheadOf(share),
             queue.waitNanos(share, now)),
         full,

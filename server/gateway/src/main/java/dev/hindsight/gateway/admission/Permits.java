@@ -315,7 +315,6 @@ public final class Permits {
       gapNanos += ((double) gap - gapNanos) / timed;
       endedNanos = now;
     }
-    gate.served(now);
     if (nanos > permit.slowNanos) {
       permits = Math.max(capacity.least, permits - 1);
     } else if (nanos > BRISK_NANOS && permits > capacity.usual) {

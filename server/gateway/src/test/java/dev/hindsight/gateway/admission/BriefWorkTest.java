@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.admission;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -98,6 +100,77 @@ class BriefWorkTest extends Simulation {
     after(2 * SECOND, () -> serverFreeNanos = now + 140 * MILLI);
     run();
     assertEquals(List.of(), refused);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.9, 20, 400", "0.9, 60, 1400", "0.8, 150, 1500"})
+  void pausesNearCapacityRefuseNobody(double load, int millis, int everyMillis) {
+    warmUp();
+    offer("a", load, 0, 30);
+    for (long at = 3 * SECOND; at < 30 * SECOND; at += everyMillis * MILLI) {
+      after(at, () -> serverFreeNanos = Math.max(now, serverFreeNanos) + millis * MILLI);
+    }
+    run();
+    assertEquals(0, refused.size());
+  }
+
+  /** A loop, unlike a store, knows what its queue costs. If paused, it reads what came at once. */
+  @ParameterizedTest
+  @CsvSource({"0.9, 90, 1400", "0.9, 300, 10000", "0.7, 700, 5000"})
+  void longPausesOfALoopRefuseNobody(double load, int millis, int everyMillis) {
+    Gate gate = new Gate("requests", Admission.WAIT_SHARE, true);
+    for (long sent = 0;
+        sent < 3 * Gate.WARMING_NANOS;
+        sent += (long) (random.nextExponential() * (double) costNanos / load)) {
+      long read = sent + Math.max(0, millis * MILLI - sent % (everyMillis * MILLI));
+      long nanos = Math.max(0, serverFreeNanos - read);
+      int count = (int) (nanos / costNanos);
+      Gate.Outlook outlook = new Gate.Outlook(count, nanos, count, nanos);
+      assertDoesNotThrow(() -> gate.judge(outlook, false, 10 * SECOND, read));
+      serverFreeNanos = read + nanos + costNanos;
+    }
+  }
+
+  @Test
+  void aCoreThatIsHalfStolenForAWhileRefusesNobody() {
+    warmUp();
+    offer("a", 0.85, 0, 8);
+    after(3 * SECOND, () -> costNanos *= 2);
+    after(3 * SECOND + 500 * MILLI, () -> costNanos /= 2);
+    run();
+    assertEquals(0, refused.size());
+  }
+
+  @Test
+  void pausesDoNotKeepASurgesSheddingGoing() {
+    warmUp();
+    offer("a", 0.85, 0, 10);
+    offer("a", 2, 2, 4);
+    for (long at = 0; at < 10 * SECOND; at += 200 * MILLI) {
+      after(at, () -> serverFreeNanos = Math.max(now, serverFreeNanos) + 20 * MILLI);
+    }
+    after(5 * SECOND, refused::clear);
+    run();
+    assertEquals(0, refused.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1.03, 1.15, 1.4, 2})
+  void anOverloadThatComesGentlyIsShedToo(double load) {
+    warmUp();
+    offer("a", 0.9, 0, 3);
+    offer("a", load, 3, 30);
+    run();
+    assertQuickerThan(400 * MILLI, latencies("a", 0, 30));
+    assertTrue(latencies("a", 5, 30).getCount() > 0.98 * 25 * CAPACITY);
+  }
+
+  @Test
+  void hundredsOfClientsThatWaitForTheirAnswersAreNoOverload() {
+    warmUp();
+    IntStream.range(0, 400).forEach(_ -> askAgainUntil(now + 5 * SECOND));
+    run();
+    assertEquals(0, refused.size());
   }
 
   @ParameterizedTest
