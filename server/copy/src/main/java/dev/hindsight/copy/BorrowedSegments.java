@@ -61,9 +61,8 @@ final class BorrowedSegments implements AutoCloseable {
             int number = parts.size();
             RemoteSegments.Fetcher fetcher =
                 (deletedRows, offset, length) -> {
-                  byte[] run = calls.insist(offer.readRequest(number, deletedRows, offset, length));
-                  fetchedBytes.add(run.length);
-                  return run;
+                  fetchedBytes.add(length);
+                  return calls.begin(offer.readRequest(number, deletedRows, offset, length));
                 };
             parts.add(
                 new Part(

@@ -7,6 +7,7 @@ import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Requests to a node that lends something. */
 record PatientCalls(Network network, String node, Service service, Runnable checkCancelled) {
@@ -26,11 +27,15 @@ record PatientCalls(Network network, String node, Service service, Runnable chec
   }
 
   /**
-   * Asks a node that has answered before, and blocks. Starting again elsewhere would add to the
-   * load that makes it slow, so only a quick failure, as of a node that is down, is final at once.
+   * Asks a node that has answered before; the result blocks. Starting again elsewhere would add to
+   * the load that makes it slow, so only a quick failure, as of a node that is down, is final at
+   * once.
    */
-  byte[] insist(byte[] request) {
-    return insist(request, System.nanoTime(), call(request));
+  Supplier<byte[]> begin(byte[] request) {
+    CompletableFuture<byte[]> reply = call(request);
+    return () ->
+        insist(
+            request, System.nanoTime(), reply.isCompletedExceptionally() ? call(request) : reply);
   }
 
   /** The same for a request that has been sent once. */

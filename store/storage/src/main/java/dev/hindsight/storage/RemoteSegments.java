@@ -8,26 +8,43 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import java.lang.foreign.Arena;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
- * Reads {@link LentSegments} where they lie, through one cache of pages. Only what is read is
- * fetched, and nothing touches the disk. For any thread.
+ * Reads {@link LentSegments} where they lie, through one cache of pages. Little more than is read
+ * is fetched, and nothing touches the disk. For any thread.
  */
 public final class RemoteSegments implements AutoCloseable {
-  /** Gives some bytes of one lent segment; see {@link LentSegments#read}. It blocks. */
+  private static final int RUN_PAGES = LentSegments.MOST_READ_BYTES / PAGE_BYTES;
+  private static final int MOST_RUNS_AHEAD = 6;
+
+  /** Asks for some bytes of one lent segment; see {@link LentSegments#read}. */
   public interface Fetcher {
-    byte[] fetch(boolean deletedRows, long offset, int length);
+    /** It returns at once. Its result blocks until they have come, and may never be used. */
+    Supplier<byte[]> fetch(boolean deletedRows, long offset, int length);
   }
+
+  private record Place(Pages file, int page) {}
+
+  /** Pages that are on their way, and how many runs are to be asked for once they are needed. */
+  private record Run(int length, Supplier<byte[]> bytes, int runsAhead) {}
 
   @SuppressWarnings("MustBeClosedChecker") // It is closed with this object.
   private final Arena arena = Arena.ofShared();
 
   private final PageCache cache;
+  private final long mostUnread;
+
+  /** What was asked for before it was needed, oldest first. */
+  private final SequencedMap<Place, Run> unread = new LinkedHashMap<>();
 
   /** The cache takes memory only as it fills. */
   public RemoteSegments(long cacheBytes) {
     cache = new PageCache(NativeMemory.allocate(cacheBytes, arena), _ -> true);
+    mostUnread = cacheBytes / LentSegments.MOST_READ_BYTES / 2;
   }
 
   /** Some predicates of a segment. It blocks. The source must not be read once this is closed. */
@@ -46,15 +63,74 @@ public final class RemoteSegments implements AutoCloseable {
     arena.close();
   }
 
-  /** A miss fetches twice as many pages as lie in the cache right before it, or one. */
-  private record Pages(long size, boolean deletedRows, Fetcher fetcher)
-      implements PagedFile.Source {
-    private static final int MOST_PAGES = LentSegments.MOST_READ_BYTES / PAGE_BYTES;
+  /**
+   * A miss fetches twice as many pages as lie in the cache right before it, or one. Once that is a
+   * whole run, more and more of the next are asked for too, so that a scan waits for no round trip.
+   */
+  private final class Pages implements PagedFile.Source {
+    private final long size;
+    private final boolean deletedRows;
+    private final Fetcher fetcher;
+
+    Pages(long size, boolean deletedRows, Fetcher fetcher) {
+      this.size = size;
+      this.deletedRows = deletedRows;
+      this.fetcher = fetcher;
+    }
+
+    @Override
+    public long size() {
+      return size;
+    }
 
     @Override
     public long load(PageCache cache, long[] tickets, int page) {
+      Run run = runAt(tickets, page);
+      byte[] bytes = run.bytes.get();
+      if (bytes.length != run.length) {
+        throw new HindsightException(ErrorCode.NOT_READY, "a segment arrived in part");
+      }
+      long ticket = NO_TICKET;
+      for (int each = Math.ceilDiv(bytes.length, PAGE_BYTES) - 1; each >= 0; each--) {
+        int from = each * PAGE_BYTES;
+        ticket =
+            cache.load(
+                tickets,
+                page + each,
+                slot -> slot.put(bytes, from, Math.min(PAGE_BYTES, bytes.length - from)));
+      }
+      return ticket;
+    }
+
+    private Run runAt(long[] tickets, int page) {
+      synchronized (unread) {
+        Run run = unread.remove(new Place(this, page));
+        if (run == null) {
+          int count = pagesWanted(tickets, page);
+          run = ask(page, count, count / RUN_PAGES);
+        }
+        int further = Math.min(MOST_RUNS_AHEAD, run.runsAhead + 1);
+        int end = Math.min(tickets.length, page + (run.runsAhead + 1) * RUN_PAGES);
+        for (int next = page + RUN_PAGES; next < end && !isHere(tickets, next); next += RUN_PAGES) {
+          unread.computeIfAbsent(
+              new Place(this, next), place -> ask(place.page, RUN_PAGES, further));
+        }
+        while (unread.size() > mostUnread) {
+          unread.pollFirstEntry();
+        }
+        return run;
+      }
+    }
+
+    private Run ask(int page, int count, int runsAhead) {
+      long offset = (long) page << PAGE_BITS;
+      int length = (int) Math.min((long) count * PAGE_BYTES, size - offset);
+      return new Run(length, fetcher.fetch(deletedRows, offset, length), runsAhead);
+    }
+
+    private static int pagesWanted(long[] tickets, int page) {
       int behind = 0;
-      while (behind < Math.min(page, MOST_PAGES / 2) && isHere(tickets, page - behind - 1)) {
+      while (behind < Math.min(page, RUN_PAGES / 2) && isHere(tickets, page - behind - 1)) {
         behind++;
       }
       int count = 1;
@@ -62,22 +138,7 @@ public final class RemoteSegments implements AutoCloseable {
           && !isHere(tickets, page + count)) {
         count++;
       }
-      long offset = (long) page << PAGE_BITS;
-      int length = (int) Math.min((long) count * PAGE_BYTES, size - offset);
-      byte[] run = fetcher.fetch(deletedRows, offset, length);
-      if (run.length != length) {
-        throw new HindsightException(ErrorCode.NOT_READY, "a segment arrived in part");
-      }
-      long ticket = NO_TICKET;
-      for (int each = count - 1; each >= 0; each--) {
-        int from = each * PAGE_BYTES;
-        ticket =
-            cache.load(
-                tickets,
-                page + each,
-                slot -> slot.put(run, from, Math.min(PAGE_BYTES, length - from)));
-      }
-      return ticket;
+      return count;
     }
 
     private static boolean isHere(long[] tickets, int page) {

@@ -27,6 +27,10 @@ class LentSegmentsTest {
   private final Random random = new Random(Long.getLong("seed", 1));
   private final Set<Quad> model = new HashSet<>();
   private final AtomicLong fetched = new AtomicLong();
+  private final AtomicLong requests = new AtomicLong();
+
+  /** The bytes that were waited for with no later request under way. */
+  private final AtomicLong awaited = new AtomicLong();
 
   @TempDir Path folder;
 
@@ -63,6 +67,21 @@ class LentSegmentsTest {
       store.flush();
       assertEquals(held(FIRST::equals), read(store, FIRST::equals, true));
       assertTrue(fetched.get() < store.diskBytes() / 3, fetched + " of " + store.diskBytes());
+    }
+  }
+
+  @Test
+  void aScanAsksForPagesBeforeItNeedsThem() throws IOException {
+    try (ShardStore store = ShardStore.open(folder.resolve("shard"))) {
+      List<Quad> quads =
+          Stream.generate(() -> Term.iri("urn:" + (random.nextLong() + "/").repeat(10)))
+              .limit(30_000)
+              .map(subject -> new Quad(subject, FIRST, FIRST, graph()))
+              .toList();
+      apply(store, 1, ShardChange.NONE, List.of(), quads);
+      store.flush();
+      assertEquals(held(_ -> true), read(store, _ -> true, false));
+      assertTrue(awaited.get() < fetched.get() / 4, awaited + " of " + fetched);
     }
   }
 
@@ -112,7 +131,11 @@ class LentSegmentsTest {
         RemoteSegments.Fetcher fetcher =
             (deletedRows, offset, length) -> {
               fetched.addAndGet(length);
-              return lent.read(segment, deletedRows, offset, length);
+              long asked = requests.incrementAndGet();
+              return () -> {
+                awaited.addAndGet(requests.get() == asked ? length : 0);
+                return lent.read(segment, deletedRows, offset, length);
+              };
             };
         read(remote.open(lent.outlines().get(number), wanted, fetcher), backward, quads);
       }
