@@ -11,4 +11,7 @@ public final class EndMark {
   public static String after(long quads) {
     return "# End of " + quads + " quads.\n";
   }
+
+/** The line that closes an answer of the feed of changes. */
+public static String ofChanges(long through) { return "# End of changes through version " + through + ".\n"; }
 }

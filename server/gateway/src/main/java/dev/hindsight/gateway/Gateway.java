@@ -23,6 +23,7 @@ import dev.hindsight.gateway.call.PastCatalogs;
 import dev.hindsight.gateway.call.RunningCalls;
 import dev.hindsight.gateway.call.ServedCounts;
 import dev.hindsight.gateway.call.SnapshotKeeper;
+import dev.hindsight.gateway.changes.ChangeFeed;
 import dev.hindsight.gateway.forward.Forwarder;
 import dev.hindsight.gateway.forward.HolderService;
 import dev.hindsight.gateway.http.CertificateWatch;
@@ -214,6 +215,7 @@ public final class Gateway implements AutoCloseable {
             new CopyRoutes(
                 network, gateways, settings.copies(), copies, membership, demands, views),
             new RunningRoutes(network, gateways, running, admission.clients()),
+            new ChangeFeed(network, ledger),
             policies,
             readiness,
             probes,

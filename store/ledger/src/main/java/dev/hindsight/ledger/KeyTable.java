@@ -32,6 +32,11 @@ public final class KeyTable {
         .toArray();
   }
 
+  /** The version of one key's write. */
+  public static long versionOf(byte[] key) {
+    return new Decoder(key, 2 * Long.BYTES, Long.BYTES).fixed();
+  }
+
   /** The keys at some places, bare. Each has so many bytes now. */
   public static byte[] select(byte[] keys, int keyBytes, IntStream places) {
     Encoder out = new Encoder();

@@ -66,6 +66,14 @@ public interface LedgerClient extends AutoCloseable {
   /** The idempotency keys of the writes up to a version, as a {@link KeyTable} has them. */
   CompletableFuture<byte[]> keys(long version);
 
+  /**
+   * Of the first versions in a range, which must not be empty. It fails as {@code VERSION_GONE} if
+   * they are forgotten, or the ledger has left that history.
+   */
+  default CompletableFuture<CommitNotes> notes(long history, long after, long through) {
+    throw new UnsupportedOperationException("this client serves no feed of changes");
+  }
+
   /** From the next snapshot on, changes are heard within a moment, even if no other is taken. */
   void listen(CommitListener listener);
 

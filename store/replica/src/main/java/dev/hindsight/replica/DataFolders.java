@@ -60,11 +60,15 @@ final class DataFolders implements AutoCloseable {
   private final Path folder;
   private final Shard shard;
   private final Consumer<HindsightException> onFailure;
+  private final Runnable beforeFlush;
   private volatile Data current;
   private boolean hasLeftovers = true;
   private volatile boolean filling;
 
-  DataFolders(Path folder, Shard shard, Consumer<HindsightException> onFailure) throws IOException {
+  DataFolders(
+      Path folder, Shard shard, Consumer<HindsightException> onFailure, Runnable beforeFlush)
+      throws IOException {
+    this.beforeFlush = beforeFlush;
     this.folder = Folders.create(folder);
     this.shard = shard;
     this.onFailure = onFailure;
@@ -114,6 +118,7 @@ final class DataFolders implements AutoCloseable {
     Path path = Folders.create(pathOf(number));
     ShardStore store = ShardStore.open(path, new SharedDisk(folder)::stores);
     store.failure().thenAccept(onFailure);
+    store.beforeFlush(beforeFlush);
     return new Data(
         number, store, shard.parent() == Shard.NO_PARENT || Files.exists(path.resolve(IN_RANGE)));
   }

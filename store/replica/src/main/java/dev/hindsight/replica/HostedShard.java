@@ -200,7 +200,11 @@ final class HostedShard {
     Layout known = layout();
     claimFolder(known, granted.history());
     try (LocalShard disk =
-        new LocalShard(folders.of(shard).path(), known.shard(shard), world.network())) {
+        new LocalShard(
+            folders.of(shard).path(),
+            known.shard(shard),
+            granted.history().name(),
+            world.network())) {
       Replica replica = begin(new Replica(world, known, shard, disk, granted), disk);
       try {
         // Replicas that start together would otherwise all call on the ledger at once.
@@ -236,8 +240,14 @@ final class HostedShard {
   }
 
   private void maintain(LocalShard disk, Replica replica) {
+    boolean caughtUp = replica.state() == Replica.State.SERVING;
+    tidy(() -> disk.maintainChanges(caughtUp, layout().shard(shard).nodes()));
+    tidy(() -> disk.maintain(caughtUp));
+  }
+
+  private void tidy(Blocking.Step step) {
     try {
-      disk.maintain(replica.state() == Replica.State.SERVING);
+      step.run();
     } catch (IOException | HindsightException failure) {
       LOG.warn("shard {} could not tidy its folder: {}", shard, failure.getMessage());
     }

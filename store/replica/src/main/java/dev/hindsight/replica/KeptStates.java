@@ -8,7 +8,6 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.Checkpoint;
 import dev.hindsight.storage.DiskReserve;
-import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.writer.protocol.BulkMark;
@@ -118,18 +117,7 @@ final class KeptStates {
     }
     int least = Math.toIntExact(mark.leastCleared());
     try (ShardView view = store.view(store.appliedVersion())) {
-      int[] graphs =
-          cleared.contains(ShardChange.EVERY_GRAPH)
-              ? null
-              : cleared.stream()
-                  .mapToInt(graph -> view.find(graph.bytes(), 0, graph.bytes().length))
-                  .filter(id -> id != ShardView.ANY)
-                  .sorted()
-                  .distinct()
-                  .toArray();
-      ShardView.Cursor quads = view.cursor();
-      quads.seekQuads(ShardView.ANY, ShardView.ANY, ShardView.ANY, graphs);
-      return quads.next(null, null, null, null, 0, least) == least;
+      return QuadScan.seek(view, cleared).next(null, null, null, null, 0, least) == least;
     }
   }
 
@@ -141,15 +129,20 @@ final class KeptStates {
       if (Files.notExists(kept)) {
         Folders.delete(draft);
         Files.createDirectories(draft);
-        try (Checkpoint checkpoint = store.checkpoint()) {
-          link(checkpoint.files(), draft);
-          Files.write(draft.resolve(MANIFEST), checkpoint.manifest());
-        }
+        link(store, draft);
         Files.move(draft, kept, StandardCopyOption.ATOMIC_MOVE);
         unsynced = true;
       }
     } catch (IOException | UncheckedIOException | HindsightException failure) {
       LOG.warn("The state before version {} is not kept: {}", commit, failure.getMessage());
+    }
+  }
+
+  /** Gives a folder links to a store's segments, and a copy of its manifest. */
+  static void link(ShardStore store, Path into) throws IOException {
+    try (Checkpoint checkpoint = store.checkpoint()) {
+      link(checkpoint.files(), into);
+      Files.write(into.resolve(MANIFEST), checkpoint.manifest());
     }
   }
 

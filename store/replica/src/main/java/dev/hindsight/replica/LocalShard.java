@@ -23,13 +23,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's folder: {@link DataFolders data}, the {@link StagingLog} and the {@link SegmentShelf}.
+ * A shard's folder: {@link DataFolders data}, the {@link StagingLog}, the {@link ChangeLog} and the
+ * {@link SegmentShelf}.
  */
 final class LocalShard implements ShardDisk, AutoCloseable {
   private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
@@ -38,6 +41,9 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   private static final int INLINE_BYTES = 16 << 10;
 
   private static final int ROUNDS_PER_LOG_SCRUB = 5;
+
+  /** A replica that has copied its data waits so long for the changes too, before it serves. */
+  private static final long BACKFILL_WAIT_MILLIS = 1_000;
 
   private final Path folder;
   private final PeerFiles peers;
@@ -48,6 +54,8 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   private final StagingLog log;
   private final KeptStates kept;
   private final PastReadings readings;
+  private final ChangeLog changes;
+  private final ChangeBackfill backfill;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("shard-files-", 0).factory());
 
@@ -63,13 +71,15 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   private int rounds;
 
   /** Opens or makes the folder, and applies the log's commits that the data lacks. It blocks. */
-  LocalShard(Path folder, Shard shard, Network network) throws IOException {
+  LocalShard(Path folder, Shard shard, long history, Network network) throws IOException {
 
     this.folder = folder;
     peers = new PeerFiles(network);
     shelf = new SegmentShelf(folder.resolve(SegmentShelf.FOLDER), shard.id(), peers);
     Folders.delete(folder.resolve("readings"));
-    data = new DataFolders(folder, shard, failure::complete);
+    changes = new ChangeLog(folder, shard, history, new ChangeBudget(folder.toFile()), threads);
+    backfill = new ChangeBackfill(changes, shard.id(), history, peers, threads);
+    data = new DataFolders(folder, shard, failure::complete, changes::save);
     kept = new KeptStates(folder.resolve(KeptStates.FOLDER));
     readings = new PastReadings(folder.resolve("readings"), shard, data, kept);
     try {
@@ -192,7 +202,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     WritePart batch = commit.batch();
     if (!batch.hasFiles() && batch.change().length <= INLINE_BYTES && !log.isFull()) {
       Decoded small = decode(batch);
-      if (small.bulk.equals(BulkMark.NEVER)) {
+      if (small.bulk.equals(BulkMark.NEVER) && small.change.clearedGraphs().isEmpty()) {
         storeAndLog(commit, small);
         return DONE;
       }
@@ -232,6 +242,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
       lastLoadVersion = commit.link().version();
       shelf.committed(commit.batch().files());
     }
+    changes.add(commit, decoded.change, store());
     store().apply(commit.link().version(), decoded.change);
     awaitsLoad = false;
   }
@@ -261,6 +272,17 @@ final class LocalShard implements ShardDisk, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> syncCaughtUp(List<String> nodes) {
+    if (!backfill.awaitsLender()) {
+      return syncData(nodes);
+    }
+    return backfill
+        .advance(nodes, applied())
+        .handle((_, _) -> true)
+        .completeOnTimeout(false, BACKFILL_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+        .thenCompose(_ -> syncData(nodes));
+  }
+
+  private CompletableFuture<Void> syncData(List<String> nodes) {
     return data.isFilling()
         ? Blocking.run(threads, () -> shelf.inherit(nodes))
             .thenCompose(_ -> sync())
@@ -279,6 +301,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
         threads,
         () -> {
           data.copy(peers, node, source, request, kept);
+          backfill.copied(node, source);
           awaitsLoad = false;
         });
   }
@@ -314,6 +337,47 @@ final class LocalShard implements ShardDisk, AutoCloseable {
 
   CompletableFuture<byte[]> read(ReplicaRequest.ReadKept request) {
     return Blocking.call(threads, () -> readings.read(request));
+  }
+
+  CompletableFuture<byte[]> read(ReplicaRequest.ReadChanges request) {
+    return readChanges(() -> changes.read(request).encode());
+  }
+
+  CompletableFuture<byte[]> read(ReplicaRequest.ReadChangedQuads request) {
+    return readChanges(() -> changes.read(request).encode());
+  }
+
+  private CompletableFuture<byte[]> readChanges(Callable<byte[]> reader) {
+    boolean coming = awaitsChanges();
+    return Blocking.call(threads, reader)
+        .exceptionally(
+            thrown -> {
+              HindsightException cause = HindsightException.of(thrown);
+              throw coming && cause.code() == ErrorCode.VERSION_GONE
+                  ? new HindsightException(
+                      ErrorCode.NOT_READY, "its changes are still being copied")
+                  : cause;
+            });
+  }
+
+  /** Whether retained changes may still come from the node whose data it has copied. */
+  boolean awaitsChanges() {
+    return backfill.awaitsLender();
+  }
+
+  CompletableFuture<Void> sealChanges(long through) {
+    return Blocking.run(threads, () -> changes.sealThrough(through));
+  }
+
+  /** Trims the retained changes, and has missing ones fetched from some nodes. It blocks. */
+  void maintainChanges(boolean caughtUp, List<String> nodes) throws IOException {
+    changes.maintain();
+    if (changes.takeDamage()) {
+      backfill.hurry();
+    }
+    if (caughtUp) {
+      backfill.advance(nodes, applied());
+    }
   }
 
   /** Looks for damage, and deletes what is no longer needed. It blocks; one thread at a time. */
@@ -367,6 +431,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   @Override
   public void close() throws IOException {
     peers.stop();
+    changes.stop();
     threads.close();
     loans.close();
     readings.close();
@@ -377,6 +442,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
       }
     } finally {
       data.close();
+      changes.close();
       log.close();
     }
   }

@@ -98,8 +98,7 @@ final class PastReadings implements AutoCloseable {
     }
     // Closing the store ends its merges, and leaves the view readable.
     try (ShardStore store = ShardStore.open(scratch)) {
-      StoredView view = store.view(store.appliedVersion());
-      return shard.parent() == Shard.NO_PARENT ? view : new RangeView(view, shard);
+      return RangeView.of(store.view(store.appliedVersion()), shard);
     }
   }
 

@@ -30,10 +30,19 @@ final class PeerFiles {
   }
 
   byte[] ask(String node, int shard, ReplicaRequest request) {
+    return ask(node, shard, request, ANSWER_MILLIS);
+  }
+
+  /** The same for a node that may well be down. */
+  byte[] askBriefly(String node, int shard, ReplicaRequest request) {
+    return ask(node, shard, request, SOON_MILLIS);
+  }
+
+  private byte[] ask(String node, int shard, ReplicaRequest request, long millis) {
     if (stopped) {
       throw new HindsightException(ErrorCode.NOT_READY, "the replica is stopping");
     }
-    return Fiber.await(network.call(node, Service.REPLICA, request.encode(shard), ANSWER_MILLIS));
+    return Fiber.await(network.call(node, Service.REPLICA, request.encode(shard), millis));
   }
 
   /** The answers of those that give one soon. */

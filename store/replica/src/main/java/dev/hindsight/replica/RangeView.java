@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 record RangeView(StoredView whole, Shard shard) implements StoredView {
   private static final int SKIP_ROWS = 1024;
 
+  /** For files that may be as old as the shard's parent. */
+  static StoredView of(StoredView whole, Shard shard) {
+    return shard.parent() == Shard.NO_PARENT ? whole : new RangeView(whole, shard);
+  }
+
   @Override
   public int find(byte[] array, int offset, int length) {
     return whole.find(array, offset, length);

@@ -230,11 +230,20 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
                           ASIDE, () -> Remains.find(self, folders, store, notes).encode()));
       case ReplicaRequest.ReadRemains read ->
           Blocking.call(ASIDE, () -> Remains.read(folders, read));
+      case ReplicaRequest.ListChangeFiles(long history, long through) -> {
+        HostedShard.Life life = findLife(shard);
+        CompletableFuture<?> sealed = life == null ? NO_REPLY : life.disk().sealChanges(through);
+        yield sealed.thenCompose(
+            _ -> Blocking.call(ASIDE, () -> ChangeFiles.list(changesOf(shard, history))));
+      }
+      case ReplicaRequest.ReadChangeFile read ->
+          Blocking.call(ASIDE, () -> ChangeFiles.read(changesOf(shard, read.history()), read));
       case ReplicaRequest.Count count ->
           open(shard, count.history(), count.version(), count.lastCommit())
               .thenCompose(view -> Blocking.call(ASIDE, () -> count(view, count.predicates())));
       case ReplicaRequest.Probe _ -> {
-        Replica replica = lifeOf(shard).replica();
+        HostedShard.Life life = lifeOf(shard);
+        Replica replica = life.replica();
         yield replica
             .probe()
             .thenApply(
@@ -243,10 +252,15 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
                         .number(applied)
                         .bool(diskTakesWrites())
                         .number(replica.history())
+                        .bool(life.disk().awaitsChanges())
                         .toBytes());
       }
       default -> handle(lifeOf(shard), request);
     };
+  }
+
+  private Path changesOf(int shard, long history) {
+    return ChangeLog.folderIn(folders.of(shard).path(), history);
   }
 
   private static byte[] count(ShardView view, List<Term> predicates) {
@@ -290,6 +304,14 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
       case ReplicaRequest.ReadKept read -> {
         life.replica().require(read.history());
         yield life.replica().awaitApplied(read.lastCommit()).thenCompose(_ -> disk.read(read));
+      }
+      case ReplicaRequest.ReadChanges read -> {
+        life.replica().require(read.history());
+        yield life.replica().awaitApplied(read.lastCommit()).thenCompose(_ -> disk.read(read));
+      }
+      case ReplicaRequest.ReadChangedQuads read -> {
+        life.replica().require(read.history());
+        yield life.replica().awaitApplied(read.version()).thenCompose(_ -> disk.read(read));
       }
       default -> handle(life.replica(), request);
     };

@@ -31,15 +31,15 @@ record Successors(Network network, Catalog catalog) {
                 voter ->
                     network
                         .call(voter, Service.REPLICA, probe, PROBE_MILLIS)
-                        .handle((reply, failure) -> failure == null && isOfThisHistory(reply)))
+                        .handle((reply, failure) -> failure == null && hasAllOfThisHistory(reply)))
             .toList();
     return serving.stream().filter(Fiber::await).count() >= shard.majority();
   }
 
-  private boolean isOfThisHistory(byte[] reply) {
+  private boolean hasAllOfThisHistory(byte[] reply) {
     Decoder in = new Decoder(reply);
     in.number();
     in.bool();
-    return in.number() == catalog.history().name();
+    return in.number() == catalog.history().name() && !in.bool();
   }
 }

@@ -43,7 +43,7 @@ class LateStagingTest {
     CompletableFuture<byte[]> segment = new CompletableFuture<>();
     try (LocalNetworks networks = new LocalNetworks();
         LocalShard disk =
-            new LocalShard(folder.resolve("a"), LAYOUT.shard(0), networks.start("a"))) {
+            new LocalShard(folder.resolve("a"), LAYOUT.shard(0), 0, networks.start("a"))) {
       networks.start("b").serve(Service.REPLICA, _ -> segment);
       CompletableFuture<Void> staging = disk.stage(id, batch, List.of("b"));
       disk.drop(id);

@@ -29,7 +29,7 @@ class LogTrimmingTest {
   @Test
   void oldCommitsLeaveTheLogOnlyOnceTheDataHoldsThem(@TempDir Path folder) throws IOException {
     try (LocalNetworks networks = new LocalNetworks();
-        LocalShard disk = new LocalShard(folder, LAYOUT.shard(0), networks.start("a"))) {
+        LocalShard disk = new LocalShard(folder, LAYOUT.shard(0), 0, networks.start("a"))) {
       int commits = 2 * (int) (LogParts.KEPT_BYTES >> 20);
       LongStream.rangeClosed(1, commits).forEach(version -> commit(disk, version));
 

@@ -20,6 +20,7 @@ final class DurableState {
   private final Object flushing = new Object();
   private volatile List<Segment> segments;
   private volatile long version;
+  volatile Runnable beforeFlush = () -> {};
 
   DurableState(Path directory, ReadableVersions timeline, List<Segment> segments) {
     this.directory = directory;
@@ -65,6 +66,7 @@ final class DurableState {
         }
         long reached = Math.max(sealedAt, generation.sealedVersion);
         if (reached > version) {
+          beforeFlush.run();
           try (Renumbering swap = Renumbering.replacing(timeline, pending, written)) {
             if (firstIsFlushed) {
               swap.beginWith(afterFlush(stack.terms, pending.getFirst(), written.getFirst()));

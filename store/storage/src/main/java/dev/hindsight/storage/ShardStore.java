@@ -192,6 +192,11 @@ public final class ShardStore implements AutoCloseable {
     return durable.version();
   }
 
+  /** Sets what runs, and may block, before changes that were applied become durable. */
+  public void beforeFlush(Runnable step) {
+    durable.beforeFlush = step;
+  }
+
   /** Waits until all that was applied is durable, and returns the durable version. */
   public long flush() {
     maintenance.run(

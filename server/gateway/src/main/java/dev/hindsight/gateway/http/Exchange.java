@@ -402,6 +402,11 @@ public final class Exchange {
     }
   }
 
+  /** Whether the gateway is stopping, and waits for this request to end. */
+  public boolean isDraining() {
+    return connection.isDraining();
+  }
+
   public boolean isInterrupted() {
     return interruption != null;
   }

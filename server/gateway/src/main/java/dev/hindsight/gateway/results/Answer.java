@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * sent whole or not at all, and so that the query may start again on another plan.
  */
 public abstract sealed class Answer implements ResultSink
-    permits SolutionAnswer, QuadAnswer, GraphAnswer {
+    permits SolutionAnswer, QuadAnswer, GraphAnswer, PatchAnswer {
   private static final int HELD_BYTES = 1 << 20;
   private static final int PART_BYTES = 128 << 10;
   private static final long ROOM_PER_BUFFER_BYTE = 4;
@@ -37,7 +37,7 @@ public abstract sealed class Answer implements ResultSink
       Stream.of(Served.values()).map(by -> AsciiString.cached(by.label())).toList();
 
   private final Exchange exchange;
-  private final Format format;
+  private final CharSequence contentType;
   private final MemoryAccount.Holding buffers;
   private @Nullable Output output;
   private int sendAtBytes = HELD_BYTES;
@@ -46,8 +46,12 @@ public abstract sealed class Answer implements ResultSink
   private Served served = Served.STORES;
 
   Answer(Exchange exchange, Format format) {
+    this(exchange, format.contentType());
+  }
+
+  Answer(Exchange exchange, CharSequence contentType) {
     this.exchange = exchange;
-    this.format = format;
+    this.contentType = contentType;
     buffers = exchange.memory().open();
     exchange.answerWith(this::release);
   }
@@ -169,7 +173,8 @@ public abstract sealed class Answer implements ResultSink
     exchange.beginAnswer(room);
   }
 
-  private Response response() {
-    return exchange.response().header(HttpHeaderNames.CONTENT_TYPE, format.contentType());
+  /** Called only when some of the answer is about to be sent. */
+  Response response() {
+    return exchange.response().header(HttpHeaderNames.CONTENT_TYPE, contentType);
   }
 }

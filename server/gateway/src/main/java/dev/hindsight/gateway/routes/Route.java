@@ -18,6 +18,7 @@ enum Route {
   ROLLBACK,
   CLAIM,
   KEYS,
+  CHANGES,
   EXPLAIN,
   SHAPES,
   QUERIES,

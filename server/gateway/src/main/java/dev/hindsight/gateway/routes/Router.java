@@ -9,6 +9,7 @@ import dev.hindsight.gateway.audit.AuditLog;
 import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.changes.ChangeFeed;
 import dev.hindsight.gateway.forward.Forwarder;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.write.StrayGraphs;
@@ -32,6 +33,7 @@ public final class Router implements Consumer<Exchange> {
   private final SparqlRoutes sparql;
   private final GraphRoutes graphs;
   private final AdminRoutes admin;
+  private final ChangeFeed changes;
   private final LongAdder dataRequests = new LongAdder();
 
   public Router(
@@ -40,6 +42,7 @@ public final class Router implements Consumer<Exchange> {
       Forwarder forwarder,
       CopyRoutes copies,
       RunningRoutes running,
+      ChangeFeed changes,
       Policies policies,
       Readiness readiness,
       Probes probes,
@@ -58,6 +61,7 @@ public final class Router implements Consumer<Exchange> {
 
     this.copies = copies;
     this.running = running;
+    this.changes = changes;
     sparql = new SparqlRoutes(learner, forwarder, copies);
     graphs = new GraphRoutes(graphBase, readiness);
     admin = new AdminRoutes(learner, tellGateways);
@@ -150,6 +154,10 @@ public final class Router implements Consumer<Exchange> {
       case ROLLBACK -> graphs.rollback(call);
       case CLAIM -> graphs.claim(call);
       case KEYS -> KeyRoutes.serve(call);
+      case CHANGES -> {
+        Route.segments(call.exchange(), 0);
+        changes.serve(call);
+      }
       case SHAPES -> admin.shapes(call);
       case QUERIES -> running.serve(call);
       case TOKENS -> admin.tokens(call);

@@ -8,6 +8,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.CommitListener;
+import dev.hindsight.ledger.CommitNotes;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
@@ -165,6 +166,13 @@ public final class RemoteLedger implements LedgerClient {
   @Override
   public CompletableFuture<byte[]> keys(long version) {
     return askMembers(LedgerRequest.KEYS.begin().number(version), Decoder::bytes);
+  }
+
+  @Override
+  public CompletableFuture<CommitNotes> notes(long history, long after, long through) {
+    return askMembers(
+        LedgerRequest.NOTES.begin().number(history).number(after).number(through),
+        CommitNotes::decode);
   }
 
   private <T> CompletableFuture<T> askMembers(Encoder request, Function<Decoder, T> reader) {

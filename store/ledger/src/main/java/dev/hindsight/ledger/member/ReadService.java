@@ -37,6 +37,9 @@ final class ReadService {
 
   private static final int MAX_WATCHES = 100_000;
 
+  /** A member may hear of a version a moment before it has executed it. */
+  private static final long EXECUTION_WAIT_MILLIS = 50;
+
   /** Compared by identity. */
   private static final class Watch extends CompletableFuture<Boolean> {
     final BooleanSupplier awaited;
@@ -180,11 +183,25 @@ final class ReadService {
     return known.changes;
   }
 
-  CompletableFuture<byte[]> keys(long version) {
+  CompletableFuture<byte[]> notes(long history, long after, long through) {
+    return watch(() -> machine.catalog().version() >= through, EXECUTION_WAIT_MILLIS)
+        .thenApplyAsync(
+            _ -> {
+              requireReached(through);
+              return machine.read(state -> state.notes(history, after, through)).toBytes();
+            },
+            setup.aside());
+  }
+
+  private void requireReached(long version) {
     if (machine.catalog().version() < version) {
       throw new HindsightException(
           ErrorCode.NOT_READY, "the member has yet to reach version " + version);
     }
+  }
+
+  CompletableFuture<byte[]> keys(long version) {
+    requireReached(version);
     return CompletableFuture.supplyAsync(
         () -> new Encoder().bytes(machine.read(state -> state.keysToSave(version))).toBytes(),
         setup.aside());

@@ -71,6 +71,7 @@ final class Tenure {
       case READ -> answering(true).read(in);
       case FEED -> answering(true).blocks(in);
       case KEYS -> answering(true).keys(in.number());
+      case NOTES -> answering(true).notes(in.number(), in.number(), in.number());
       case COMMITS -> answering(!cutOff).commits(in);
       case LAYOUT -> answering(!cutOff).layout(in);
       case LEARN -> {

@@ -57,7 +57,10 @@ public enum LedgerRequest {
    * An {@link Offset}, whether the reader replays changes, and whether it must be answered at once.
    * Gives an {@link Introduction}, news, and a whole catalog if blocks will not do.
    */
-  FEED;
+  FEED,
+
+  /** A history and a range of versions. Gives the {@code CommitNotes} of the first of them. */
+  NOTES;
 
   private static final LedgerRequest[] ALL = values();
 

@@ -15,6 +15,8 @@ final class Books {
   final ShardHistories shards;
   final SettledWrites settled;
   final RecentWrites recent;
+  final CommitTimes times = new CommitTimes();
+  final HomeChanges homeChanges = new HomeChanges();
   Catalog catalog;
   Keeping keeping;
 

@@ -135,11 +135,13 @@ public final class KeptLog {
   private void executeThrough(long index, Observer observer) {
     while (!unsettled.isEmpty() && unsettled.element().index() <= index) {
       Entry entry = unsettled.remove();
+      long versionBefore = state.catalog().version();
       for (Command command : commandsOf(entry)) {
         Catalog before = state.catalog();
         Outcome outcome = state.execute(command, entry.index());
         observer.executed(entry, command, outcome, before, state.catalog());
       }
+      state.stamp(versionBefore, entry.content().millis());
       observer.finished(entry, state.catalog());
     }
   }

@@ -12,8 +12,10 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.CommitNotes;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,9 @@ public final class LedgerState {
   public static final long MAX_CONTENT_BYTES = 40 << 20;
 
   private static final Outcome DONE = new Outcome.Done();
+
+  /** Of each kind. Entries wait while they are gathered. */
+  private static final int NOTES_PER_REPLY = 4096;
 
   private final Books books;
   private final Handovers handovers;
@@ -66,6 +71,30 @@ public final class LedgerState {
   /** The idempotency keys of the writes up to a version, as a {@link KeyTable} for a backup. */
   public byte[] keysToSave(long version) {
     return books.settled.keysToSave(version);
+  }
+
+  /** Hears the time of an entry that has just been executed, and the version before it. */
+  void stamp(long versionBefore, long millis) {
+    books.times.add(versionBefore, catalog().version(), millis);
+    books.homeChanges.dropWhile(version -> !books.times.covers(version - 1));
+  }
+
+  /** Of the first versions in a range that is not empty. It may fail as {@code VERSION_GONE}. */
+  public CommitNotes notes(long history, long after, long through) {
+    if (history != catalog().history().name()
+        || !books.times.covers(after)
+        || !books.homeChanges.covers(after)) {
+      throw new HindsightException(
+          ErrorCode.VERSION_GONE, "the ledger does not have the changes after version " + after);
+    }
+    long limit =
+        Math.min(
+            books.homeChanges.limit(after, through, NOTES_PER_REPLY),
+            books.settled.keyLimit(after, NOTES_PER_REPLY));
+    List<CommitNotes.Time> times = books.times.between(after, limit, NOTES_PER_REPLY);
+    long end = times.getLast().through();
+    return new CommitNotes(
+        end, times, books.homeChanges.between(after, end), books.settled.keysBetween(after, end));
   }
 
   /**
@@ -152,6 +181,8 @@ public final class LedgerState {
     books.settled.encodeStores(out);
     books.recent.encode(out);
     books.keeping.encode(out);
+    books.times.encode(out);
+    books.homeChanges.encode(out);
   }
 
   public static LedgerState decode(Decoder in) {
@@ -160,6 +191,10 @@ public final class LedgerState {
     SettledWrites settled = SettledWrites.decode(in);
     settled.decodeStores(in);
     Books books = new Books(catalog, shards, settled, RecentWrites.decode(in), Keeping.decode(in));
+    if (in.hasMore()) {
+      books.times.decode(in);
+      books.homeChanges.decode(in);
+    }
     if (in.hasMore()) {
       throw Decoder.malformed("the ledger's state goes on past its end");
     }

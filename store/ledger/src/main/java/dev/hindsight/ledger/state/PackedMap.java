@@ -3,8 +3,12 @@ package dev.hindsight.ledger.state;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,6 +122,25 @@ final class PackedMap<K, V> {
         action.accept(keys.reader.read(numbersAt(place), startOf(place)), valueAt(place));
       }
     }
+  }
+
+  /**
+   * The entries from the first whose value passes a test, which all that were put later must too.
+   */
+  Stream<Map.Entry<K, V>> from(Predicate<V> reached) {
+    int low = head;
+    for (int high = tail; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (reached.test(valueAt(middle))) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return IntStream.range(low, tail)
+        .filter(place -> !isRemoved(place))
+        .mapToObj(
+            place -> Map.entry(keys.reader.read(numbersAt(place), startOf(place)), valueAt(place)));
   }
 
   /** Replaces each value, oldest first. Null removes its entry. */

@@ -207,10 +207,35 @@ final class SettledWrites {
     forEachKey(
         (key, use) -> {
           if (surplus.getAndDecrement() <= 0 && use.version() <= version) {
-            out.fixed(key.high).fixed(key.low).fixed(use.version());
-            out.fixed(use.fingerprint).fixed(use.stores);
+            addToTable(out, key, use);
           }
         });
+    return out.toBytes();
+  }
+
+  private static void addToTable(Encoder out, KeyHash key, KeyUse use) {
+    out.fixed(key.high).fixed(key.low).fixed(use.version());
+    out.fixed(use.fingerprint).fixed(use.stores);
+  }
+
+  /** Where a range must end so that it has at most so many keys of this cluster's writes. */
+  long keyLimit(long after, int most) {
+    return own.from(use -> use.version() > after)
+        .skip(most - 1)
+        .findFirst()
+        .map(last -> last.getValue().version())
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** The keys that came with a range of versions, as a {@link KeyTable}. */
+  byte[] keysBetween(long after, long through) {
+    Encoder out = new Encoder();
+    for (PackedMap<KeyHash, KeyUse> table : List.of(restored, own)) {
+      table
+          .from(use -> use.version() > after)
+          .takeWhile(entry -> entry.getValue().version() <= through)
+          .forEach(entry -> addToTable(out, entry.getKey(), entry.getValue()));
+    }
     return out.toBytes();
   }
 

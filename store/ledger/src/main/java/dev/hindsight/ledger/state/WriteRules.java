@@ -126,6 +126,7 @@ final class WriteRules {
         && (next.homes() != books.catalog.homes() || !commit.homeless().isEmpty())) {
       return new Refused(Reason.NOT_SETTLED, Outages.HOMES_UNKNOWN);
     }
+    books.homeChanges.add(next.version(), record, books.catalog.homes(), next.homes());
     advanceTo(next);
     long version = books.catalog.version();
     List<Long> previous = new ArrayList<>();

@@ -75,7 +75,7 @@ public sealed interface ReplicaRequest {
 
   /**
    * Fails unless the replica is serving. The reply is the last commit that it has applied, whether
-   * its disk takes writes, and its history.
+   * its disk takes writes, its history, and whether it is still copying retained changes.
    */
   record Probe() implements ReplicaRequest {}
 
@@ -86,6 +86,31 @@ public sealed interface ReplicaRequest {
 
   /** Asks for a chunk of a file that was listed so. The shard's id is ignored. */
   record ReadRemains(String path, long offset) implements ReplicaRequest {}
+
+  /**
+   * Asks for a {@link LoggedChange.Page} of the commits in a range of versions. It fails as {@code
+   * VERSION_GONE} if the first is not kept.
+   *
+   * @param lastCommit what the replica must have applied first
+   */
+  record ReadChanges(long history, long after, long through, long lastCommit, int fullBytes)
+      implements ReplicaRequest {}
+
+  /**
+   * Asks for further {@link LoggedChange.Quads} of a commit. Those of another edition begin anew.
+   */
+  record ReadChangedQuads(long history, long version, int source, long edition, long after)
+      implements ReplicaRequest {}
+
+  /**
+   * Asks a node for the files of a shard's retained changes, even if it no longer hosts the shard.
+   *
+   * @param through later changes may be left out
+   */
+  record ListChangeFiles(long history, long through) implements ReplicaRequest {}
+
+  /** Asks for a chunk of a file that was listed so. */
+  record ReadChangeFile(long history, String path, long offset) implements ReplicaRequest {}
 
   /** The tags are sent: never reuse one. */
   default byte[] encode(int shard) {
@@ -123,6 +148,24 @@ public sealed interface ReplicaRequest {
       case ListRemains(String store) -> out.number(50).string(store);
       case ReadRemains(String path, long offset) -> out.number(51).string(path).number(offset);
       case Probe _ -> out.number(9);
+      case ReadChanges read ->
+          out.number(60)
+              .number(read.history)
+              .number(read.after)
+              .number(read.through)
+              .number(read.lastCommit)
+              .number(read.fullBytes);
+      case ReadChangedQuads read ->
+          out.number(61)
+              .number(read.history)
+              .number(read.version)
+              .signed(read.source)
+              .fixed(read.edition)
+              .number(read.after);
+      case ListChangeFiles(long history, long through) ->
+          out.number(62).number(history).number(through);
+      case ReadChangeFile(long history, String path, long offset) ->
+          out.number(63).number(history).string(path).number(offset);
       case ReadKept(long history, long reading, long page, long version, long lastCommit) ->
           out.number(30)
               .number(history)
@@ -153,6 +196,12 @@ public sealed interface ReplicaRequest {
       case 11 -> new Confirm(in.number(), in.number());
       case 50 -> new ListRemains(in.string());
       case 51 -> new ReadRemains(in.string(), in.number());
+      case 60 -> new ReadChanges(in.number(), in.number(), in.number(), in.number(), in.natural());
+      case 61 ->
+          new ReadChangedQuads(
+              in.number(), in.number(), (int) in.signed(), in.fixed(), in.number());
+      case 62 -> new ListChangeFiles(in.number(), in.number());
+      case 63 -> new ReadChangeFile(in.number(), in.string(), in.number());
       default -> throw Decoder.malformed("unknown request to a replica");
     };
   }

@@ -1,0 +1,122 @@
+package dev.hindsight.gateway.changes;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.call.ReadScope;
+import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.http.Parameters;
+import dev.hindsight.gateway.results.PatchAnswer;
+import dev.hindsight.gateway.write.UploadedFiles;
+import dev.hindsight.ledger.CommitNotes;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Answers {@code GET /changes}. One serves a gateway. */
+public final class ChangeFeed {
+  private static final List<String> PARAMETERS =
+      List.of("since", "until", "store", "wait", "end-mark", "timeout");
+  private static final long LONGEST_WAIT_MILLIS = 300_000;
+
+  /** A reader who waits is answered no more often, so that each answer has many writes. */
+  private static final long PACE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** One who is so many versions behind is answered at once. */
+  private static final long FAR_BEHIND = 4_096;
+
+  private final LedgerClient ledger;
+  private final ChangeReplicas replicas;
+
+  public ChangeFeed(Network network, LedgerClient ledger) {
+    this.ledger = ledger;
+    replicas = new ChangeReplicas(network, ledger);
+  }
+
+  public void serve(Call call) {
+    Exchange exchange = call.exchange();
+    exchange.allow("GET");
+    Parameters given = call.parameters();
+    given.allow(PARAMETERS);
+    long since = version("since", given.required("since"));
+    String last = given.one("until");
+    long until = last == null ? Long.MAX_VALUE : version("until", last);
+    if (until < since) {
+      throw new HindsightException(ErrorCode.BAD_REQUEST, "'until' must not be below 'since'");
+    }
+    long waitMillis = Math.min(given.millis("wait", 0), LONGEST_WAIT_MILLIS);
+    call.readWithin(new ReadScope(ReadScope.NEWEST, given.one("store")));
+    call.enter(
+        Admission.Kind.LIGHT, "GET " + exchange.target(), UploadedFiles.USUAL_TIMEOUT_MILLIS);
+
+    Range first = range(call, since, until);
+    if (waitMillis > 0
+        && first.through() < until
+        && (first.through() - since < FAR_BEHIND || first.shards().isEmpty())) {
+      awaitWrite(exchange, first, Math.min(waitMillis, call.deadline().remainingMillis() / 2));
+      call.renewCatalog();
+    }
+    call.carryThrough(() -> answer(exchange, range(call, since, until))).finish();
+  }
+
+  private static long version(String name, String text) {
+    if (!text.matches("\\d{1,18}")) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          "'" + name + "' must be a number, as in the header Hindsight-Version");
+    }
+    return Long.parseLong(text);
+  }
+
+  private static Range range(Call call, long since, long until) {
+    Catalog catalog = call.catalog();
+    return new Range(
+            catalog,
+            since,
+            Math.min(until, catalog.version()),
+            call.readStores(),
+            call.rights().read() == Rights.ALL)
+        .checked();
+  }
+
+  /** It looks only at what the gateway hears anyway. */
+  private void awaitWrite(Exchange exchange, Range range, long millis) {
+    long endNanos = exchange.arrivalNanos() + TimeUnit.MILLISECONDS.toNanos(millis);
+    for (long left; (left = endNanos - System.nanoTime()) > 0 && !exchange.isDraining(); ) {
+      Fiber.sleepNanos(Math.min(left, PACE_NANOS));
+      exchange.check();
+      if (range.mayHaveNewsIn(requireNonNullElse(ledger.latest(), range.catalog()))) {
+        return;
+      }
+    }
+  }
+
+  private PatchAnswer answer(Exchange exchange, Range range) {
+    PatchAnswer answer = new PatchAnswer(exchange, range.through());
+    try (MemoryAccount.Holding pages = exchange.memory().open()) {
+      Merger merger =
+          new Merger(
+              range,
+              range.shards().stream()
+                  .map(shard -> new ShardCursor(replicas, exchange, range, shard, pages))
+                  .toList(),
+              answer);
+      for (long reached = range.since(); reached < range.through(); ) {
+        CommitNotes notes =
+            exchange.await(
+                ledger.notes(range.catalog().history().name(), reached, range.through()));
+        merger.write(notes);
+        reached = notes.through();
+      }
+    }
+    return answer;
+  }
+}

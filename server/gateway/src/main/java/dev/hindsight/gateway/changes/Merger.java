@@ -1,0 +1,80 @@
+package dev.hindsight.gateway.changes;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.gateway.results.PatchAnswer;
+import dev.hindsight.ledger.CommitNotes;
+import dev.hindsight.storage.ShardChange;
+import dev.hindsight.wire.Fiber;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/** Puts the shards' commits of one request together as whole writes, in order. */
+final class Merger {
+  /** Shared by the pages of all shards. */
+  private static final int PAGES_BYTES = 4 << 20;
+
+  private static final int LEAST_PAGE_BYTES = 4 << 10;
+  private static final int MOST_PAGE_BYTES = 256 << 10;
+
+  private final Range range;
+  private final PatchAnswer answer;
+  private final int pageBytes;
+  private final PriorityQueue<ShardCursor> cursors =
+      new PriorityQueue<>(
+          Comparator.<ShardCursor>comparingLong(cursor -> cursor.head().version())
+              .thenComparingInt(cursor -> cursor.shard().id()));
+
+  Merger(Range range, List<ShardCursor> shards, PatchAnswer answer) {
+    this.range = range;
+    this.answer = answer;
+    pageBytes = Math.clamp(PAGES_BYTES / (shards.size() + 1), LEAST_PAGE_BYTES, MOST_PAGE_BYTES);
+    queue(shards);
+  }
+
+  private void queue(List<ShardCursor> shards) {
+    shards.forEach(cursor -> cursor.prefetch(pageBytes));
+    for (ShardCursor cursor : shards) {
+      if (cursor.awaitHead()) {
+        cursors.add(cursor);
+      }
+    }
+  }
+
+  /** Writes the next versions, as far as these notes go. */
+  void write(CommitNotes notes) {
+    Headers headers = new Headers(notes, range);
+    for (long version;
+        (version = Math.min(headers.nextNoted(), nextCommit())) <= notes.through();
+        Fiber.breathe()) {
+      List<ShardCursor> parts = new ArrayList<>(2);
+      long stores = 0;
+      while (nextCommit() == version) {
+        parts.add(cursors.remove());
+        stores |= 1L << parts.getLast().shard().store();
+      }
+      headers.write(version, stores, answer);
+      writeQuads(parts);
+      parts.forEach(ShardCursor::pop);
+      queue(parts);
+    }
+  }
+
+  private long nextCommit() {
+    return cursors.isEmpty() ? Long.MAX_VALUE : cursors.element().head().version();
+  }
+
+  /** All deletes come first, since a graph that changes its home leaves one store for another. */
+  private void writeQuads(List<ShardCursor> parts) {
+    List<ShardChange> changes =
+        parts.stream().map(part -> ShardChange.decode(new Decoder(part.head().change()))).toList();
+    answer.beginWrite();
+    for (boolean added : new boolean[] {false, true}) {
+      for (int part = 0; part < parts.size(); part++) {
+        parts.get(part).write(changes.get(part), added, answer);
+      }
+    }
+    answer.endWrite();
+  }
+}

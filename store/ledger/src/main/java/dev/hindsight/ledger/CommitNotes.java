@@ -1,0 +1,56 @@
+package dev.hindsight.ledger;
+
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Term;
+import java.util.List;
+
+/**
+ * What only the ledger knows of some versions' writes. Their quads are kept by replicas.
+ *
+ * @param through the last of the versions
+ * @param times in order. A version has the time of the first that reaches it
+ * @param homes in order
+ * @param keys a {@link KeyTable}, in no order
+ */
+public record CommitNotes(long through, List<Time> times, List<HomeChange> homes, byte[] keys) {
+  /** The leader's time of day for some versions up to this one. */
+  public record Time(long through, long millis) {}
+
+  /** A store has become the home of a graph or a prefix, or has given up a prefix. */
+  public record HomeChange(long version, int store, Kind kind, Term name) {
+    /** The ordinals are stored: only append. */
+    public enum Kind {
+      RELEASED,
+      PREFIX,
+      GRAPH
+    }
+
+    public void encode(Encoder out) {
+      out.number(version).number(store).number(kind.ordinal()).term(name);
+    }
+
+    public static HomeChange decode(Decoder in) {
+      return new HomeChange(
+          in.number(), in.below(Store.MAX_STORES), in.oneOf(Kind.values()), in.term());
+    }
+  }
+
+  public byte[] toBytes() {
+    return new Encoder()
+        .number(through)
+        .list(times, (out, time) -> out.number(time.through).signed(time.millis))
+        .list(homes, (out, home) -> home.encode(out))
+        .bytes(keys)
+        .toBytes();
+  }
+
+  public static CommitNotes decode(Decoder in) {
+    return new CommitNotes(
+        in.number(),
+        in.list(_ -> new Time(in.number(), in.signed())),
+        in.list(HomeChange::decode),
+        in.bytes());
+  }
+}

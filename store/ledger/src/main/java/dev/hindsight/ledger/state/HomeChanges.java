@@ -1,0 +1,113 @@
+package dev.hindsight.ledger.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.CommitNotes.HomeChange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+
+/** The versions at which graphs and prefixes got their homes. The catalog has only the result. */
+final class HomeChanges {
+  /** Room for a full list of names, and for as many again after a claim has taken their place. */
+  private static final int MOST = 2 * GraphHomes.MAX_LISTED;
+
+  private final NavigableMap<Long, List<HomeChange>> byVersion = new TreeMap<>();
+  private int count;
+  private long bytes;
+  private long floor;
+
+  /** Whether it has every change after this version. */
+  boolean covers(long after) {
+    return after >= floor;
+  }
+
+  void add(long version, CommitRecord record, GraphHomes before, GraphHomes after) {
+    if (before == after) {
+      return;
+    }
+    List<HomeChange> changes = new ArrayList<>(1);
+    if (!before.claims().equals(after.claims())) {
+      changes.addAll(claimsOnlyIn(before, after, version, HomeChange.Kind.RELEASED));
+      changes.addAll(claimsOnlyIn(after, before, version, HomeChange.Kind.PREFIX));
+    }
+    for (CommitRecord.GraphHome home : record.graphs()) {
+      Integer store = after.listed().get(home.graph());
+      if (store != null && !store.equals(before.listed().get(home.graph()))) {
+        changes.add(new HomeChange(version, store, HomeChange.Kind.GRAPH, home.graph()));
+      }
+    }
+    add(changes);
+    dropWhile(_ -> byVersion.size() > 1 && (count > MOST || bytes > LedgerState.MAX_CONTENT_BYTES));
+  }
+
+  private static List<HomeChange> claimsOnlyIn(
+      GraphHomes one, GraphHomes other, long version, HomeChange.Kind kind) {
+    Set<GraphHomes.Claim> shared = Set.copyOf(other.claims());
+    return one.claims().stream()
+        .filter(claim -> !shared.contains(claim))
+        .map(claim -> new HomeChange(version, claim.store(), kind, claim.prefix().start()))
+        .toList();
+  }
+
+  private void add(List<HomeChange> ofOneVersion) {
+    if (!ofOneVersion.isEmpty()) {
+      byVersion.put(ofOneVersion.getFirst().version(), List.copyOf(ofOneVersion));
+      count += ofOneVersion.size();
+      bytes += bytesOf(ofOneVersion);
+    }
+  }
+
+  private static long bytesOf(List<HomeChange> changes) {
+    return changes.stream().mapToLong(change -> Catalog.bytes(change.name())).sum();
+  }
+
+  /** Drops the oldest version for as long as it passes a test. */
+  void dropWhile(LongPredicate unwanted) {
+    while (!byVersion.isEmpty() && unwanted.test(byVersion.firstKey())) {
+      Map.Entry<Long, List<HomeChange>> oldest = requireNonNull(byVersion.pollFirstEntry());
+      floor = oldest.getKey();
+      count -= oldest.getValue().size();
+      bytes -= bytesOf(oldest.getValue());
+    }
+  }
+
+  /** Where a range must end so that no version is added once it has so many. */
+  long limit(long after, long through, int most) {
+    int taken = 0;
+    for (List<HomeChange> changes : byVersion.subMap(after, false, through, true).values()) {
+      taken += changes.size();
+      if (taken >= most) {
+        return changes.getFirst().version();
+      }
+    }
+    return through;
+  }
+
+  List<HomeChange> between(long after, long through) {
+    return byVersion.subMap(after, false, through, true).values().stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  void encode(Encoder out) {
+    out.number(floor)
+        .list(
+            byVersion.values(),
+            (_, changes) -> out.list(changes, (_, change) -> change.encode(out)));
+  }
+
+  void decode(Decoder in) {
+    floor = in.number();
+    in.list(_ -> in.list(HomeChange::decode)).forEach(this::add);
+  }
+}

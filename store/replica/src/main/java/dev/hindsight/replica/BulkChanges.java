@@ -1,0 +1,185 @@
+package dev.hindsight.replica;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.storage.FrozenSegments;
+import dev.hindsight.storage.SegmentBuilder;
+import dev.hindsight.storage.ShardChange;
+import dev.hindsight.storage.ShardStore;
+import dev.hindsight.storage.ShardView;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The quads of a shard's large commits, in a folder for each version. Its files {@code 0}, {@code
+ * 1} and so on are hard links to the commit's segments. If it clears many quads, a manifest names
+ * segments that hold them: at first, links to all of the shard. Methods block; for any thread.
+ */
+final class BulkChanges {
+  private static final Logger LOG = LoggerFactory.getLogger(BulkChanges.class);
+  private static final List<String> DRAFTS = List.of("linking", "extracting");
+
+  /** A clearing of less than one quad in so many is worth segments of its own. */
+  private static final int EXTRACTED_SHARE = 4;
+
+  private static final long BUILDER_BYTES = 32 << 20;
+
+  private final Path folder;
+
+  /** By version, the size of each file, by its identity on the disk. */
+  private final NavigableMap<Long, Map<Object, Long>> sizes = new ConcurrentSkipListMap<>();
+
+  BulkChanges(Path folder) throws IOException {
+    this.folder = folder;
+    for (Path child : SharedDisk.children(folder).toList()) {
+      String name = child.toFile().getName();
+      if (name.matches("\\d{1,18}")) {
+        measure(Long.parseLong(name));
+      } else if (DRAFTS.contains(name)) {
+        Folders.delete(child);
+      }
+    }
+  }
+
+  Path pathOf(long version) {
+    return folder.resolve(Long.toString(version));
+  }
+
+  private void measure(long version) {
+    sizes.put(version, sizesIn(pathOf(version)));
+  }
+
+  private static Map<Object, Long> sizesIn(Path parent) {
+    Map<Object, Long> found = new HashMap<>();
+    for (Path file : SharedDisk.children(parent).toList()) {
+      try {
+        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+        found.put(attributes.fileKey(), attributes.size());
+      } catch (IOException _) {
+        // A merge has just deleted it.
+      }
+    }
+    return found;
+  }
+
+  /** It does not block. */
+  boolean has(long version) {
+    return sizes.containsKey(version);
+  }
+
+  /**
+   * Keeps the files of the next commit. They are durable after {@link #sync}.
+   *
+   * @param cleared the store, if the commit clears many of its quads
+   */
+  void keep(long version, List<Path> segments, @Nullable ShardStore cleared) throws IOException {
+    Path draft = newDraft(DRAFTS.getFirst());
+    for (int number = 0; number < segments.size(); number++) {
+      Files.createLink(draft.resolve(Integer.toString(number)), segments.get(number));
+    }
+    if (cleared != null) {
+      KeptStates.link(cleared, draft);
+    }
+    place(version, draft);
+  }
+
+  private Path newDraft(String name) throws IOException {
+    Folders.delete(folder.resolve(name));
+    return Files.createDirectory(Folders.create(folder).resolve(name));
+  }
+
+  private synchronized void place(long version, Path draft) throws IOException {
+    Folders.delete(pathOf(version));
+    Files.move(draft, pathOf(version), StandardCopyOption.ATOMIC_MOVE);
+    measure(version);
+  }
+
+  /** The segments themselves were synced before they were linked. */
+  synchronized void sync(long version) throws IOException {
+    for (Path path :
+        List.of(pathOf(version).resolve(FrozenSegments.MANIFEST), pathOf(version), folder)) {
+      if (Files.exists(path)) {
+        Folders.sync(path);
+      }
+    }
+  }
+
+  /** Takes over a synced copy of a peer's folder, if it is sound. */
+  void adopt(long version, Path copy) throws IOException {
+    for (Path file : Folders.list(copy)) {
+      FrozenSegments.check(file);
+    }
+    place(version, copy);
+  }
+
+  /**
+   * Puts the quads that a commit has cleared in the place of the whole shard, if they are a small
+   * part of it. One thread at a time may call.
+   */
+  void extract(long version, ShardView before, List<Term> graphs, BooleanSupplier stopped) {
+    try (SegmentBuilder builder = new SegmentBuilder(newDraft(DRAFTS.getLast()), BUILDER_BYTES)) {
+      long most =
+          QuadScan.seek(before, List.of(ShardChange.EVERY_GRAPH)).estimate() / EXTRACTED_SHARE;
+      if (QuadScan.seek(before, graphs).skipAll() > most) {
+        return;
+      }
+      for (QuadScan scan = new QuadScan(before, graphs); scan.advance(); ) {
+        if (stopped.getAsBoolean() || !has(version)) {
+          return;
+        }
+        builder.add(scan.terms[0], scan.terms[1], scan.terms[2], scan.terms[3]);
+      }
+      List<Path> built = builder.finish().files();
+      for (Path file : built) {
+        // Before the lock is taken, since a commit may wait for that.
+        Folders.sync(file);
+      }
+      synchronized (this) {
+        FrozenSegments.replace(pathOf(version), built);
+        measure(version);
+      }
+    } catch (IOException | UncheckedIOException | HindsightException failure) {
+      LOG.info("All of the shard before version {} is kept: {}", version, failure.getMessage());
+    } finally {
+      SharedDisk.children(folder.resolve(DRAFTS.getLast())).forEach(file -> file.toFile().delete());
+    }
+  }
+
+  /** The first version, or past all. */
+  long oldest() {
+    return requireNonNullElse(sizes.ceilingKey(0L), Long.MAX_VALUE);
+  }
+
+  synchronized void delete(long version) throws IOException {
+    sizes.remove(version);
+    Folders.delete(pathOf(version));
+  }
+
+  /** The room that they take beyond the shard's data. */
+  long bytes() {
+    Map<Object, Long> own = new HashMap<>();
+    sizes.values().forEach(own::putAll);
+    if (!own.isEmpty()) {
+      DataFolders.storesIn(requireNonNull(folder.getParent()))
+          .forEach(store -> sizesIn(store).keySet().forEach(own::remove));
+    }
+    return own.values().stream().mapToLong(Long::longValue).sum();
+  }
+}

@@ -1,0 +1,397 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.Clock;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.storage.ShardChange;
+import dev.hindsight.storage.ShardStore;
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.writer.protocol.LoggedChange;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A shard's commits of the last days, for the feed of changes. Methods block, unless they say
+ * otherwise; for any thread.
+ *
+ * <p>A commit waits in memory until a block is full. It must be {@linkplain #save saved} before the
+ * shard's data makes it durable; until then a restart applies it, and so adds it, again. A disk
+ * that fails leaves a gap, which is never read across, and holds up no commit.
+ */
+final class ChangeLog implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ChangeLog.class);
+  private static final String PREFIX = "changes-";
+  private static final Duration LONGEST = Duration.ofDays(7);
+
+  /** Only whole files expire. */
+  private static final Duration SEALED_EVERY = Duration.ofHours(1);
+
+  private static final Duration SCRUBBED_EVERY = Duration.ofMinutes(1);
+  private static final int MOST_LISTED_CLEARED_BYTES = 512 << 10;
+  private static final long MOST_UNSAVED_BYTES = 4 << 20;
+
+  private final Path folder;
+  private final Shard shard;
+  private final ChangeParts parts;
+  private final BulkChanges bulk;
+  private final BulkReadings readings;
+  private final ChangeBudget budget;
+  private final Executor threads;
+  private final Object saving = new Object();
+  private final Object extracting = new Object();
+
+  /** By version. */
+  private final NavigableMap<Long, LoggedChange> unsaved = new ConcurrentSkipListMap<>();
+
+  private final AtomicLong unsavedBytes = new AtomicLong();
+  private final AtomicBoolean damaged = new AtomicBoolean();
+
+  /** The last version whose files are known to be missing, though its commit may not be. */
+  private final AtomicLong lostFiles = new AtomicLong();
+
+  /** Through this version, commits that are applied again were saved before the start. */
+  private final ChangeParts.Span savedBefore;
+
+  private long sealedNanos = Clock.nanos();
+  private long scrubbedNanos = Clock.nanos();
+  private volatile boolean stopped;
+
+  /** No version of another history can be asked for, so its changes are deleted. */
+  ChangeLog(Path shardFolder, Shard shard, long history, ChangeBudget budget, Executor threads)
+      throws IOException {
+    this.shard = shard;
+    this.budget = budget;
+    this.threads = threads;
+    folder = folderIn(shardFolder, history);
+    for (Path other : Folders.list(shardFolder)) {
+      if (other.toFile().getName().startsWith(PREFIX) && !other.equals(folder)) {
+        Folders.delete(other);
+      }
+    }
+    parts = new ChangeParts(folder);
+    bulk = new BulkChanges(folder);
+    readings = new BulkReadings(bulk, shard, this::clearedBy, threads);
+    savedBefore = new ChangeParts.Span(parts.lastMissing(parts.newest()), parts.newest());
+  }
+
+  static Path folderIn(Path shardFolder, long history) {
+    return shardFolder.resolve(PREFIX + history);
+  }
+
+  Path folder() {
+    return folder;
+  }
+
+  /** Takes a commit that is about to be applied. It blocks only if that has segments, or clears. */
+  void add(Commit commit, ShardChange change, ShardStore store) {
+    LoggedChange logged =
+        LoggedChange.of(commit.link().version(), commit.link().previous(), commit.batch());
+    if (logged.hasFiles()) {
+      logged = keepQuads(logged, change, store);
+    }
+    if (!savedBefore.continues(logged.previous())) {
+      unsaved.put(logged.version(), logged);
+      unsavedBytes.addAndGet(logged.weight());
+    }
+  }
+
+  private LoggedChange keepQuads(LoggedChange sent, ShardChange change, ShardStore store) {
+    LoggedChange logged = sent.clears() ? listingCleared(sent, change, store) : sent;
+    try {
+      if (logged.hasFiles()) {
+        bulk.keep(
+            logged.version(),
+            Stream.concat(change.subtractedSegments().stream(), change.addedSegments().stream())
+                .toList(),
+            logged.clears() ? store : null);
+      }
+      if (logged.clears()) {
+        extractSoon(logged.version(), store.view(store.appliedVersion()), change.clearedGraphs());
+      }
+    } catch (IOException | UncheckedIOException | HindsightException failure) {
+      LOG.warn(
+          "The changes of version {} are not kept here: {}",
+          logged.version(),
+          failure.getMessage());
+      noteLostFiles(logged.version());
+    }
+    return logged;
+  }
+
+  /** With the cleared quads among its deletes, unless they are many. All replicas decide alike. */
+  private LoggedChange listingCleared(LoggedChange sent, ShardChange change, ShardStore store) {
+    List<Quad> deletes = new ArrayList<>(change.deletes());
+    try (ShardView before = RangeView.of(store.view(store.appliedVersion()), shard)) {
+      long bytes = 0;
+      for (QuadScan scan = new QuadScan(before, change.clearedGraphs()); scan.advance(); ) {
+        bytes += scan.bytes();
+        if (bytes > MOST_LISTED_CLEARED_BYTES) {
+          return sent;
+        }
+        deletes.add(scan.quad());
+      }
+    }
+    Encoder listed = new Encoder();
+    ShardChange.of(List.of(), deletes, change.inserts()).encode(listed);
+    return new LoggedChange(
+        sent.version(), sent.previous(), listed.toBytes(), sent.subtracted(), sent.added());
+  }
+
+  private void extractSoon(long version, ShardView before, List<Term> graphs) {
+    Blocking.run(
+            threads,
+            () -> {
+              synchronized (extracting) {
+                bulk.extract(version, before, graphs, () -> stopped);
+              }
+            })
+        .whenComplete((_, _) -> before.close());
+  }
+
+  /** Makes durable all that was added. It never fails. */
+  void save() {
+    synchronized (saving) {
+      List<LoggedChange> due = List.copyOf(unsaved.values());
+      try {
+        for (int from = 0, to = 1; from < due.size(); to++) {
+          if (due.get(to - 1).hasFiles()) {
+            bulk.sync(due.get(to - 1).version());
+          }
+          if (to == due.size() || due.get(to).previous() != due.get(to - 1).version()) {
+            parts.append(due.subList(from, to));
+            due.subList(from, to).forEach(this::forget);
+            from = to;
+          }
+        }
+      } catch (IOException | HindsightException failure) {
+        if (unsavedBytes.get() > MOST_UNSAVED_BYTES) {
+          LOG.warn("Some changes are not kept in {}: {}", folder, failure.getMessage());
+          due.forEach(this::forget);
+          damaged.set(true);
+        }
+      }
+    }
+  }
+
+  private void forget(LoggedChange change) {
+    if (unsaved.remove(change.version()) != null) {
+      unsavedBytes.addAndGet(-change.weight());
+    }
+  }
+
+  /** The shard must have applied the request's last commit. */
+  LoggedChange.Page read(ReplicaRequest.ReadChanges request) throws IOException {
+    List<LoggedChange> page = new ArrayList<>();
+    long reached = request.after();
+    long bytes = 0;
+    for (LoggedChange change : after(reached)) {
+      if (change.previous() > reached || bytes >= request.fullBytes()) {
+        break;
+      }
+      if (change.version() > request.through()) {
+        reached = request.through();
+        break;
+      }
+      if (change.hasFiles() && !bulk.has(change.version())) {
+        noteLostFiles(change.version());
+        break;
+      }
+      page.add(change);
+      bytes += change.weight();
+      reached = change.version();
+    }
+    if (reached == request.after()) {
+      throw gone(reached);
+    }
+    return new LoggedChange.Page(reached, page);
+  }
+
+  /** Memory is looked at first, since a commit leaves it only once it is in a file. */
+  private List<LoggedChange> after(long version) throws IOException {
+    List<LoggedChange> latest = List.copyOf(unsaved.tailMap(version, false).values());
+    try {
+      return !latest.isEmpty() && latest.getFirst().previous() <= version
+          ? latest
+          : parts.after(version);
+    } catch (HindsightException failure) {
+      damaged.set(true);
+      throw failure;
+    }
+  }
+
+  LoggedChange.Quads read(ReplicaRequest.ReadChangedQuads request) throws IOException {
+    try {
+      if (!bulk.has(request.version())) {
+        throw gone(request.version() - 1);
+      }
+      return readings.read(request);
+    } finally {
+      if (!bulk.has(request.version())) {
+        noteLostFiles(request.version());
+      }
+    }
+  }
+
+  private void noteLostFiles(long version) {
+    if (lostFiles.getAndAccumulate(version, Math::max) < version) {
+      damaged.set(true);
+    }
+  }
+
+  private List<Term> clearedBy(long version) throws IOException {
+    LoggedChange logged =
+        after(version - 1).stream().findFirst().orElseThrow(() -> gone(version - 1));
+    return ShardChange.decode(new Decoder(logged.change())).clearedGraphs();
+  }
+
+  private static HindsightException gone(long after) {
+    return new HindsightException(
+        ErrorCode.VERSION_GONE, "its changes after version " + after + " are not kept");
+  }
+
+  /** Whether something has been lost since the last call. It does not block. */
+  boolean takeDamage() {
+    return damaged.getAndSet(false);
+  }
+
+  /** The last version up to this one of which a peer may have more, or 0. */
+  long lastMissing(long applied) {
+    return Math.max(lostFiles.get(), lastUncovered(applied));
+  }
+
+  private long lastUncovered(long version) {
+    long missing = version;
+    for (long before = -1; missing != before; ) {
+      before = missing;
+      Map.Entry<Long, LoggedChange> held = unsaved.ceilingEntry(missing);
+      missing =
+          held != null && held.getValue().previous() < missing
+              ? held.getValue().previous()
+              : parts.lastMissing(missing);
+    }
+    return missing;
+  }
+
+  /** Whether a peer's files have anything up to a version that is wanted here. */
+  boolean lacks(ChangeFiles offered, long applied) {
+    ChangeParts.Span span = ChangeParts.Span.named(offered.name());
+    return offered.ageMillis() < LONGEST.toMillis()
+        && !offered.files().isEmpty()
+        && (span == null
+            ? offered.version() <= applied && !bulk.has(offered.version())
+            : lastUncovered(Math.min(applied, span.through())) > span.after());
+  }
+
+  /** It leaves some slack, so that what is fetched is not deleted at once. */
+  boolean hasRoomFor(long more) {
+    long bytes = bytes();
+    return more == 0 || bytes + more <= budget.allowance(bytes) / 16 * 15;
+  }
+
+  void adopt(ChangeFiles offered, Path copy) throws IOException {
+    ChangeParts.Span span = ChangeParts.Span.named(offered.name());
+    if (span == null) {
+      bulk.adopt(offered.version(), copy);
+    } else {
+      parts.adopt(span, copy);
+    }
+    Folders.sync(folder);
+  }
+
+  /** Puts the commits up to a version in files that a peer can copy. */
+  void sealThrough(long version) throws IOException {
+    if (unsaved.floorKey(version) != null) {
+      save();
+    }
+    parts.sealThrough(version);
+  }
+
+  private long bytes() {
+    return parts.bytes() + bulk.bytes();
+  }
+
+  /** Call it every second or two, from one thread. */
+  void maintain() throws IOException {
+    trim();
+    readings.expire();
+    long now = Clock.nanos();
+    if (now - sealedNanos >= SEALED_EVERY.toNanos()) {
+      sealedNanos = now;
+      sealThrough(Long.MAX_VALUE);
+    } else if (unsavedBytes.get() >= ChangeParts.BLOCK_BYTES) {
+      save();
+    }
+    if (now - scrubbedNanos >= SCRUBBED_EVERY.toNanos()) {
+      scrubbedNanos = now;
+      try {
+        parts.scrub();
+      } catch (HindsightException failure) {
+        LOG.warn("Retained changes will be fetched again: {}", failure.getMessage());
+        damaged.set(true);
+      }
+    }
+  }
+
+  private void trim() throws IOException {
+    long bulkBytes = bulk.bytes();
+    long allowed = budget.allowance(parts.bytes() + bulkBytes);
+    while (true) {
+      ChangeParts.Span part = parts.oldest();
+      long version = bulk.oldest();
+      boolean crowded = parts.bytes() + bulkBytes > allowed;
+      if (part != null && part.through() < version) {
+        if (!crowded && !hasExpired(folder.resolve(part.name()))) {
+          return;
+        }
+        parts.delete(part);
+      } else if (bulk.has(version) && (crowded || hasExpired(bulk.pathOf(version)))) {
+        bulk.delete(version);
+        lostFiles.accumulateAndGet(version, Math::max);
+        bulkBytes = bulk.bytes();
+      } else {
+        return;
+      }
+    }
+  }
+
+  private static boolean hasExpired(Path path) {
+    return ChangeFiles.ageMillis(path) > LONGEST.toMillis();
+  }
+
+  /** Ends work in the background. It does not block. */
+  void stop() {
+    stopped = true;
+  }
+
+  @Override
+  public void close() {
+    readings.close();
+    budget.close();
+    try (parts) {
+      // A successor may yet copy them from the closed folder.
+      sealThrough(Long.MAX_VALUE);
+    } catch (IOException failure) {
+      LOG.debug("The last changes in {} stay unsealed: {}", folder, failure.getMessage());
+    }
+  }
+}

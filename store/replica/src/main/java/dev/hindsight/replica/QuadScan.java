@@ -1,0 +1,78 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.storage.ShardChange;
+import dev.hindsight.storage.ShardView;
+import java.util.List;
+
+/** Reads the quads of some graphs of a view, one by one. For one thread at a time. */
+final class QuadScan {
+  private static final int BATCH = 256;
+
+  /** The subject, predicate, object and graph of the current quad. */
+  final Slice[] terms = {new Slice(), new Slice(), new Slice(), new Slice()};
+
+  private final ShardView view;
+  private final ShardView.Cursor cursor;
+  private final int[][] ids = new int[4][BATCH];
+  private final int[] current = new int[4];
+  private int count = BATCH;
+  private int next = BATCH;
+
+  QuadScan(ShardView view, List<Term> graphs) {
+    this.view = view;
+    cursor = seek(view, graphs);
+  }
+
+  /** The graphs may include {@link ShardChange#EVERY_GRAPH}. */
+  static ShardView.Cursor seek(ShardView view, List<Term> graphs) {
+    int[] wanted =
+        graphs.contains(ShardChange.EVERY_GRAPH)
+            ? null
+            : graphs.stream()
+                .mapToInt(graph -> view.find(graph.bytes(), 0, graph.bytes().length))
+                .filter(id -> id != ShardView.ANY)
+                .sorted()
+                .distinct()
+                .toArray();
+    ShardView.Cursor quads = view.cursor();
+    quads.seekQuads(ShardView.ANY, ShardView.ANY, ShardView.ANY, wanted);
+    return quads;
+  }
+
+  /** Passes over a quad without reading its terms, and says whether there was one. */
+  boolean skip() {
+    if (next == BATCH) {
+      count = cursor.next(ids[0], ids[1], ids[2], ids[3], 0, BATCH);
+      next = 0;
+    }
+    if (next == count) {
+      return false;
+    }
+    next++;
+    return true;
+  }
+
+  boolean advance() {
+    if (!skip()) {
+      return false;
+    }
+    for (int place = 0; place < terms.length; place++) {
+      if (current[place] != ids[place][next - 1]) {
+        current[place] = ids[place][next - 1];
+        view.read(current[place], terms[place]);
+      }
+    }
+    return true;
+  }
+
+  Quad quad() {
+    return new Quad(terms[0].toTerm(), terms[1].toTerm(), terms[2].toTerm(), terms[3].toTerm());
+  }
+
+  int bytes() {
+    return terms[0].length() + terms[1].length() + terms[2].length() + terms[3].length();
+  }
+}
