@@ -6,6 +6,7 @@ import dev.hindsight.bench.BenchCommand;
 import dev.hindsight.cli.admin.ClusterCommand;
 import dev.hindsight.cli.admin.NodeCommand;
 import dev.hindsight.cli.client.BackupCommand;
+import dev.hindsight.cli.client.ChangesCommand;
 import dev.hindsight.cli.client.CopiesCommand;
 import dev.hindsight.cli.client.ExplainCommand;
 import dev.hindsight.cli.client.ExportCommand;
@@ -80,6 +81,7 @@ public final class Main {
             UpdateCommand.class,
             ExplainCommand.class,
             ExportCommand.class,
+            ChangesCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             RollbackCommand.class,

@@ -4,6 +4,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.OutageGate;
 import java.util.List;
 
@@ -31,7 +32,7 @@ record Range(Catalog catalog, long since, long through, long stores, boolean rea
 
   /** Whether a catalog that is no older may show a write to its stores, or an error. */
   boolean mayHaveNewsIn(Catalog later) {
-    return later.homes() != catalog.homes()
+    return (stores == Rights.ALL && later.homes().hasGrownFrom(catalog.homes()))
         || later.history().name() != catalog.history().name()
         || later.layout().shards().stream()
             .anyMatch(shard -> covers(shard.store()) && later.lastCommit(shard.id()) > since);

@@ -126,7 +126,8 @@ final class WriteRules {
         && (next.homes() != books.catalog.homes() || !commit.homeless().isEmpty())) {
       return new Refused(Reason.NOT_SETTLED, Outages.HOMES_UNKNOWN);
     }
-    books.homeChanges.add(next.version(), record, books.catalog.homes(), next.homes());
+    // An earlier release's commits are not in the feed of changes.
+if (books.times.covers(books.catalog.version())) { books.homeChanges.add(next.version(), record, books.catalog.homes(), next.homes()); }
     advanceTo(next);
     long version = books.catalog.version();
     List<Long> previous = new ArrayList<>();
