@@ -1,97 +1,50 @@
 package dev.hindsight.copy;
 
+import dev.hindsight.compact.memory.Image;
 import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.replica.Loans;
-import dev.hindsight.wire.Fiber;
-import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 
 /**
- * The files of an offer as they arrive in a folder, from front to back. One thread fills them, and
- * others may read what has come.
+ * An image as it arrives, from front to back. One thread fills it, and others may read what has
+ * come.
  */
 final class Arrival {
-  /** On many file systems a sync of any file, such as a replica's log, waits for all others. */
-  private static final long MOST_UNSYNCED_BYTES = 64 << 20;
+  final CopyScope scope;
 
-  /** The disk works on so many files while the next arrive. */
-  private static final int MOST_SYNCING = 16;
+  /** The image holds every commit up to here, and perhaps later ones. */
+  final Position position;
 
-  final Loans.Offer offer;
-  final List<Path> files;
+  final Image image;
 
-  private final long[] received;
+  private long received;
   private boolean failed;
 
-  /** Makes the files, at their full lengths. */
-  Arrival(Loans.Offer offer, Path folder) throws IOException {
-    this.offer = offer;
-    files = offer.files().stream().map(item -> folder.resolve(item.name())).toList();
-    received = new long[files.size()];
-    for (int file = 0; file < files.size(); file++) {
-      try (RandomAccessFile created = new RandomAccessFile(files.get(file).toFile(), "rw")) {
-        created.setLength(length(file));
-      }
-    }
+  Arrival(CopyScope scope, Position position, Image image, long received) {
+    this.scope = scope;
+    this.position = position;
+    this.image = image;
+    this.received = received;
   }
 
-  long length(int file) {
-    return offer.files().get(file).length();
-  }
-
-  /** Writes chunk after chunk, until all files are whole and synced. The caller checks them. */
-  void fill(Supplier<byte[]> chunks) throws IOException {
+  /** Takes chunk after chunk, until the image is whole. */
+  void fill(Supplier<ByteBuffer> chunks) {
     try {
-      Deque<CompletableFuture<?>> syncing = new ArrayDeque<>();
-      for (int file = 0; file < files.size(); file++) {
-        fill(file, chunks);
-        Path whole = files.get(file);
-        syncing.add(
-            BlockingWork.call(
-                Thread::startVirtualThread,
-                () -> {
-                  Folders.sync(whole);
-                  return whole;
-                }));
-        if (syncing.size() > MOST_SYNCING) {
-          Fiber.await(syncing.remove());
-        }
+      for (long offset = 0; offset < image.bytes(); ) {
+        ByteBuffer chunk = chunks.get();
+        image.write(offset, chunk);
+        offset += chunk.remaining();
+        reached(offset);
       }
-      syncing.forEach(Fiber::await);
-    } catch (IOException | RuntimeException | Error failure) {
+    } catch (RuntimeException | Error failure) {
       fail();
       throw failure;
     }
   }
 
-  private void fill(int file, Supplier<byte[]> chunks) throws IOException {
-    try (FileChannel channel = FileChannel.open(files.get(file), StandardOpenOption.WRITE)) {
-      long synced = 0;
-      for (long offset = 0; offset < length(file); ) {
-        byte[] chunk = chunks.get();
-        Folders.write(channel, chunk, offset);
-        offset += chunk.length;
-        reached(file, offset);
-        if (offset - synced >= MOST_UNSYNCED_BYTES) {
-          channel.force(false);
-          synced = offset;
-        }
-      }
-    }
-  }
-
-  private synchronized void reached(int file, long offset) {
-    received[file] = offset;
+  private synchronized void reached(long offset) {
+    received = offset;
     notifyAll();
   }
 
@@ -100,10 +53,10 @@ final class Arrival {
     notifyAll();
   }
 
-  /** Waits until a file has come so far, or to its end. It fails if the rest will never come. */
-  synchronized void await(int file, long offset) {
+  /** Waits until it has come so far. It fails if the rest will never come. */
+  synchronized void await(long offset) {
     try {
-      while (received[file] < Math.min(offset, length(file))) {
+      while (received < offset) {
         if (failed) {
           throw new HindsightException(ErrorCode.NOT_READY, "its own source has failed");
         }

@@ -9,7 +9,6 @@ import dev.hindsight.compact.CompactStore;
 import dev.hindsight.compact.Part;
 import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.compact.table.Load;
-import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.LedgerClient;
@@ -17,8 +16,6 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.writer.protocol.ShardBatch;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -55,6 +52,9 @@ final class Base {
   private static final long CACHE_BYTES_PER_THREAD = 4 << 20;
   private static final long LEAST_CACHE_BYTES = 32 << 20;
 
+  /** A large copy comes from many shards, and each thread reads ahead in all of them at once. */
+  private static final int BYTES_PER_CACHED = 32;
+
   /** A build takes up to a fifth more than its result. */
   static final double BUILDING_OVERHEAD = 1.2;
 
@@ -82,36 +82,15 @@ final class Base {
    *
    * @param urgent false if nothing waits for it
    */
-  void build(PeerCopies peers, List<String> holders, long expectedBytes, boolean urgent)
-      throws IOException {
-    requireDisk(copy.folder, expectedBytes);
+  void build(PeerCopies peers, List<String> holders, long expectedBytes, boolean urgent) {
+
     LOG.info("A serving copy of about {} MiB is begun", expectedBytes >> 20);
-    Position borrowed = peers.borrow(holders, expectedBytes);
-    if (borrowed == null || !opensBorrowed(borrowed)) {
+    Position borrowed = peers.borrow(holders, expectedBytes, this::makeRoom);
+    if (borrowed == null) {
       room.makeFor(copy, (long) (BUILDING_OVERHEAD * expectedBytes));
-      merge(threadCount(urgent));
-    }
-  }
-
-  /** A peer does not notice that its disk has damaged its files, and would lend them again. */
-  private boolean opensBorrowed(Position position) throws IOException {
-    try {
-      open(position);
-      return true;
-    } catch (IOException damage) {
-      LOG.warn("A peer's copy is not used: {}", damage.getMessage());
-      Folders.delete(copy.folder.resolve(CopyFiles.DATA));
-      return false;
-    }
-  }
-
-  /** A replica may share the disk, and would refuse writes if a copy filled it. */
-  static void requireDisk(Path folder, long copyBytes) throws IOException {
-    long free = Files.getFileStore(folder).getUsableSpace();
-    if (free / 2 < copyBytes) {
-      throw new IOException(
-          "a copy of %,d MiB needs twice that of disk, and %,d MiB are free"
-              .formatted(copyBytes >> 20, free >> 20));
+      merge(threadCount(urgent), expectedBytes);
+    } else {
+      resumeFrom(borrowed);
     }
   }
 
@@ -120,23 +99,22 @@ final class Base {
     if (!bookmark.leadsTo(snapshot())) {
       copy.end("the one on disk is of another history");
     }
-    open(bookmark.position());
+    makeRoom(CopyFiles.bytesIn(copy.folder));
+    copy.open(CompactStore.open(copy.folder.resolve(CopyFiles.DATA)));
+    resumeFrom(bookmark.position());
   }
 
-  private void open(Position position) throws IOException {
+  private void makeRoom(long bytes) {
     copy.checkOpen();
-    long bytes = CopyFiles.bytesIn(copy.folder);
     if (bytes > room.limitBytes()) {
       throw outOfRoom(copy.scope());
     }
     room.makeFor(copy, bytes);
-    copy.open(CompactStore.open(copy.folder.resolve(CopyFiles.DATA)));
-    resumeFrom(position);
   }
 
   /**
-   * The files may hold some commits past their position. Applying those again ends in the same
-   * state, so the copy is exact once it has applied all that there were when it got the files.
+   * An image may hold some commits past their position. Applying those again ends in the same
+   * state, so the copy is exact once it has applied all that there were when it got the image.
    */
   void resumeFrom(Position position) {
     if (!position.leadsTo(snapshot())) {
@@ -157,14 +135,16 @@ final class Base {
         urgent ? cores + WAITING_THREADS : 1 + cores / CORES_PER_BACKGROUND_THREAD);
   }
 
-  private BorrowedSegments borrowing(int threadCount) {
-    return new BorrowedSegments(
-        network, LEAST_CACHE_BYTES + threadCount * CACHE_BYTES_PER_THREAD, copy::checkOpen);
+  private BorrowedSegments borrowing(int threadCount, long copyBytes) {
+    long cacheBytes =
+        Math.max(
+            LEAST_CACHE_BYTES + threadCount * CACHE_BYTES_PER_THREAD, copyBytes / BYTES_PER_CACHED);
+    return new BorrowedSegments(network, cacheBytes, copy::checkOpen);
   }
 
   /** Builds the tables from all stores that answer. The others are left lagging. */
-  private void merge(int threadCount) {
-    try (BorrowedSegments segments = borrowing(threadCount)) {
+  private void merge(int threadCount, long expectedBytes) {
+    try (BorrowedSegments segments = borrowing(threadCount, expectedBytes)) {
       List<Lent> answered =
           all(lagging(), store -> insist(segments, store)).stream()
               .flatMap(Optional::stream)
@@ -300,7 +280,7 @@ final class Base {
   /** One at a time, since each takes threads and memory. A silent store holds up no other. */
   private Load stage(Function<BorrowedSegments, List<Part>> borrower) {
     int threadCount = threadCount(false);
-    try (BorrowedSegments segments = borrowing(threadCount)) {
+    try (BorrowedSegments segments = borrowing(threadCount, 0)) {
       List<Part> parts = borrower.apply(segments);
       staging.lock();
       try {

@@ -3,7 +3,6 @@ package dev.hindsight.copy;
 import dev.hindsight.copy.Lending.Answer;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Fiber;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -43,8 +42,8 @@ final class Borrowing {
 
   /** The other holders, and time. */
   interface Peers {
-    /** After {@code YES} the files are here. */
-    Answer takeFrom(String node) throws IOException;
+    /** After {@code YES} the copy is here. */
+    Answer takeFrom(String node);
 
     default long nanos() {
       return System.nanoTime();
@@ -76,7 +75,7 @@ final class Borrowing {
   }
 
   /** False if this gateway should build the copy itself. It blocks. */
-  boolean borrow() throws IOException {
+  boolean borrow() {
     long start = peers.nanos();
     promisedNanos = start;
     for (int round = 0; peers.nanos() - start < patienceNanos; round++) {
@@ -91,7 +90,7 @@ final class Borrowing {
   }
 
   /** The most hopeful answer. While a builder is at work, others are asked only in a survey. */
-  private Answer askAround(boolean survey) throws IOException {
+  private Answer askAround(boolean survey) {
     Answer best = Answer.NO;
     for (String node : builders) {
       Answer answer = ask(node);
@@ -122,8 +121,8 @@ final class Borrowing {
     return one.compareTo(other) >= 0 ? one : other;
   }
 
-  /** Null if it did not answer, or its files did not come. */
-  private @Nullable Answer ask(String node) throws IOException {
+  /** Null if it did not answer, or its copy did not come. */
+  private @Nullable Answer ask(String node) {
     checkCancelled.run();
     try {
       return peers.takeFrom(node);

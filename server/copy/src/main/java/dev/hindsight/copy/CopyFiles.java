@@ -1,25 +1,27 @@
 package dev.hindsight.copy;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.compact.CompactStore;
+import dev.hindsight.compact.memory.Image;
+import dev.hindsight.compact.memory.ImageFiles;
 import dev.hindsight.core.Clock;
 import dev.hindsight.core.Folders;
-import dev.hindsight.storage.Checkpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A copy on its gateway's disk, for a restart and for its peers. Methods block. */
+/** A copy on its gateway's disk, which only spares a restart the build. Methods block. */
 final class CopyFiles {
   /** Where in a copy's folder its tables are. */
   static final String DATA = "data";
 
+  private static final Logger LOG = LoggerFactory.getLogger(CopyFiles.class);
   private static final Duration LEAST_PAUSE = Duration.ofSeconds(20);
 
   /**
@@ -28,88 +30,95 @@ final class CopyFiles {
    */
   private static final long BYTES_PER_SECOND = 1 << 20;
 
-  /** The files of one save under names of their own, so that the next may delete the originals. */
-  record Pinned(Position position, Path folder, List<Path> files) implements Checkpoint {
-    @Override
-    public long version() {
-      return position.version();
-    }
-
-    @Override
-    public byte[] manifest() {
-      return new byte[0];
-    }
-
-    @Override
-    public void close() {
-      BlockingWork.delete(folder);
-    }
-  }
-
   private final Copy copy;
-  private final ReentrantLock lock = new ReentrantLock();
-  private @Nullable Bookmark saved;
-  private boolean outdated;
-  private List<Path> files = List.of();
+  private final ReentrantLock changing = new ReentrantLock();
+  private final AtomicLong changes = new AtomicLong();
   private volatile long dueNanos = System.nanoTime();
+
+  // Under this object's lock.
+  private @Nullable Position saved;
+  private long changesSaved;
+  private boolean lacksDisk;
 
   CopyFiles(Copy copy) {
     this.copy = copy;
   }
 
   static long bytesIn(Path folder) throws IOException {
-    return bytesOf(Folders.list(folder.resolve(DATA)));
-  }
-
-  private static long bytesOf(List<Path> files) throws IOException {
     long bytes = 0;
-    for (Path file : files) {
+    for (Path file : Folders.list(folder.resolve(DATA))) {
       bytes += Files.size(file);
     }
     return bytes;
   }
 
-  boolean isBusy() {
-    return lock.isLocked();
+  boolean isChanging() {
+    return changing.isLocked();
   }
 
   boolean isDue() {
-    return !isBusy() && System.nanoTime() - dueNanos >= 0;
+    return System.nanoTime() - dueNanos >= 0;
   }
 
-  /** Makes what the copy holds durable, and notes how far that goes. False if some store lags. */
-  boolean save() throws IOException {
-    lock.lock();
-    try {
-      dueNanos = System.nanoTime() + Clock.realNanos(LEAST_PAUSE);
-      Position position = copy.positionIfCurrent();
-      CompactStore tables = copy.tables();
-      String origin = copy.heard().origin();
-      if (position == null || tables == null || origin == null) {
-        return false;
+  /**
+   * Makes what the copy holds durable, and notes how far that goes, unless some store lags or so
+   * many free bytes of disk are too few.
+   */
+  synchronized void save(long free) throws IOException {
+    dueNanos = System.nanoTime() + Clock.realNanos(LEAST_PAUSE);
+    Catalog heard = copy.heard();
+    String origin = heard.origin();
+    long changesBefore = changes.get();
+    if (origin == null
+        || (changesBefore == changesSaved && saved != null && saved.version() >= heard.version())) {
+      return;
+    }
+    Arrival whole = capture(copy.scope());
+    if (whole != null) {
+      try (Image image = whole.image) {
+        if (changes.get() != changesSaved) {
+          Bookmark.erase(copy.folder);
+        }
+        write(image, new Bookmark(whole.scope, origin, whole.position), free);
+        changesSaved = changesBefore;
+        if (copy.hasEnded()) {
+          erase();
+        }
+      } catch (IOException failure) {
+        erase();
+        throw failure;
       }
-      if (outdated || saved == null || position.version() > saved.position().version()) {
-        write(tables, new Bookmark(copy.scope(), origin, position));
-      }
-      return true;
-    } finally {
-      lock.unlock();
     }
   }
 
-  private void write(CompactStore tables, Bookmark next) throws IOException {
-    if (outdated) {
-      Bookmark.erase(copy.folder);
+  private void write(Image image, Bookmark next, long free) throws IOException {
+    Path data = Folders.create(copy.folder).resolve(DATA);
+    long unsaved = ImageFiles.unsavedBytes(image, data);
+    // A replica may share the disk, and would refuse writes if a copy filled it.
+    if (free - unsaved < image.bytes()) {
+      if (!lacksDisk) {
+        LOG.info(
+            "The serving copy of {} MiB is not saved, since only {} MiB of disk are free",
+            image.bytes() >> 20,
+            free >> 20);
+      }
+      lacksDisk = true;
+      erase();
+    } else {
+      lacksDisk = false;
+      ImageFiles.save(image, data);
+      next.write(copy.folder);
     }
-    Base.requireDisk(copy.folder, tables.bytes());
-    Set<Path> before = new HashSet<>(files);
-    files = tables.save(Folders.create(copy.folder.resolve(DATA))).files();
-    next.write(copy.folder);
-    saved = next;
-    outdated = false;
-    long written = bytesOf(files.stream().filter(file -> !before.contains(file)).toList());
-    Duration pause = LEAST_PAUSE.plusSeconds(before.isEmpty() ? 0 : written / BYTES_PER_SECOND);
+    boolean isFirst = saved == null && !lacksDisk;
+    saved = lacksDisk ? null : next.position();
+    Duration pause = LEAST_PAUSE.plusSeconds(isFirst ? 0 : unsaved / BYTES_PER_SECOND);
     dueNanos = System.nanoTime() + Clock.realNanos(pause);
+  }
+
+  private void erase() throws IOException {
+    saved = null;
+    Bookmark.erase(copy.folder);
+    Folders.delete(copy.folder);
   }
 
   /**
@@ -117,30 +126,30 @@ final class CopyFiles {
    * present bookmark names.
    */
   void outdate(Runnable change) {
-    lock.lock();
+    changing.lock();
     try {
+      changes.incrementAndGet();
       change.run();
-      outdated = true;
     } finally {
-      lock.unlock();
+      changing.unlock();
     }
   }
 
-  /** Saves the copy, for lending it. Null if some store lags. */
-  @Nullable Pinned pin() throws IOException {
-    lock.lock();
+  /**
+   * The copy's image, for the caller to close. Null if some store lags, or its scope is another.
+   */
+  @Nullable Arrival capture(CopyScope scope) {
+    changing.lock();
     try {
-      if (!save() || saved == null) {
+      Position position = copy.positionIfCurrent();
+      CompactStore tables = copy.tables();
+      if (position == null || tables == null || !copy.scope().equals(scope)) {
         return null;
       }
-      Path folder = Files.createTempDirectory(copy.folder, "lent-");
-      List<Path> links = new ArrayList<>();
-      for (Path file : files) {
-        links.add(Files.createLink(folder.resolve(file.getFileName()), file));
-      }
-      return new Pinned(saved.position(), folder, links);
+      Image image = tables.image();
+      return new Arrival(scope, position, image, image.bytes());
     } finally {
-      lock.unlock();
+      changing.unlock();
     }
   }
 }

@@ -10,7 +10,6 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.writer.protocol.ShardBatch;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,9 +36,9 @@ final class CopyRequests implements Network.Handler {
   public CompletableFuture<byte[]> handle(byte[] request) {
     Decoder in = new Decoder(request);
     return switch (in.natural()) {
-      case LentFiles.READ ->
-          BlockingWork.call(threads, () -> lending.read(LentFiles.Chunk.decode(in)));
-      case LentFiles.RETURN -> BlockingWork.call(threads, () -> lending.takeBack(in.fixed()));
+      case LentImage.READ ->
+          BlockingWork.call(threads, () -> lending.read(LentImage.Chunk.decode(in)));
+      case LentImage.RETURN -> BlockingWork.call(threads, () -> lending.takeBack(in.fixed()));
       case Lending.BORROW ->
           BlockingWork.call(threads, () -> lend(CopyScope.decode(in), in.fixed()));
       case LoadNotices.EXPECT ->
@@ -51,7 +50,7 @@ final class CopyRequests implements Network.Handler {
   }
 
   /** A request for the copy counts as a query, so that a builder with no clients builds too. */
-  private byte[] lend(CopyScope scope, long mostWornBytes) throws IOException {
+  private byte[] lend(CopyScope scope, long mostWornBytes) {
     upkeep.asked();
     byte[] passed = lending.passOn(scope);
     if (passed != null) {
@@ -65,7 +64,7 @@ final class CopyRequests implements Network.Handler {
     if (serving != null && serving.copy().scope().equals(scope) && !serving.copy().hasEnded()) {
       Copy own = serving.copy();
       if (requireNonNull(own.tables()).wornBytes() <= mostWornBytes) {
-        return lending.lend(own);
+        return lending.lend(own, scope);
       }
       return (upkeep.isWorn(own) ? Lending.Answer.LATER : Lending.Answer.NO).encode().toBytes();
     }

@@ -1,11 +1,12 @@
 package dev.hindsight.copy;
 
+import dev.hindsight.compact.memory.Image;
 import dev.hindsight.core.Encoder;
-import dev.hindsight.replica.Loans;
-import dev.hindsight.storage.Checkpoint;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.List;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -13,9 +14,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lends a gateway's copy to one other gateway at a time, from the moment that its own files begin
- * to arrive. So holders form a chain, and all have the copy in little more than one transfer's
- * time. Methods block.
+ * Lends a gateway's copy, from memory, to one other gateway at a time, and from the moment that it
+ * begins to arrive here. So holders form a chain, and all have the copy in little more than one
+ * transfer's time. Methods block.
  */
 final class Lending {
   static final int BORROW = 1;
@@ -23,7 +24,13 @@ final class Lending {
   /** A borrower that has read nothing for this long no longer keeps others waiting. */
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** What a gateway says to one that wants its copy. A position and an offer follow {@code YES}. */
+  /** A loan holds chunks that folds have replaced, so it ends soon after its borrower does. */
+  private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /**
+   * What a gateway says to one that wants its copy. A position, a loan and an outline follow {@code
+   * YES}.
+   */
   enum Answer {
     NO,
     /** It is building the copy, or waits for it too. */
@@ -37,96 +44,55 @@ final class Lending {
     }
   }
 
-  /**
-   * Another holder's files on their way here, and a position that they have reached. Its folder
-   * goes when the last who holds it lets go.
-   */
-  static final class Incoming implements Checkpoint {
-    final Arrival arrival;
-    private final CopyScope scope;
-    private final Position position;
-    private final Path folder;
-    private final AtomicInteger holders = new AtomicInteger(1);
+  /** It is one holder of its image. */
+  private record Loan(Arrival source, long usedNanos) {}
 
-    Incoming(CopyScope scope, Position position, Arrival arrival, Path folder) {
-      this.scope = scope;
-      this.position = position;
-      this.arrival = arrival;
-      this.folder = folder;
-    }
-
-    @Override
-    public long version() {
-      return arrival.offer.version();
-    }
-
-    @Override
-    public List<Path> files() {
-      return arrival.files;
-    }
-
-    @Override
-    public byte[] manifest() {
-      return arrival.offer.manifest();
-    }
-
-    private boolean tryRetain() {
-      return holders.getAndUpdate(count -> count == 0 ? 0 : count + 1) != 0;
-    }
-
-    @Override
-    public void close() {
-      if (holders.decrementAndGet() == 0) {
-        BlockingWork.delete(folder);
-      }
-    }
-  }
-
-  private final Loans loans = new Loans();
+  private final Map<Long, Loan> loans = new ConcurrentHashMap<>();
   private final AtomicLong readNanos = new AtomicLong(System.nanoTime() - IDLE_NANOS);
   private final AtomicInteger reading = new AtomicInteger();
-  private final AtomicReference<@Nullable Incoming> incoming = new AtomicReference<>();
+  private final AtomicReference<@Nullable Arrival> incoming = new AtomicReference<>();
 
-  /** Takes over files, to pass them on until {@link #end}. */
-  void begin(Incoming files) {
-    incoming.set(files);
+  /** Passes on an image that the caller holds, until {@link #end}. */
+  void begin(Arrival arrival) {
+    arrival.image.tryRetain();
+    incoming.set(arrival);
   }
 
-  /** Those who are reading the files that came may finish. */
+  /** Those who are reading the image that came may finish. */
   void end() {
-    Incoming files = incoming.getAndSet(null);
-    if (files != null) {
-      files.close();
+    Arrival arrival = incoming.getAndSet(null);
+    if (arrival != null) {
+      arrival.image.close();
     }
   }
 
-  /** Offers the files that are arriving for a scope, or is null if none are. */
-  byte @Nullable [] passOn(CopyScope scope) throws IOException {
-    Incoming files = incoming.get();
-    if (files == null || !files.scope.equals(scope)) {
+  /** Offers the image that is arriving for a scope, or is null if none is. */
+  byte @Nullable [] passOn(CopyScope scope) {
+    Arrival arrival = incoming.get();
+    if (arrival == null || !arrival.scope.equals(scope)) {
       return null;
     }
-    return takeTurn() && files.tryRetain()
-        ? yes(files.position, loans.lend(files, true))
+    return takeTurn() && arrival.image.tryRetain()
+        ? offer(arrival)
         : Answer.BUSY.encode().toBytes();
   }
 
-  /** Offers a copy's files, if no store lags in it. */
-  byte[] lend(Copy copy) throws IOException {
+  /** Offers a copy's image, if no store lags in it. */
+  byte[] lend(Copy copy, CopyScope scope) {
     if (copy.positionIfCurrent() == null) {
       return (copy.isStuck() ? Answer.NO : Answer.LATER).encode().toBytes();
     }
-    if (copy.files.isBusy() || !takeTurn()) {
+    if (copy.files.isChanging() || !takeTurn()) {
       return Answer.BUSY.encode().toBytes();
     }
-    CopyFiles.Pinned files = copy.files.pin();
-    return files == null
-        ? Answer.LATER.encode().toBytes()
-        : yes(files.position(), loans.lend(files, true));
+    Arrival whole = copy.files.capture(scope);
+    return whole == null ? Answer.LATER.encode().toBytes() : offer(whole);
   }
 
-  private static byte[] yes(Position position, Loans.Offer offer) {
-    return position.encode(Answer.YES.encode()).bytes(offer.encode()).toBytes();
+  private byte[] offer(Arrival source) {
+    long id = ThreadLocalRandom.current().nextLong();
+    loans.put(id, new Loan(source, System.nanoTime()));
+    return source.image.outline(source.position.encode(Answer.YES.encode()).fixed(id)).toBytes();
   }
 
   private boolean takeTurn() {
@@ -136,27 +102,42 @@ final class Lending {
         && readNanos.compareAndSet(last, System.nanoTime());
   }
 
-  byte[] read(LentFiles.Chunk chunk) throws IOException {
+  byte[] read(LentImage.Chunk chunk) {
+    Loan loan =
+        loans.computeIfPresent(chunk.loan(), (_, old) -> new Loan(old.source, System.nanoTime()));
+    if (loan == null || !loan.source.image.tryRetain()) {
+      throw new HindsightException(ErrorCode.NOT_READY, "that copy is no longer lent");
+    }
     reading.incrementAndGet();
-    try {
-      if (loans.lent(chunk.loan()) instanceof Incoming files) {
-        files.arrival.await(chunk.file(), chunk.offset() + LentFiles.CHUNK_BYTES);
-      }
-      return chunk.readFrom(loans);
+    try (Image _ = loan.source.image) {
+      return chunk.replyFrom(loan.source);
     } finally {
       readNanos.set(System.nanoTime());
       reading.decrementAndGet();
     }
   }
 
-  byte[] takeBack(long loan) {
-    loans.end(loan);
+  byte[] takeBack(long id) {
+    Loan loan = loans.remove(id);
+    if (loan != null) {
+      loan.source.image.close();
+    }
     readNanos.set(System.nanoTime() - IDLE_NANOS);
     return new byte[0];
   }
 
-  /** Unpins the files that nobody reads any more. */
+  /** Ends the loans that nobody reads any more. */
   void expire() {
-    loans.expire();
+    loans.forEach(
+        (id, loan) -> {
+          if (System.nanoTime() - loan.usedNanos > LEASE_NANOS && loans.remove(id, loan)) {
+            loan.source.image.close();
+          }
+        });
+  }
+
+  /** Ends all loans. */
+  void close() {
+    loans.keySet().forEach(this::takeBack);
   }
 }

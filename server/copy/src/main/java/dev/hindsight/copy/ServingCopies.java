@@ -113,6 +113,7 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
     List<Kept> open = held.all();
     open.forEach(kept -> kept.copy().end("the gateway is stopping"));
     threads.close();
+    upkeep.lending.close();
     open.stream()
         .map(kept -> kept.copy().tables())
         .filter(Objects::nonNull)

@@ -16,12 +16,16 @@ import java.util.stream.IntStream;
  * how much a store's real bytes stretch that. For any thread.
  */
 public final class Sizes {
-  // Fitted to built copies (see journal/building-copies.md). They err on the low side, since only a
-  // build that is begun can correct them.
-  private static final double BYTES_PER_TRIPLE = 2.4;
-  private static final double BYTES_PER_SUBJECT = 1.0;
-  private static final double BYTES_PER_LITERAL = 8;
-  private static final double BYTES_PER_OTHER_OBJECT = 2;
+  // Fitted to built copies (see journal/large-copies.md).
+  private static final double BYTES_PER_LITERAL = 5;
+  private static final double BYTES_PER_NAME = 0.25;
+  private static final double MOST_EXTRA_BITS = 12;
+
+  /** Where subjects and objects have not been counted. */
+  private static final double USUAL_BYTES_PER_TRIPLE = 3;
+
+  /** Its own estimates err on the low side, since only a build that is begun can correct them. */
+  private static final double LOW_SIDE = 0.85;
 
   private static final int LITERALS = Term.string("").namespace();
 
@@ -64,9 +68,23 @@ public final class Sizes {
   public static double estimate(Catalog catalog, int store, Term predicate) {
     Counts counts = catalog.counts(store, predicate);
     boolean literals = catalog.summary().objects(store, predicate).contains(LITERALS);
-    return BYTES_PER_TRIPLE * counts.triples()
-        + BYTES_PER_SUBJECT * counts.subjects().distinct()
-        + (literals ? BYTES_PER_LITERAL : BYTES_PER_OTHER_OBJECT) * counts.objects().distinct();
+    return LOW_SIDE
+        * (tableBytes(counts)
+            + BYTES_PER_NAME * counts.subjects().distinct()
+            + (literals ? BYTES_PER_LITERAL : BYTES_PER_NAME) * counts.objects().distinct());
+  }
+
+  /**
+   * What a predicate's two tables take. In each, a triple needs a bit more for each halving of the
+   * share of all pairs that are triples, so a large graph takes more for each than a small one.
+   */
+  public static double tableBytes(Counts counts) {
+    double pairs = (double) counts.subjects().distinct() * counts.objects().distinct();
+    if (pairs == 0) {
+      return USUAL_BYTES_PER_TRIPLE * counts.triples();
+    }
+    double bits = Math.log(Math.max(1, pairs / Math.max(1, counts.triples()))) / Math.log(2);
+    return counts.triples() * (2 * bits + Math.clamp(bits, 1, MOST_EXTRA_BITS)) / Byte.SIZE;
   }
 
   public static long bytes(Catalog catalog, CopyScope scope, IntFunction<Measure> measures) {

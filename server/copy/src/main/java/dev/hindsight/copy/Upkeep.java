@@ -13,6 +13,7 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -208,7 +209,7 @@ final class Upkeep implements AutoCloseable {
     Kept serving = held.current();
     try {
       if (serving != null) {
-        serving.copy().files.save();
+        serving.copy().files.save(Files.getFileStore(folder).getUsableSpace());
       }
     } catch (IOException | HindsightException failure) {
       LOG.debug("The serving copy was not saved: {}", failure.toString());
@@ -395,7 +396,7 @@ final class Upkeep implements AutoCloseable {
   private void build(Kept kept, Founding base, String why) {
     long start = System.nanoTime();
     try {
-      Folders.create(kept.copy().folder);
+
       base.lay();
       CompletableFuture<Boolean> caughtUp = kept.catchUp().start().thenApply(_ -> true);
       // With no other, it serves what it can. Only a copy in service is told of loads.

@@ -2,30 +2,27 @@ package dev.hindsight.copy;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.compact.memory.Image;
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.replica.Loans;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.List;
+import java.nio.ByteBuffer;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A gateway in the middle of a chain, and the one after it. */
 @Timeout(30)
@@ -35,29 +32,41 @@ class LendingTest implements Network {
 
   private final ExecutorService threads = BlockingWork.threads("test");
   private final Lending middle = new Lending();
-  private final byte[] content = new byte[CHUNKS * LentFiles.CHUNK_BYTES - 5];
+  private final byte[] content = new byte[CHUNKS * LentImage.CHUNK_BYTES - 5];
   private final CompletableFuture<Void> passedOn = new CompletableFuture<>();
-  private final Path middleFolder;
+  private volatile boolean released;
+  private volatile boolean damaging;
   private final Arrival first;
   private final Arrival second;
   private final CompletableFuture<?> download;
 
-  LendingTest(@TempDir Path folder) throws IOException {
+  LendingTest() {
     new Random(1).nextBytes(content);
-    middleFolder = Files.createDirectory(folder.resolve("middle"));
-    List<Loans.Item> files = List.of(new Loans.Item("file", content.length));
-    first = new Arrival(new Loans.Offer(1, 1, true, new byte[0], files), middleFolder);
-    middle.begin(new Lending.Incoming(SCOPE, new Position(1, new long[0]), first, middleFolder));
+    Encoder outline = new Encoder().number(1).number(3);
+    IntStream.of(100, LentImage.CHUNK_BYTES, content.length - LentImage.CHUNK_BYTES - 100)
+        .forEach(bytes -> outline.number(bytes).fixed(bytes));
+    first =
+        new Arrival(
+            SCOPE, new Position(1, new long[0]), Image.blank(new Decoder(outline.toBytes())), 0);
+    first.image.releaseBy(
+        () -> {
+          first.image.allocator.close();
+          released = true;
+        });
+    middle.begin(first);
     Decoder answer = new Decoder(middle.passOn(SCOPE));
     assertEquals(Lending.Answer.YES, answer.oneOf(Lending.Answer.values()));
-    Position.decode(answer);
-    second = new Arrival(Loans.Offer.decode(answer.bytes()), folder);
+    Position position = Position.decode(answer);
+    LentImage lent =
+        new LentImage(new PatientCalls(this, "middle", Service.COPY, () -> {}), answer.fixed());
+    second = new Arrival(SCOPE, position, Image.blank(answer), 0);
     download =
         BlockingWork.call(
             threads,
             () -> {
-              new LentFiles(new PatientCalls(this, "middle", Service.COPY, () -> {}))
-                  .download(second);
+              try (lent) {
+                lent.download(second);
+              }
               return second;
             });
   }
@@ -65,6 +74,7 @@ class LendingTest implements Network {
   @AfterEach
   void stop() {
     threads.close();
+    second.image.close();
   }
 
   @Override
@@ -75,25 +85,32 @@ class LendingTest implements Network {
   @Override
   public CompletableFuture<byte[]> call(String node, Service service, byte[] request, long millis) {
     Decoder in = new Decoder(request);
-    return in.natural() == LentFiles.RETURN
+    return in.natural() == LentImage.RETURN
         ? CompletableFuture.completedFuture(middle.takeBack(in.fixed()))
-        : BlockingWork.call(threads, () -> middle.read(LentFiles.Chunk.decode(in)))
+        : BlockingWork.call(threads, () -> middle.read(LentImage.Chunk.decode(in)))
+            .thenApply(
+                reply -> {
+                  if (damaging) {
+                    reply[7]++;
+                  }
+                  return reply;
+                })
             .whenComplete((_, _) -> passedOn.complete(null));
   }
 
-  private void receive(IntConsumer beforeChunk) throws IOException {
+  private void receive(IntConsumer beforeChunk) {
     AtomicInteger next = new AtomicInteger();
     first.fill(
         () -> {
           beforeChunk.accept(next.get());
-          int from = next.getAndIncrement() * LentFiles.CHUNK_BYTES;
-          return Arrays.copyOfRange(
-              content, from, Math.min(content.length, from + LentFiles.CHUNK_BYTES));
+          int from = next.getAndIncrement() * LentImage.CHUNK_BYTES;
+          return ByteBuffer.wrap(
+              content, from, Math.min(content.length - from, LentImage.CHUNK_BYTES));
         });
   }
 
   @Test
-  void filesArePassedOnBeforeTheyAreWholeAndGoOnceNobodyNeedsThem() throws IOException {
+  void anImageIsPassedOnBeforeItIsWholeAndGoesOnceNobodyNeedsIt() {
     receive(
         chunk -> {
           if (chunk == 1) {
@@ -101,10 +118,20 @@ class LendingTest implements Network {
           }
         });
     middle.end();
+    first.image.close();
     download.join();
+    byte[] arrived = new byte[content.length];
+    second.image.read(0, ByteBuffer.wrap(arrived));
+    assertArrayEquals(content, arrived);
+    assertTrue(released);
+  }
 
-    assertArrayEquals(content, Files.readAllBytes(second.files.getFirst()));
-    assertFalse(Files.exists(middleFolder));
+  @Test
+  void aChunkThatIsDamagedOnItsWayIsRefused() {
+    damaging = true;
+    receive(_ -> {});
+    Throwable failure = assertThrows(CompletionException.class, download::join);
+    assertEquals(ErrorCode.NOT_READY, HindsightException.of(failure).code());
   }
 
   @Test

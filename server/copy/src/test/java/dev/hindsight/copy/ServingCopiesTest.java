@@ -1,16 +1,19 @@
 package dev.hindsight.copy;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.compact.CompactStore;
+import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.query.ServingCopy;
+import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.writer.Write;
 import dev.hindsight.writer.protocol.ShardBatch;
@@ -119,7 +122,7 @@ class ServingCopiesTest {
   }
 
   @Test
-  void aSecondHolderTakesTheFirstOnesFiles() {
+  void aSecondHolderTakesTheFirstOnesCopy() {
     CopyCluster.Holder first = cluster.holder("first", CopyCluster.SETTINGS);
     write(first, List.of(), List.of(), draw(LOADED));
     first.awaitCovered(P, A | B);
@@ -131,14 +134,27 @@ class ServingCopiesTest {
   }
 
   @Test
-  void andBuildsItsOwnIfThoseAreDamaged() throws IOException {
+  void damagedFilesHarmNeitherABorrowerNorARestart() throws IOException {
     CopyCluster.Holder first = cluster.holder("first", CopyCluster.SETTINGS);
     write(first, List.of(), List.of(), unique(P));
     first.awaitCovered(P, A | B);
     first.askUntil(() -> !filesOf("first", "bookmark").isEmpty());
     Path blob = filesOf("first", ".blob").getFirst();
     Files.write(blob, new byte[(int) Files.size(blob)]);
+    assertExact(cluster.holder("second", CopyCluster.SETTINGS).awaitCovered(P, A | B));
+    first.stop();
+    assertExact(cluster.holder("first", CopyCluster.SETTINGS).awaitCovered(P, A | B));
+  }
 
+  @Test
+  void aCopyIsBuiltAndLentWithNoDisk() throws IOException {
+    for (String name : CopyCluster.GATEWAYS) {
+      Files.createFile(cluster.folder.resolve(name));
+    }
+    CopyCluster.Holder first = cluster.holder("first", CopyCluster.SETTINGS);
+    write(first, List.of(), List.of(), unique(P));
+    assertExact(first.awaitCovered(P, A | B));
+    cluster.refuseSegments("a", "b");
     assertExact(cluster.holder("second", CopyCluster.SETTINGS).awaitCovered(P, A | B));
   }
 
@@ -542,10 +558,23 @@ class ServingCopiesTest {
   }
 
   @Test
-  void noCopyIsBuiltThatCouldFillTheDisk(@TempDir Path disk) throws IOException {
-    Base.requireDisk(disk, 1 << 20);
-    long most = Files.getFileStore(disk).getUsableSpace() / 3 * 2;
-    IOException refusal = assertThrows(IOException.class, () -> Base.requireDisk(disk, most));
-    assertTrue(refusal.getMessage().contains("MiB are free"), refusal.getMessage());
+  void noCopyIsSavedThatCouldFillTheDisk(@TempDir Path disk) throws IOException {
+    CopyCluster.Holder writer = cluster.holder("writer", CopyCluster.SETTINGS);
+    write(writer, List.of(), List.of(), draw(1));
+    Copy copy = new Copy(CopyScope.NOTHING, disk.resolve("copy"), writer.snapshot(), () -> {});
+    try (CompactStore tables = CompactStore.build(List.of(), Workers.CALLER)) {
+      tables.apply(0, ShardChange.of(List.of(), List.of(), unique(P)), null);
+      copy.open(tables);
+      copy.files.save(Long.MAX_VALUE);
+      assertNotNull(Bookmark.read(copy.folder));
+      long bytes = CopyFiles.bytesIn(copy.folder);
+      for (long free : new long[] {bytes / 2, bytes / 2 * 3}) {
+        copy.files.outdate(() -> {});
+        copy.files.save(free);
+        assertFalse(Files.exists(copy.folder));
+      }
+      copy.files.save(3 * bytes);
+      assertNotNull(Bookmark.read(copy.folder));
+    }
   }
 }

@@ -3,6 +3,8 @@ package dev.hindsight.compact;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.compact.memory.Allocator;
+import dev.hindsight.compact.memory.Image;
+import dev.hindsight.compact.memory.ImageFiles;
 import dev.hindsight.compact.memory.ImageReader;
 import dev.hindsight.compact.memory.ImageWriter;
 import dev.hindsight.compact.memory.Workers;
@@ -20,7 +22,6 @@ import dev.hindsight.core.Background;
 import dev.hindsight.core.Clock;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
@@ -70,7 +71,7 @@ public final class CompactStore implements AutoCloseable {
 
   private final AtomicBoolean closed = new AtomicBoolean();
   private final Object addingTerms = new Object();
-  private final Object saving = new Object();
+
   private final Deque<Moment> moments = new ArrayDeque<>();
 
   /** About what share of the build's terms the dropped tables have left in use. */
@@ -125,16 +126,22 @@ public final class CompactStore implements AutoCloseable {
 
   /** Reads what was {@linkplain #save saved}, and checks all of it. */
   public static CompactStore open(Path folder) throws IOException {
-    Allocator allocator = new Allocator();
-    try (ImageReader in = new ImageReader(folder, allocator)) {
-      CompactStore opened =
-          new CompactStore(allocator, Dictionary.open(in, allocator), Tables.open(in, allocator));
-      opened.termsInUse = in.record().real();
-      return opened;
-    } catch (IOException | RuntimeException | Error failure) {
-      allocator.close();
-      throw failure;
+    try (Image image = ImageFiles.read(folder)) {
+      return open(image);
     }
+  }
+
+  /** Takes over the memory of an image that was blank, and is now full. That stays readable. */
+  public static CompactStore open(Image image) {
+    ImageReader in = new ImageReader(image);
+    Allocator allocator = image.allocator;
+    CompactStore opened =
+        new CompactStore(allocator, Dictionary.open(in, allocator), Tables.open(in, allocator));
+    opened.termsInUse = in.record().real();
+    Root root = opened.tables.current();
+    opened.retain(root);
+    image.releaseBy(() -> opened.release(root));
+    return opened;
   }
 
   /**
@@ -414,14 +421,15 @@ public final class CompactStore implements AutoCloseable {
         + (long) ((1 - termsInUse) * dictionary.firstBytes());
   }
 
-  /** The files of a saved store, and the version that they hold. */
-  public record Saved(long version, List<Path> files) {}
+  /** Durably saves its newest version in a folder, and lists the files. One thread at a time. */
+  public List<Path> save(Path folder) throws IOException {
+    try (Image image = image()) {
+      return ImageFiles.save(image, folder);
+    }
+  }
 
-  /**
-   * Durably saves its newest version in a folder, without the large chunks that are there already.
-   * Files never change once written, but the next save there replaces or deletes some.
-   */
-  public Saved save(Path folder) throws IOException {
+  /** Its newest version. Like a view, it holds the chunks that are replaced until it is closed. */
+  public Image image() {
     enter();
     Root root;
     long version;
@@ -429,17 +437,16 @@ public final class CompactStore implements AutoCloseable {
       version = tables.applied();
       root = requireNonNull(tables.hold(version));
     }
-    synchronized (saving) {
-      try (ImageWriter out = new ImageWriter(Folders.create(folder))) {
-        // The sources come first, since one that is staged meanwhile may name a new term.
-        Encoder sources = tables.sources.encode(version);
-        dictionary.snapshot().save(out);
-        tables.save(root, version, sources, out);
-        out.record(new Encoder().real(termsInUse));
-        return new Saved(version, out.publish());
-      } finally {
-        release(root);
-      }
+    try (ImageWriter out = new ImageWriter()) {
+      // The sources come first, since one that is staged meanwhile may name a new term.
+      Encoder sources = tables.sources.encode(version);
+      dictionary.snapshot().save(out);
+      tables.save(root, version, sources, out);
+      out.record(new Encoder().real(termsInUse));
+      return out.finish(allocator, () -> release(root));
+    } catch (RuntimeException | Error failure) {
+      release(root);
+      throw failure;
     }
   }
 

@@ -1,25 +1,32 @@
 package dev.hindsight.compact;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.compact.table.ChunkWriter;
 import dev.hindsight.compact.table.Load;
 import dev.hindsight.compact.table.Pairs;
 import dev.hindsight.compact.table.Rows;
+import dev.hindsight.compact.table.Table;
 import dev.hindsight.compact.table.Tables;
 import dev.hindsight.compact.terms.TermMerge;
 import dev.hindsight.storage.QuadSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Brings the rows of some parts into the tables, each predicate and direction by itself. */
+/**
+ * Brings the rows of some parts into the tables, each predicate and direction by itself. A build
+ * cuts large tables into slices by their keys, so that all threads work until its end.
+ */
 final class Intake {
   private static final int BATCH = 512;
 
@@ -29,8 +36,36 @@ final class Intake {
   /** Each merge may rewrite all of the table of graphs, so it waits for this share of that. */
   private static final int LISTED_PER_WAITING = 8;
 
+  private static final int SLICES_PER_THREAD = 16;
+  private static final int LEAST_CHUNKS_PER_SLICE = 4;
+  private static final int SAMPLES_PER_SLICE = 4;
+
   /** One part's rows of a predicate. */
-  private record Share(int part, int ordinal) {}
+  private record Share(int part, int ordinal, long rows) {}
+
+  /** One table's rows, and the chunks that its slices have given so far. */
+  private static final class Job {
+    final int number;
+    final List<Share> shares;
+    final long rows;
+
+    /** The first key of each slice, and then the end of the last. */
+    int[] bounds = {0, Integer.MAX_VALUE};
+
+    final SortedMap<Integer, Table.Span> written = new TreeMap<>();
+
+    Job(int number, List<Share> shares) {
+      this.number = number;
+      this.shares = shares;
+      rows = shares.stream().mapToLong(Share::rows).sum();
+    }
+
+    boolean isBackward() {
+      return number % 2 == 1;
+    }
+  }
+
+  private record Task(Job job, int slice) {}
 
   private final List<Part> parts;
   private final TermMerge terms;
@@ -60,30 +95,110 @@ final class Intake {
 
   void run() {
     numberSources();
-    Map<Integer, List<Share>> byTable = new HashMap<>();
-    Map<Integer, Long> sizes = new HashMap<>();
-    for (int part = 0; part < parts.size(); part++) {
-      for (int ordinal : parts.get(part).quads().predicates()) {
-        int number = tables.numberFor(terms.idsOf(part).of(ordinal));
-        byTable.computeIfAbsent(number, _ -> new ArrayList<>()).add(new Share(part, ordinal));
-        sizes.merge(number, parts.get(part).quads().quadsOf(ordinal), Long::sum);
+    List<Job> jobs = jobs();
+    if (load == null && workers.threads() > 1) {
+      long sliceRows =
+          Math.max(
+              (long) LEAST_CHUNKS_PER_SLICE * tables.chunkRows,
+              jobs.stream().mapToLong(job -> job.rows).sum()
+                  / SLICES_PER_THREAD
+                  / workers.threads());
+      workers.forEach(jobs.size(), job -> cut(jobs.get(job), sliceRows));
+    }
+    List<Task> tasks = new ArrayList<>();
+    AtomicIntegerArray tasksLeft = new AtomicIntegerArray(parts.size());
+    for (Job job : jobs) {
+      for (int slice = 0; slice < job.bounds.length - 1; slice++) {
+        tasks.add(new Task(job, slice));
+        job.shares.forEach(share -> tasksLeft.incrementAndGet(share.part));
       }
     }
-    List<Integer> largestFirst =
-        sizes.entrySet().stream()
-            .sorted(Map.Entry.<Integer, Long>comparingByValue().reversed())
-            .map(Map.Entry::getKey)
-            .toList();
     workers.forEach(
-        2 * largestFirst.size(),
-        task ->
-            take(
-                largestFirst.get(task / 2) + task % 2,
-                requireNonNull(byTable.get(largestFirst.get(task / 2)))));
+        tasks.size(),
+        number -> {
+          Task task = tasks.get(number);
+          take(task.job, task.slice);
+          for (Share share : task.job.shares) {
+            if (tasksLeft.decrementAndGet(share.part) == 0) {
+              terms.idsOf(share.part).free();
+            }
+          }
+        });
     tables.merge(Tables.OF_GRAPHS, graphSubjects, load);
   }
 
+  /**
+   * Tables that many stores share come first, and then store after store from the largest down. So
+   * most parts' ids are freed well before the tables have their full size.
+   */
+  private List<Job> jobs() {
+    Map<Integer, List<Share>> byTable = new HashMap<>();
+    long[] storeRows = new long[Long.SIZE];
+    for (int part = 0; part < parts.size(); part++) {
+      QuadSource quads = parts.get(part).quads();
+      for (int ordinal : quads.predicates()) {
+        byTable
+            .computeIfAbsent(
+                tables.numberFor(terms.idsOf(part).of(ordinal)), _ -> new ArrayList<>())
+            .add(new Share(part, ordinal, quads.quadsOf(ordinal)));
+        storeRows[parts.get(part).store()] += quads.quadsOf(ordinal);
+      }
+    }
+    record Ranked(Job job, long storeRows) {}
+    List<Ranked> ranked = new ArrayList<>();
+    byTable.forEach(
+        (number, shares) -> {
+          BitSet stores = new BitSet();
+          shares.forEach(share -> stores.set(parts.get(share.part).store()));
+          long rows = stores.stream().mapToLong(store -> storeRows[store]).sum();
+          for (int direction = 0; direction < 2; direction++) {
+            ranked.add(new Ranked(new Job(number + direction, shares), rows));
+          }
+        });
+    return ranked.stream()
+        .sorted(
+            Comparator.comparingLong(Ranked::storeRows)
+                .thenComparingLong(each -> each.job.rows)
+                .reversed())
+        .map(Ranked::job)
+        .toList();
+  }
+
+  private void cut(Job job, long sliceRows) {
+    int slices = (int) Math.ceilDiv(job.rows, sliceRows);
+    if (slices < 2) {
+      return;
+    }
+    int[] keys = new int[slices * SAMPLES_PER_SLICE];
+    long before = 0;
+    int next = 0;
+    for (Share share : job.shares) {
+      QuadSource quads = parts.get(share.part).quads();
+      for (long row; (row = next * job.rows / keys.length - before) < share.rows; next++) {
+        keys[next] = terms.idsOf(share.part).of(quads.keyAt(share.ordinal, job.isBackward(), row));
+      }
+      before += share.rows;
+    }
+    Arrays.sort(keys);
+    job.bounds =
+        IntStream.rangeClosed(0, slices)
+            .map(
+                at -> at == 0 ? 0 : at == slices ? Integer.MAX_VALUE : keys[at * SAMPLES_PER_SLICE])
+            .distinct()
+            .toArray();
+  }
+
   private void numberSources() {
+    // A graph is large if it is in any part, whichever comes first.
+    for (int index = 0; index < parts.size(); index++) {
+      Part part = parts.get(index);
+      int[] graphs = part.subtracted() ? new int[0] : part.quads().graphs();
+      for (int number = 0; number < graphs.length; number++) {
+        if (part.quads().quadsIn(number) >= tables.chunkRows / CHUNK_ROWS_PER_LARGE_GRAPH) {
+          tables.sources.plainFor(terms.idsOf(index).of(graphs[number]), part.store(), 0, true);
+        }
+      }
+    }
     // The files of one load mostly name the same graphs.
     Map<Integer, Integer> staged = new HashMap<>();
     for (int index = 0; index < parts.size(); index++) {
@@ -94,9 +209,7 @@ final class Intake {
       for (int number = 0; number < graphs.length; number++) {
         int graph = terms.idsOf(index).of(graphs[number]);
         long rows = part.subtracted() ? 0 : part.quads().quadsIn(number);
-        int plain =
-            tables.sources.plainFor(
-                graph, part.store(), rows, rows >= tables.chunkRows / CHUNK_ROWS_PER_LARGE_GRAPH);
+        int plain = tables.sources.plainFor(graph, part.store(), rows, false);
         Integer key = part.subtracted() ? ~plain : plain;
         int source =
             load == null
@@ -116,15 +229,16 @@ final class Intake {
   /**
    * A build's ids are in the order of its sources' own, so its rows come sorted. A load's may not.
    */
-  private void take(int number, List<Share> shares) {
+  private void take(Job job, int slice) {
     PriorityQueue<Reader> readers = new PriorityQueue<>(Comparator.comparingLong(Reader::head));
-    for (Share share : shares) {
-      Reader reader = new Reader(share, number % 2 == 1);
+    for (Share share : job.shares) {
+      Reader reader = new Reader(share, job.isBackward(), job.bounds[slice], job.bounds[slice + 1]);
       if (reader.fill()) {
         readers.add(reader);
       }
     }
-    ChunkWriter writer = load == null ? tables.writer(0, 0, tables.chunkRows) : null;
+    ChunkWriter writer =
+        load == null ? tables.writer(Pairs.of(job.bounds[slice], 0), 0, tables.chunkRows) : null;
     Rows batch = new Rows();
     for (Reader least; (least = readers.poll()) != null; ) {
       long limit = readers.isEmpty() ? Long.MAX_VALUE : readers.element().head();
@@ -139,12 +253,21 @@ final class Intake {
         readers.add(least);
       }
       if (batch.size() >= 2 * tables.chunkRows || (readers.isEmpty() && writer == null)) {
-        tables.merge(number, batch, load);
+        tables.merge(job.number, batch, load);
         batch.clear();
       }
     }
     if (writer != null) {
-      tables.fill(number, writer.finish());
+      finish(job, slice, writer.finish());
+    }
+  }
+
+  private void finish(Job job, int slice, Table.Span span) {
+    synchronized (job) {
+      job.written.put(slice, span);
+      if (job.written.size() == job.bounds.length - 1) {
+        tables.fill(job.number, Table.Span.joined(job.written.values()));
+      }
     }
   }
 
@@ -158,11 +281,12 @@ final class Intake {
     int at;
     int end;
 
-    Reader(Share share, boolean backward) {
+    Reader(Share share, boolean backward, int fromId, int endId) {
       part = share.part;
       this.backward = backward;
       QuadSource quads = parts.get(part).quads();
-      rows = quads.rows(share.ordinal, backward);
+      TermMerge.Ids ids = terms.idsOf(part);
+      rows = quads.rows(share.ordinal, backward, ids.firstFrom(fromId), ids.firstFrom(endId));
       keys = new int[(int) Math.min(BATCH, quads.quadsOf(share.ordinal))];
       values = new int[keys.length];
       graphs = new int[keys.length];

@@ -192,12 +192,13 @@ class CompactStoreModelTest {
   }
 
   private void reopen(boolean switches) throws IOException {
-    assertEquals(states.size() - 1, store.save(folder.resolve("saved")).version());
+    store.save(folder.resolve("saved"));
     if (switches) {
       store.close();
       store = CompactStore.open(folder.resolve("saved"));
       staged.clear();
       oldest = store.appliedVersion();
+      assertEquals(states.size() - 1, oldest);
     }
   }
 

@@ -158,7 +158,7 @@ class DictionaryTest {
   @Test
   void damageToAnySavedFileIsNoticed() throws IOException {
     try (CompactStore store = build(terms(9000))) {
-      List<Path> files = store.save(folder.resolve("saved")).files();
+      List<Path> files = store.save(folder.resolve("saved"));
       assertTrue(files.size() > 1);
       for (Path file : files) {
         byte[] sound = Files.readAllBytes(file);

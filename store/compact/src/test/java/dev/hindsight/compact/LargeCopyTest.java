@@ -56,12 +56,17 @@ class LargeCopyTest {
     }
 
     @Override
-    public RowReader rows(int predicate, boolean backward) {
-      long[] next = {0};
+    public int keyAt(int predicate, boolean backward, long row) {
+      return (int) (row / side) + 1;
+    }
+
+    @Override
+    public RowReader rows(int predicate, boolean backward, int fromKey, int endKey) {
+      long[] next = {(fromKey - 1L) * side};
       return (keys, values, _) -> {
         int key = (int) (next[0] / side);
         int first = (int) (next[0] % side);
-        int count = key == side ? 0 : Math.min(keys.length, side - first);
+        int count = key == endKey - 1 ? 0 : Math.min(keys.length, side - first);
         Arrays.fill(keys, key + 1);
         Arrays.setAll(values, i -> first + i + 1);
         next[0] += count;

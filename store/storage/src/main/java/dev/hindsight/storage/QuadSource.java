@@ -34,8 +34,14 @@ public interface QuadSource extends AutoCloseable {
   /** The most quads that a predicate has. */
   long quadsOf(int predicate);
 
-  /** One predicate's quads by subject and then object, or backward by object and then subject. */
-  RowReader rows(int predicate, boolean backward);
+  /**
+   * One predicate's quads by subject and then object, or backward by object and then subject. The
+   * first of those is their key, which is from one ordinal on and below another.
+   */
+  RowReader rows(int predicate, boolean backward, int fromKey, int endKey);
+
+  /** About the key of the quad that so many of those precede, who are fewer than all. */
+  int keyAt(int predicate, boolean backward, long row);
 
   @Override
   void close();

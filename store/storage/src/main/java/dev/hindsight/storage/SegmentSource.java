@@ -57,7 +57,7 @@ final class SegmentSource implements QuadSource {
     mark(bits, predicates, predicates.length);
     int[][] columns = new int[3][KEYS_AT_A_TIME];
     for (int predicate : predicates) {
-      RowReader rows = new PartReader(predicate, false);
+      RowReader rows = new PartReader(predicate, false, 0, Integer.MAX_VALUE);
       for (int count; (count = rows.next(columns[0], columns[1], columns[2])) > 0; ) {
         mark(bits, columns[0], count);
         mark(bits, columns[1], count);
@@ -113,8 +113,25 @@ final class SegmentSource implements QuadSource {
   }
 
   @Override
-  public RowReader rows(int predicate, boolean backward) {
-    RowReader rows = new PartReader(ordinalOf(predicate), backward);
+  public int keyAt(int predicate, boolean backward, long row) {
+    Adjacency index = backward ? body.backward() : body.forward();
+    Adjacency.Part part = index.parts[index.findPart(ordinalOf(predicate))];
+    int key =
+        index.keys.get(
+            part.hasOneRowPerKey()
+                ? part.firstKey() + (int) row
+                : index.keyOfRow(part.firstKey(), part.endKey(), part.firstRow() + (int) row));
+    return used == null ? key : Math.max(1, used.numberOf(key));
+  }
+
+  private int boundOf(int number) {
+    return number > termCount() ? Integer.MAX_VALUE : ordinalOf(number);
+  }
+
+  @Override
+  public RowReader rows(int predicate, boolean backward, int fromKey, int endKey) {
+    RowReader rows =
+        new PartReader(ordinalOf(predicate), backward, boundOf(fromKey), boundOf(endKey));
     UsedTerms numbering = used;
     return numbering == null
         ? rows
@@ -140,23 +157,37 @@ final class SegmentSource implements QuadSource {
     private final Adjacency.Part part;
     private final int[] someKeys = new int[KEYS_AT_A_TIME];
     private final int[] ends = new int[KEYS_AT_A_TIME];
+    private final int endKey;
+    private final int endRow;
     private int row;
     private int nextKey;
     private int keyAt;
     private int keyCount;
 
-    PartReader(int predicate, boolean backward) {
+    PartReader(int predicate, boolean backward, int low, int end) {
       this.backward = backward;
       index = backward ? body.backward() : body.forward();
       part = index.parts[index.findPart(predicate)];
-      row = part.firstRow();
-      nextKey = part.firstKey();
+      nextKey = indexFrom(low);
+      endKey = indexFrom(end);
+      row = nextKey == endKey ? 0 : index.start(part, nextKey);
+      endRow = nextKey == endKey ? 0 : index.start(part, endKey);
+    }
+
+    private int indexFrom(int key) {
+      if (key <= part.lowest() || key > part.highest()) {
+        return key <= part.lowest() ? part.firstKey() : part.endKey();
+      }
+      return index.keys.lowerBound(
+          (int) (index.directoryWord(part, key, 0) >>> Integer.SIZE),
+          index.endOfWord(part, key),
+          key);
     }
 
     @Override
     public int next(int[] keys, int[] values, int[] graphNumbers) {
       int kept = 0;
-      while (kept == 0 && row < part.endRow()) {
+      while (kept == 0 && row < endRow) {
         long first = body.placeOf(backward, row);
         int count = read(keys, values, graphNumbers);
         long word = 0;
@@ -178,7 +209,7 @@ final class SegmentSource implements QuadSource {
     private int read(int[] keys, int[] values, int[] tags) {
       if (keyAt == keyCount) {
         keyAt = 0;
-        keyCount = Math.min(KEYS_AT_A_TIME, part.endKey() - nextKey);
+        keyCount = Math.min(KEYS_AT_A_TIME, endKey - nextKey);
         index.keys.read(nextKey, someKeys, 0, keyCount);
         index.readStarts(part, nextKey + 1, ends, keyCount);
         nextKey += keyCount;

@@ -154,15 +154,20 @@ class LentSegmentsTest {
     int[] graphs = source.graphs();
     int[][] columns = new int[3][100];
     for (int predicate : source.predicates()) {
-      QuadSource.RowReader rows = source.rows(predicate, backward);
-      for (int count; (count = rows.next(columns[0], columns[1], columns[2])) > 0; ) {
-        for (int row = 0; row < count; row++) {
-          into.add(
-              new Quad(
-                  terms[columns[backward ? 1 : 0][row]],
-                  terms[predicate],
-                  terms[columns[backward ? 0 : 1][row]],
-                  terms[graphs[columns[2][row]]]));
+      int middle = source.keyAt(predicate, backward, source.quadsOf(predicate) / 2);
+      for (int[] keys :
+          new int[][] {{1, middle / 2 + 1}, {middle / 2 + 1, middle}, {middle, terms.length}}) {
+        QuadSource.RowReader rows = source.rows(predicate, backward, keys[0], keys[1]);
+        for (int count; (count = rows.next(columns[0], columns[1], columns[2])) > 0; ) {
+          assertTrue(columns[0][0] >= keys[0] && columns[0][count - 1] < keys[1]);
+          for (int row = 0; row < count; row++) {
+            into.add(
+                new Quad(
+                    terms[columns[backward ? 1 : 0][row]],
+                    terms[predicate],
+                    terms[columns[backward ? 0 : 1][row]],
+                    terms[graphs[columns[2][row]]]));
+          }
         }
       }
     }

@@ -5,6 +5,7 @@ import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.Namespaces;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.copy.CopyScope;
+import dev.hindsight.copy.Sizes;
 import dev.hindsight.copy.TermSizes;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
@@ -30,14 +31,13 @@ import org.jspecify.annotations.Nullable;
  * a piece too, which comes with every predicate that uses much of it.
  */
 final class Pieces {
-  private static final double BYTES_PER_TRIPLE = 2.97;
-  private static final double BYTES_PER_KEY = 0.8;
+
   private static final int LITERALS = Term.string("").namespace();
 
   /** A predicate that uses less of a namespace pays for its own terms. */
   private static final double LEAST_SHARE = 0.25;
 
-  /** Literals and small ends are shared more than the sum knows. */
+  /** Literals, small ends and triples are shared more than the sum knows. */
   private static final double USUAL_STRETCH = 0.9;
 
   private static final int[] NONE = {};
@@ -91,10 +91,7 @@ final class Pieces {
     Counts counts = catalog.counts(store, predicate);
     End subjects = new End(number, counts.subjects().distinct(), sizes.subject());
     End objects = new End(number, counts.objects().distinct(), sizes.object());
-    bytes[number] =
-        (long)
-            (BYTES_PER_TRIPLE * counts.triples()
-                + BYTES_PER_KEY * (subjects.terms + objects.terms));
+    bytes[number] = (long) Sizes.tableBytes(counts);
     ends.computeIfAbsent(
             keyOf(catalog.summary().subjects(store, predicate)), _ -> new ArrayList<>())
         .add(subjects);

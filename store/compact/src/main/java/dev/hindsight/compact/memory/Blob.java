@@ -17,6 +17,10 @@ public record Blob(long address, int bytes, long name) {
     return new Decoder(Memory.ALL.asSlice(end - length, length).toArray(ValueLayout.JAVA_BYTE));
   }
 
+  byte[] toBytes() {
+    return Memory.ALL.asSlice(address, bytes).toArray(ValueLayout.JAVA_BYTE);
+  }
+
   /** For saving it, or for filling a new one. */
   public ByteBuffer buffer() {
     return Memory.ALL.asSlice(address, bytes).asByteBuffer();

@@ -1,6 +1,8 @@
 package dev.hindsight.compact.table;
 
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -9,7 +11,20 @@ import java.util.concurrent.locks.ReentrantLock;
  */
 public final class Table {
   /** Neighbouring chunks, each with its fence. */
-  public record Span(long[] fences, Chunk[] chunks) {}
+  public record Span(long[] fences, Chunk[] chunks) {
+    /** A whole table, from neighbouring spans of new chunks. Some may have no rows. */
+    public static Span joined(Collection<Span> spans) {
+      List<Span> filled = spans.stream().filter(span -> span.chunks[0].rows > 0).toList();
+      if (filled.isEmpty()) {
+        return spans.iterator().next();
+      }
+      long[] fences = filled.stream().flatMapToLong(span -> Arrays.stream(span.fences)).toArray();
+      fences[0] = 0;
+      return new Span(
+          fences,
+          filled.stream().flatMap(span -> Arrays.stream(span.chunks)).toArray(Chunk[]::new));
+    }
+  }
 
   public final int predicate;
 

@@ -6,7 +6,6 @@ import dev.hindsight.compact.memory.ImageReader;
 import dev.hindsight.compact.memory.ImageWriter;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -316,8 +315,7 @@ public final class Tables {
   }
 
   /** Saves a root that is held, as of a version that it is right for. */
-  public void save(Root held, long version, Encoder itsSources, ImageWriter out)
-      throws IOException {
+  public void save(Root held, long version, Encoder itsSources, ImageWriter out) {
     out.record(itsSources);
     out.record(new Encoder().number(version).number(chunkRows).number(held.count()));
     for (int number = 0; number < held.count(); number++) {
@@ -338,7 +336,7 @@ public final class Tables {
     }
   }
 
-  public static Tables open(ImageReader in, Allocator allocator) throws IOException {
+  public static Tables open(ImageReader in, Allocator allocator) {
     Sources sources = Sources.decode(in.record());
     Decoder head = in.record();
     long version = head.number();

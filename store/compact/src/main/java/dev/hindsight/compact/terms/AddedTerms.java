@@ -11,7 +11,6 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.QuadSource;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -236,7 +235,7 @@ final class AddedTerms {
   }
 
   /** Saves the terms below a count that it has had. */
-  void save(ImageWriter out, int known) throws IOException {
+  void save(ImageWriter out, int known) {
     out.record(new Encoder().number(Math.ceilDiv(known, PAGE)));
     SortedRun previous = null;
     for (int page = 0; page < Math.ceilDiv(known, PAGE); page++) {
@@ -256,7 +255,7 @@ final class AddedTerms {
   }
 
   /** Fills one that is new. */
-  void open(ImageReader in) throws IOException {
+  void open(ImageReader in) {
     SortedRun previous = null;
     Slice term = new Slice();
     for (int page = 0, all = in.record().natural(); page < all; page++) {

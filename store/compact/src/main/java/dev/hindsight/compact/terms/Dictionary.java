@@ -9,7 +9,6 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardView;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -136,7 +135,7 @@ public final class Dictionary {
     return added.bytes() + Arrays.stream(runs).skip(1).mapToLong(SortedRun::bytes).sum();
   }
 
-  public static Dictionary open(ImageReader in, Allocator allocator) throws IOException {
+  public static Dictionary open(ImageReader in, Allocator allocator) {
     List<SortedRun> runs = new ArrayList<>();
     for (int left = in.record().natural(); left > 0; left--) {
       runs.add(SortedRun.open(in, null));
@@ -203,7 +202,7 @@ public final class Dictionary {
       return base.warm(ids, inBase);
     }
 
-    public void save(ImageWriter out) throws IOException {
+    public void save(ImageWriter out) {
       out.record(new Encoder().number(known.length));
       for (SortedRun run : known) {
         run.save(out, null);

@@ -11,7 +11,6 @@ import dev.hindsight.compact.memory.Memory;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -133,7 +132,7 @@ public final class SortedRun {
   }
 
   /** The run that is saved before it may have the same symbols. */
-  void save(ImageWriter out, @Nullable SortedRun previous) throws IOException {
+  void save(ImageWriter out, @Nullable SortedRun previous) {
     boolean same = previous != null && previous.symbols == symbols;
     out.record(new Encoder().bytes(same ? new byte[0] : symbols.table()).number(pieces.length));
     for (Piece piece : pieces) {
@@ -141,7 +140,7 @@ public final class SortedRun {
     }
   }
 
-  static SortedRun open(ImageReader in, @Nullable SortedRun previous) throws IOException {
+  static SortedRun open(ImageReader in, @Nullable SortedRun previous) {
     Decoder record = in.record();
     byte[] table = record.bytes();
     List<Blob> blobs = new ArrayList<>();

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -25,9 +26,14 @@ import java.util.stream.Stream;
  * threads merge each by itself, and those that are new become a run.
  */
 public final class TermMerge implements AutoCloseable {
-  private static final int TERMS_PER_FENCE = 1 << 12;
-  private static final int FENCES_PER_RANGE = 48;
-  private static final int SEARCHES_PER_TASK = 64;
+  private static final int LEAST_TERMS_PER_RANGE = 1 << 17;
+
+  /** Each range is searched for in each source, which takes round trips. */
+  private static final int RANGES_PER_THREAD = 8;
+
+  private static final int FENCES_PER_RANGE = 16;
+  private static final int SEARCHES_PER_TASK = 16;
+  private static final int NUMBERS_PER_BLOB = 1 << 12;
   private static final int MOST_FENCE_BYTES = 256;
   private static final int SAMPLED_TERMS = 1 << 16;
 
@@ -36,17 +42,34 @@ public final class TermMerge implements AutoCloseable {
 
   private static final int PAGE_BITS = 16;
 
-  /** One source's ids, by ordinal. They last until the merge is closed. */
+  /** One source's ids, by ordinal. They last until they are freed, or the merge is closed. */
   public static final class Ids {
     /** By page. */
     private final Sequence[] pages;
 
+    private final Allocator memory = new Allocator();
+
+    private final int count;
+
     private Ids(int terms) {
+      count = terms;
       pages = new Sequence[(terms >>> PAGE_BITS) + 1];
+    }
+
+    public void free() {
+      memory.close();
     }
 
     public int of(int ordinal) {
       return (int) pages[ordinal >>> PAGE_BITS].get(ordinal & ((1 << PAGE_BITS) - 1));
+    }
+
+    /**
+     * The first ordinal whose id is not below one, or their end. Only a build's ascend, so a load
+     * may ask only for an id below all or above all.
+     */
+    public int firstFrom(int id) {
+      return firstWhere(1, count + 1, ordinal -> of(ordinal) >= id);
     }
   }
 
@@ -58,8 +81,11 @@ public final class TermMerge implements AutoCloseable {
   /** By range and source, the first ordinal; and then each source's end. */
   private final int[][] starts;
 
-  /** By range and source: each term's id, or its number among the range's new terms less 2^31. */
-  private final Blob[][] numbers;
+  /**
+   * By range and source, in blobs of equal count: each term's id, or its number among the range's
+   * new terms less 2^31.
+   */
+  private final Blob[][][] numbers;
 
   private final int[] newTerms;
 
@@ -68,7 +94,7 @@ public final class TermMerge implements AutoCloseable {
     this.workers = workers;
     ids = sources.stream().map(source -> new Ids(source.termCount())).toList();
     starts = cut();
-    numbers = new Blob[starts.length - 1][sources.size()];
+    numbers = new Blob[starts.length - 1][sources.size()][];
     newTerms = new int[numbers.length];
   }
 
@@ -108,17 +134,19 @@ public final class TermMerge implements AutoCloseable {
   }
 
   private int[][] cut() {
+    int ranges =
+        Math.clamp(termCount() / LEAST_TERMS_PER_RANGE, 1, RANGES_PER_THREAD * workers.threads());
+    int[][] places = spread(ranges == 1 ? 0 : ranges * FENCES_PER_RANGE);
     byte[][][] sampled = new byte[sources.size()][][];
-    Arrays.setAll(sampled, source -> new byte[sources.get(source).termCount() / TERMS_PER_FENCE][]);
+    Arrays.setAll(sampled, source -> new byte[places[source].length][]);
     search(
         source -> sampled[source].length,
-        (source, terms, i) -> sampled[source][i] = fence(terms, (i + 1) * TERMS_PER_FENCE));
+        (source, terms, i) -> sampled[source][i] = fence(terms, places[source][i]));
     byte[][] fences =
         Arrays.stream(sampled)
             .flatMap(Arrays::stream)
             .sorted(Arrays::compareUnsigned)
             .toArray(byte[][]::new);
-    int ranges = 1 + Math.max(0, fences.length - 1) / FENCES_PER_RANGE;
     int[][] cuts = new int[ranges + 1][sources.size()];
     Arrays.fill(cuts[0], 1);
     Arrays.setAll(cuts[ranges], source -> sources.get(source).termCount() + 1);
@@ -129,9 +157,27 @@ public final class TermMerge implements AutoCloseable {
                 firstFrom(
                     fences[(i + 1) * FENCES_PER_RANGE],
                     sampled[source],
+                    places[source],
                     terms,
                     cuts[ranges][source]));
     return cuts;
+  }
+
+  /** By source, the ordinals of so many terms that are evenly spaced over all sources. */
+  private int[][] spread(int count) {
+    long all = termCount();
+    int[][] places = new int[sources.size()][];
+    long before = 0;
+    for (int source = 0, next = 0; source < places.length; source++) {
+      IntStream.Builder own = IntStream.builder();
+      long end = before + sources.get(source).termCount();
+      for (; next < count && next * all / count < end; next++) {
+        own.add((int) (next * all / count - before) + 1);
+      }
+      places[source] = own.build().toArray();
+      before = end;
+    }
+    return places;
   }
 
   private interface Search {
@@ -167,11 +213,12 @@ public final class TermMerge implements AutoCloseable {
   }
 
   /** The first ordinal whose term is not below a fence. It lies between two of the source's own. */
-  private static int firstFrom(byte[] fence, byte[][] own, QuadSource.TermReader terms, int end) {
+  private static int firstFrom(
+      byte[] fence, byte[][] own, int[] places, QuadSource.TermReader terms, int end) {
     int below = firstWhere(0, own.length, i -> Arrays.compareUnsigned(own[i], fence) >= 0);
     return firstWhere(
-        below * TERMS_PER_FENCE + 1,
-        below < own.length ? (below + 1) * TERMS_PER_FENCE : end,
+        below == 0 ? 1 : places[below - 1] + 1,
+        below < own.length ? places[below] : end,
         ordinal -> Arrays.compareUnsigned(fence(terms, ordinal), fence) >= 0);
   }
 
@@ -228,27 +275,40 @@ public final class TermMerge implements AutoCloseable {
   /** One source's place in a range. */
   private final class Head implements Comparable<Head> {
     final Slice term = new Slice();
-    final int source;
-    final int[] found;
+
+    private final Blob[] blobs;
+    private final int[] found;
     private final QuadSource.TermReader terms;
+    private final BitBuffer out;
     private final int first;
+    private final int count;
     private int at;
 
-    Head(int range, int source) {
-      this.source = source;
+    Head(int range, int source, BitBuffer out) {
+      this.out = out;
       first = starts[range][source];
-      found = new int[starts[range + 1][source] - first];
+      count = starts[range + 1][source] - first;
+      found = new int[Math.min(count, NUMBERS_PER_BLOB)];
+      blobs = new Blob[Math.ceilDiv(count, NUMBERS_PER_BLOB)];
+      numbers[range][source] = blobs;
       terms = sources.get(source).terms();
       terms.read(first, term);
     }
 
     /** Gives its term a number, and moves to the next if there is one. */
     boolean advance(int number) {
-      found[at++] = number;
-      if (at < found.length) {
+      int place = at++ % NUMBERS_PER_BLOB;
+      found[place] = number;
+      if (place == found.length - 1 || at == count) {
+        Encoder header = new Encoder();
+        Sequence.write(index -> found[index], place + 1, out, header);
+        blobs[(at - 1) / NUMBERS_PER_BLOB] = out.finish(header, scratch);
+        workers.checkCancelled().run();
+      }
+      if (at < count) {
         terms.read(first + at, term);
       }
-      return at < found.length;
+      return at < count;
     }
 
     @Override
@@ -264,13 +324,14 @@ public final class TermMerge implements AutoCloseable {
   }
 
   private void merge(int range, ToIntFunction<Slice> known, Consumer<Slice> fresh) {
+    BitBuffer out = new BitBuffer();
     PriorityQueue<Head> heads = new PriorityQueue<>();
     for (int source = 0; source < sources.size(); source++) {
       if (starts[range][source] < starts[range + 1][source]) {
-        heads.add(new Head(range, source));
+        heads.add(new Head(range, source, out));
       }
     }
-    List<Head> all = List.copyOf(heads);
+
     int count = 0;
     for (Head least; (least = heads.poll()) != null; ) {
       int number = known.applyAsInt(least.term);
@@ -289,12 +350,6 @@ public final class TermMerge implements AutoCloseable {
       }
     }
     newTerms[range] = count;
-    BitBuffer out = new BitBuffer();
-    for (Head head : all) {
-      Encoder header = new Encoder();
-      Sequence.write(index -> head.found[index], head.found.length, out, header);
-      numbers[range][head.source] = out.finish(header, scratch);
-    }
   }
 
   /** Turns the numbers of each range into ids, in pages by ordinal. */
@@ -303,46 +358,47 @@ public final class TermMerge implements AutoCloseable {
     for (int range = 1; range < numbers.length; range++) {
       firstNumbers[range] = firstNumbers[range - 1] + newTerms[range - 1];
     }
-    workers.forEach(
-        sources.size(),
-        source -> {
-          BitBuffer out = new BitBuffer();
-          int last = sources.get(source).termCount();
-          int[] page = new int[Math.min(1 << PAGE_BITS, last + 1)];
-          for (int range = 0; range < numbers.length; range++) {
-            Blob blob = numbers[range][source];
-            if (blob == null) {
-              continue;
-            }
-            Sequence found = Sequence.read(blob, blob.header());
-            for (int ordinal = starts[range][source];
-                ordinal < starts[range + 1][source];
-                ordinal++) {
-              int id = (int) found.get(ordinal - starts[range][source]);
-              if (id < 0) {
-                int number = firstNumbers[range] + (id - Integer.MIN_VALUE);
-                id =
-                    addedToo.isEmpty()
-                        ? firstId + number
-                        : addedToo.getOrDefault(number, firstId + number);
-              }
-              int place = ordinal & ((1 << PAGE_BITS) - 1);
-              page[place] = id;
-              if (place == page.length - 1 || ordinal == last) {
-                Encoder header = new Encoder();
-                Sequence.write(index -> page[index], place + 1, out, header);
-                Blob packed = out.finish(header, scratch);
-                ids.get(source).pages[ordinal >>> PAGE_BITS] =
-                    Sequence.read(packed, packed.header());
-              }
-            }
-            scratch.free(blob);
+    workers.forEach(sources.size(), source -> finish(source, firstId, firstNumbers, addedToo));
+    scratch.close();
+  }
+
+  private void finish(int source, int firstId, int[] firstNumbers, Map<Integer, Integer> addedToo) {
+    Ids own = ids.get(source);
+    BitBuffer out = new BitBuffer();
+    int last = sources.get(source).termCount();
+    int[] page = new int[Math.min(1 << PAGE_BITS, last + 1)];
+    int ordinal = 1;
+    for (int range = 0; range < numbers.length; range++) {
+      int end = starts[range + 1][source];
+      for (int next = 0; ordinal < end; next++) {
+        Blob blob = numbers[range][source][next];
+        Sequence found = Sequence.read(blob, blob.header());
+        for (int i = 0; i < NUMBERS_PER_BLOB && ordinal < end; i++, ordinal++) {
+          int id = (int) found.get(i);
+          if (id < 0) {
+            int number = firstNumbers[range] + (id - Integer.MIN_VALUE);
+            id =
+                addedToo.isEmpty()
+                    ? firstId + number
+                    : addedToo.getOrDefault(number, firstId + number);
           }
-        });
+          int place = ordinal & ((1 << PAGE_BITS) - 1);
+          page[place] = id;
+          if (place == page.length - 1 || ordinal == last) {
+            Encoder header = new Encoder();
+            Sequence.write(index -> page[index], place + 1, out, header);
+            Blob packed = out.finish(header, own.memory);
+            own.pages[ordinal >>> PAGE_BITS] = Sequence.read(packed, packed.header());
+          }
+        }
+        scratch.free(blob);
+      }
+    }
   }
 
   @Override
   public void close() {
     scratch.close();
+    ids.forEach(Ids::free);
   }
 }

@@ -15,7 +15,7 @@ final class TermSample {
   private static final int MOST_BYTES = 192;
 
   /** So many lie together, since each place may be a request to another node. */
-  private static final int BURST = 8;
+  private static final int BURST = 32;
 
   private TermSample() {}
 
