@@ -4,7 +4,7 @@ import { predicates } from "./names.js";
 import { stringTerm } from "./snapshot.js";
 import { localName } from "./terms.js";
 
-const LABEL = "http://www.w3.org/2000/01/rdf-schema#label";
+export const LABEL = "http://www.w3.org/2000/01/rdf-schema#label";
 const MOST_PREDICATES = 16;
 const FRESH_MILLIS = 10_000;
 

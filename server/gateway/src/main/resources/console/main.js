@@ -11,6 +11,7 @@ import { queryPage } from "./query.js";
 import { redraw } from "./redraw.js";
 import { resourcePage } from "./resource.js";
 import { runningPage } from "./running.js";
+import { listenToSearchBox, searchPage } from "./search.js";
 import { shapesPage } from "./shapes.js";
 import { storesPage } from "./stores.js";
 import { viewsPage } from "./views.js";
@@ -21,6 +22,7 @@ const REFRESH_MILLIS = 2000;
 /** Each fetches what it needs, and returns a function that draws it. */
 const pages = {
   query: queryPage,
+  search: searchPage,
   resource: resourcePage,
   data: dataPage,
   shapes: shapesPage,
@@ -57,6 +59,7 @@ async function refresh(asked, arrived = false) {
   for (const page of Object.keys(pages)) if (page !== name) byId(page).hidden = true;
   for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#${name}` ? "page" : null;
   document.body.classList.toggle("loading", asked);
+  if (arrived) document.title = "Hindsight";
   if (asked) actionFailed = false;
   if (asked || !document.hidden) {
     try {
@@ -88,8 +91,6 @@ byId("sign-in").addEventListener("submit", (event) => {
   refresh(true);
 });
 byId("shape-filter").addEventListener("input", () => refresh(true));
-addEventListener("hashchange", () => {
-  document.title = "Hindsight";
-  refresh(true, true);
-});
+addEventListener("hashchange", () => refresh(true, true));
+listenToSearchBox(() => refresh(true, true));
 refresh(true);

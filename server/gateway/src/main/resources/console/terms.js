@@ -35,9 +35,10 @@ const suffixOf = (text) => (text.startsWith('"') ? text.slice(text.lastIndexOf('
 
 export const datatypeOf = (text) => (suffixOf(text).startsWith("^^") ? suffixOf(text).slice(3, -1) : "");
 
-/** A link to a resource's page. */
+export const resourceAddress = (text) => `#resource/${encodeURIComponent(valueOf(text))}`;
+
 export const resourceLink = (text, ...content) =>
-  html("a", { class: "iri", title: valueOf(text), href: `#resource/${encodeURIComponent(valueOf(text))}` }, content);
+  html("a", { class: "iri", title: valueOf(text), href: resourceAddress(text) }, content);
 
 export function term(text, prefixes) {
   if (isResource(text)) return resourceLink(text, shorten(valueOf(text), prefixes));

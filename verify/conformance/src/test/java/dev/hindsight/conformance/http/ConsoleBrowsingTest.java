@@ -58,6 +58,14 @@ class ConsoleBrowsingTest extends InBrowser {
     browser.script("location.hash = '#resource/' + encodeURIComponent(arguments[0])", iri);
   }
 
+  /** Types into the box, and gives the names that are found. */
+  private List<String> search(String text) {
+    browser.script("document.querySelector('#words').value = ''");
+    browser.type("#words", text);
+    browser.awaitText("#search .bar", "“" + text + "”");
+    return browser.texts(".match strong");
+  }
+
   /** Each fact as its predicate, value and stores. */
   private Object facts(String direction) {
     return browser.script(
@@ -91,6 +99,69 @@ class ConsoleBrowsingTest extends InBrowser {
     browser.script("document.querySelector('#token').value = ''");
     browser.type("#token", token, Keys.ENTER);
     browser.awaitText("#incoming .bar", "1 fact");
+  }
+
+  @Test
+  void aMisspeltNameLeadsToItsDrugAndBackAgain() throws IOException {
+    assertEquals(List.of("Warfarin", "Warfarin prodrug"), search("warferin"));
+    assertEquals(List.of("Drug"), browser.texts(".match .chip"));
+    browser.screenshot("search");
+    String link = (String) browser.script("return location.href");
+    browser.type("#words", Keys.ARROW_DOWN, Keys.ENTER);
+    browser.awaitText("#outgoing", "VKORC1");
+    browser.back();
+    browser.awaitText("#search", "2 matches");
+    assertEquals("warferin", browser.script("return document.querySelector('#words').value"));
+    browser.back();
+    browser.awaitText(".CodeMirror", "SELECT");
+    browser.open(link);
+    browser.awaitText("#search", "2 matches");
+  }
+
+  @Test
+  void synonymsSymbolsBeginningsAndOtherScriptsAreFoundWithTheExactFirst() {
+    insert(
+        "b",
+        """
+        :G2 lab:symbol "CYP2C8" . :G3 lab:symbol "CYP2C9" ; rdfs:label "cytochrome P450 2C9" .
+        :C1 skos:prefLabel "Ménière's disease" . :C2 lab:hasExactSynonym "5-HT2A receptor" .
+        :D4 lab:name "华法林钠" . :D5 lab:brand_name "Кумадин" .
+        """);
+    assertEquals(List.of("Acetylsalicylic acid"), search("asprin"));
+    assertEquals(List.of("altLabel: Aspirin"), browser.texts(".matched"));
+    assertEquals(List.of("Acetylsalicylic acid"), search("ACID acetyl"));
+    assertEquals(List.of("cytochrome P450 2C9", "CYP2C8"), search("cyp2c9"));
+    assertEquals(List.of("Ménière's disease"), search("menieres desease"));
+    assertEquals(List.of("5-HT2A receptor"), search("5-HT"));
+    assertEquals(List.of("华法林钠"), search("华法林"));
+    assertEquals(List.of("Кумадин"), search("кумодин"));
+    assertEquals(List.of("Open it as an IRI"), search("<" + IDS + "D1>"));
+    browser.click("Open it as an IRI");
+    browser.awaitText("h1", "Warfarin");
+  }
+
+  @Test
+  void whatIsTypedIsNeverSyntax() {
+    String chemical = "(2S)-2-[[4-[(2,4-diaminopteridin-6-yl)methyl]benzoyl]amino]/".repeat(3);
+    insert(
+        "a",
+        ":M rdfs:label \"%s\" . :N rdfs:label 'Not or and' . :O rdfs:label '%s'"
+            .formatted(MARKUP, chemical));
+    assertEquals(List.of(MARKUP), search(MARKUP));
+    assertEquals(List.of(chemical), search(chemical));
+    assertEquals(List.of("Not or and"), search("AND OR NOT"));
+    assertEquals(List.of("Warfarin prodrug"), search("\"warfarin -prodrug\\"));
+    for (String text : List.of("*", "w*n", "q\\u0041\"^2~:/{[(!&&||?+q", "\") } $words #")) {
+      assertEquals(List.of(), search(text), text);
+    }
+  }
+
+  @Test
+  void aLimitedTokenFindsOnlyItsOwnStoresNames() {
+    signInWithOnlyStoreA("bob");
+    assertEquals(List.of("Warfarin"), search("warferin"));
+    assertEquals(List.of(), search("VKORC1"));
+    assertEquals(List.of(), search("EDTP308"));
   }
 
   @Test
@@ -239,6 +310,8 @@ class ConsoleBrowsingTest extends InBrowser {
         browser.click(chart);
         assertFits(chart);
       }
+      assertEquals(List.of(name), search("methyl"));
+      assertFits("search");
       visit(IDS + name);
       browser.awaitText("h1", name);
       assertFits("resource");
