@@ -115,6 +115,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Whole answers](whole-answers.md) | HTTP/1.0 peers wait for a length, and exports end with a mark. |
 | [Draining, sign-on and audit](company.md) | Whom gateways trust is kept in the ledger, and a token holds while its maker does. |
 | [Lost answers in the console](lost-answers.md) | An empty update under the same key tells for good whether the real one was applied. |
+| [Browsing in the console](browsing.md) | A resource's page opens on counts of quads and samples, and its exact counts may follow. |
 
 ## Checking and measuring
 

@@ -33,23 +33,31 @@ export async function openFacts(resource, snapshot) {
     name,
     labelPredicates,
 
-    /** The facts of one direction, counted by predicate. */
+    /**
+     * The predicates of one direction, each with its number of quads. Stores count those by themselves,
+     * whereas to count distinct facts they may have to send them all.
+     */
     async groups(direction, offset, limit) {
       const counted = `{
-        SELECT ?predicate (COUNT(*) AS ?size) { ${direction} }
+        SELECT ?predicate (COUNT(*) AS ?quads) { GRAPH ?graph { ${direction} } }
         GROUP BY ?predicate ORDER BY ?predicate LIMIT ${limit} OFFSET ${offset}
       }`;
-      const rows = await select(`SELECT * { ${named(["?predicate", "?size"], counted)} } ORDER BY ?predicate`);
-      return rows.map((row) => ({ ...row, direction, size: Number(valueOf(row.size)) }));
+      const rows = await select(`SELECT * { ${named(["?predicate", "?quads"], counted)} } ORDER BY ?predicate`);
+      return rows.map((row) => ({ ...row, direction, quads: Number(valueOf(row.quads)) }));
+    },
+
+    async count({ direction, predicate }) {
+      const [{ size }] = await snapshot.select(`SELECT (COUNT(*) AS ?size) { ${direction} }`, { resource, predicate });
+      return Number(valueOf(size));
     },
 
     /** Whichever values of a group come first, which costs the same however many it has. */
     sample: (group, limit) =>
       values(group, named(["?value"], `{ SELECT ?value { ${group.direction} } LIMIT ${limit} }`), BY_NAME),
 
-    page(group, offset, limit) {
+    page(group, size, offset, limit) {
       const slice = `LIMIT ${limit} OFFSET ${offset}`;
-      return group.size > MOST_SORTED_BY_NAME
+      return size > MOST_SORTED_BY_NAME
         ? values(group, named(["?value"], `{ SELECT ?value { ${group.direction} } ${BY_TERM} ${slice} }`), BY_TERM)
         : values(group, `{ SELECT ?value ?name { ${named(["?value"], group.direction)} } ${BY_NAME} ${slice} }`, BY_NAME);
     },

@@ -8,6 +8,7 @@ import { recalled, remember } from "./visit.js";
 const SAMPLE_SIZE = 5;
 const MOST_SHOWN_WHOLE = 10;
 const PAGE_SIZE = 25;
+const MOST_COUNTED_BEFORE_DRAWING = 10_000;
 const MOST_TOOLTIP_CHARACTERS = 1000;
 
 const storeChip = ([store, graphs]) => chip(store, "store", clipped(graphs.join("\n"), MOST_TOOLTIP_CHARACTERS));
@@ -20,30 +21,53 @@ const fact = ({ value, name, stores }) =>
     html("span", { class: "sources" }, [...stores].map(storeChip)),
   );
 
-/** `reopen` draws the whole resource again, since one page never mixes versions. */
+/**
+ * Gives its `element`, and `counted`, a promise of its size, or of null if that is not to be had.
+ * `reopen` draws the whole resource again, since one page never mixes versions.
+ */
 export async function groupView(facts, group, reopen) {
   const key = `${group.direction} ${group.predicate}`;
-  const lastOffset = Math.floor((group.size - 1) / PAGE_SIZE) * PAGE_SIZE;
-  const isSmall = group.size <= MOST_SHOWN_WHOLE;
-  const sampled = isSmall ? MOST_SHOWN_WHOLE : SAMPLE_SIZE;
+  const sample = await facts.sample(group, MOST_SHOWN_WHOLE + 1);
+  const isWhole = sample.length <= MOST_SHOWN_WHOLE;
+  const tally = chip(`up to ${count(group.quads)}`);
+  const showAll = button("Show all", () => turnTo(0));
   const body = html("div", {});
+  let counting = isWhole ? sample.length : null;
 
-  function pager(offset) {
-    if (offset == null) return button(`Show all ${count(group.size)}`, () => turnTo(0));
-    const step = (text, to) => Object.assign(button(text, () => turnTo(to)), { disabled: to < 0 || to > lastOffset });
-    const range = `${count(offset + 1)}–${count(Math.min(offset + PAGE_SIZE, group.size))} of ${count(group.size)}`;
-    return [
-      lastOffset > 0 && [step("Previous", offset - PAGE_SIZE), step("Next", offset + PAGE_SIZE)],
+  async function findSize() {
+    counting ??= facts.count(group).catch((failure) => {
+      counting = null;
+      throw failure;
+    });
+    const size = await counting;
+    Object.assign(tally, { textContent: count(size), title: "" });
+    showAll.textContent = `Show all ${count(size)}`;
+    return size;
+  }
+
+  function list(found, controls) {
+    body.replaceChildren(html("ul", {}, found.map(fact)));
+    if (controls) body.append(html("div", { class: "pager" }, controls));
+  }
+
+  async function drawPage(wanted) {
+    const size = await findSize();
+    const last = Math.floor((size - 1) / PAGE_SIZE) * PAGE_SIZE;
+    const offset = Math.min(wanted, last);
+    const step = (text, to) => Object.assign(button(text, () => turnTo(to)), { disabled: to < 0 || to > last });
+    const range = `${count(offset + 1)}–${count(Math.min(offset + PAGE_SIZE, size))} of ${count(size)}`;
+    list(await facts.page(group, size, offset, PAGE_SIZE), [
+      last > 0 && [step("Previous", offset - PAGE_SIZE), step("Next", offset + PAGE_SIZE)],
       button("Show fewer", () => turnTo(null)),
-      lastOffset > 0 && html("small", {}, range, group.size > MOST_SORTED_BY_NAME && ", too many to sort by name"),
-    ];
+      last > 0 && html("small", {}, range, size > MOST_SORTED_BY_NAME && ", too many to sort by name"),
+    ]);
   }
 
   /** With no offset, it shows the sample. */
   async function draw(offset) {
-    const found = await (offset == null ? facts.sample(group, sampled) : facts.page(group, offset, PAGE_SIZE));
-    body.replaceChildren(html("ul", {}, found.map(fact)));
-    if (!isSmall) body.append(html("div", { class: "pager" }, pager(offset)));
+    if (isWhole) list(sample);
+    else if (offset == null) list(sample.slice(0, SAMPLE_SIZE), showAll);
+    else await drawPage(offset);
   }
 
   async function turnTo(offset) {
@@ -55,7 +79,8 @@ export async function groupView(facts, group, reopen) {
     try {
       await draw(offset);
       const buttons = [...body.querySelectorAll("button:enabled")];
-      (buttons.find((each) => each.textContent === pressed) ?? buttons[0]).focus();
+      (buttons.find((each) => each.textContent === pressed) ?? buttons[0]).focus({ preventScroll: true });
+      body.parentElement.scrollIntoView({ block: body.parentElement.offsetHeight > innerHeight ? "start" : "nearest" });
     } catch (failure) {
       if (failure.code === "VERSION_GONE") reopen();
       else if (failure.name !== "AbortError") body.append(failureNote(failure.message));
@@ -63,11 +88,12 @@ export async function groupView(facts, group, reopen) {
     body.ariaBusy = null;
   }
 
-  await draw(recalled(key) == null || isSmall ? null : Math.min(recalled(key), lastOffset));
-  return html(
-    "div",
-    { class: "group" },
-    html("h3", {}, resourceLink(group.predicate, caption(group.predicate, group.name)), chip(count(group.size))),
-    body,
-  );
+  const counted = findSize().catch((failure) => {
+    tally.title = `They could not be counted: ${failure.message}`;
+    return null;
+  });
+  if (group.quads <= MOST_COUNTED_BEFORE_DRAWING) await counted;
+  await draw(recalled(key));
+  const title = html("h3", {}, resourceLink(group.predicate, caption(group.predicate, group.name)), tally);
+  return { element: html("div", { class: "group" }, title, body), counted };
 }

@@ -42,11 +42,18 @@ async function directionCard(facts, direction, id, title, reopen) {
   async function extend() {
     const found = await facts.groups(direction, shown.length, GROUPS_AT_ONCE + 1);
     const groups = inReadingOrder(found.slice(0, GROUPS_AT_ONCE), facts.labelPredicates);
-    element.append(...(await Promise.all(groups.map((group) => groupView(facts, group, reopen)))), more);
-    shown.push(...groups);
+    const views = await Promise.all(groups.map((group) => groupView(facts, group, reopen)));
+    element.append(...views.map((view) => view.element), more);
+    shown.push(...views);
     more.hidden = found.length === groups.length;
-    const sum = shown.reduce((before, { size }) => before + size, 0);
-    total.textContent = `${more.hidden ? "" : "over "}${count(sum)} ${sum === 1 ? "fact" : "facts"}`;
+    showTotal();
+  }
+
+  async function showTotal() {
+    const sizes = await Promise.all(shown.map((view) => view.counted));
+    const sum = sizes.reduce((before, size) => before + (size ?? 0), 0);
+    const isAll = more.hidden && sizes.length === shown.length && !sizes.includes(null);
+    total.textContent = `${isAll ? "" : "over "}${count(sum)} ${sum === 1 ? "fact" : "facts"}`;
   }
 
   await extend();

@@ -238,9 +238,22 @@ class ConsoleBrowsingTest extends InBrowser {
   }
 
   @Test
-  void aHubIsCountedAndPagedWithoutFetchingItsLinks() {
+  void aHubOpensBeforeItIsCountedAndIsPagedWithoutFetchingItsLinks() {
     load("a", numbered(30_000).replaceAll("\".*\"", "<urn:hub>"));
+    load("b", numbered(500).replaceAll("\".*\"", "<urn:hub>"));
+    browser.script(
+        """
+        const [real, held] = [window.fetch, new Promise((go) => window.go = go)];
+        window.fetch = async (target, options) => {
+          if (options.body?.get('query').startsWith('SELECT (COUNT')) await held;
+          return real(target, options);
+        };
+        """);
     visit("urn:hub");
+    browser.awaitText("#incoming h3", "up to 30,500");
+    assertEquals(5, browser.texts("#incoming .value").size());
+    browser.script("window.go()");
+    browser.awaitText("#incoming .bar", "30,000 facts");
     browser.click("Show all 30,000");
     browser.click("Next");
     browser.awaitText(".pager", "26–50 of 30,000");
