@@ -118,7 +118,7 @@ final class Rewrite {
     for (int i = 0; i < definitions.size(); i++) {
       List<List<Term>> keys = definitions.get(i).keys(parameters);
       View view = viewFor(i, new Runner(shared.engine(), query, parameters), keys, true);
-      waited |= view != null && view.arrived(query, keys, parameters);
+      waited |= view != null && view.fills().arrived(query, keys, parameters);
     }
     return waited;
   }

@@ -28,9 +28,9 @@ final class ViewReports {
             "%d runs of its shape were heavy, at %.1f ms each",
             shape.heavyRuns(),
             shape.meanMillis()));
-    report.put("version", view.version());
-    report.put("partitions", view.partitions().size());
-    report.put("bytes", view.bytes());
+    report.put("version", view.upkeep().version());
+    report.put("partitions", view.partitions().all().size());
+    report.put("bytes", view.partitions().bytes());
     report.put("answers", totals.answers.sum());
     report.put("fills", totals.fills.sum());
     report.put("resets", totals.resets.sum());

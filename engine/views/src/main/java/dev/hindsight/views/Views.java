@@ -207,12 +207,12 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
       return;
     }
     if (ticks % TICKS_PER_SWEEP == 0) {
-      view.partitions().stream()
+      view.partitions().all().stream()
           .filter(
               kept -> time - kept.readAtNanos > (kept.hits == 0 ? NEVER_USED_NANOS : UNUSED_NANOS))
-          .forEach(view::drop);
+          .forEach(view.partitions()::drop);
     }
-    view.keepUp(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS));
+    view.upkeep().keepUp(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS));
   }
 
   private void drop(Held held, boolean atFault) {
@@ -236,7 +236,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
     Era now = era;
     bytes =
         (now == null ? 0 : now.log.bytes())
-            + held().stream().mapToLong(each -> each.view.bytes()).sum();
+            + held().stream().mapToLong(each -> each.view.partitions().bytes()).sum();
   }
 
   @Override
@@ -247,7 +247,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
   /** The partitions that save least for their size go first. */
   @Override
   public void shed(long excess) {
-    record Candidate(Held held, View.Kept kept, double worth) {}
+    record Candidate(Held held, Kept kept, double worth) {}
     if (excess <= 0) {
       return;
     }
@@ -258,15 +258,18 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
         each ->
             each.view
                 .partitions()
+                .all()
                 .forEach(kept -> candidates.add(new Candidate(each, kept, kept.worth(time)))));
     candidates.sort(Comparator.comparingDouble(Candidate::worth));
     // A little more goes, so that this is not done again at once.
     long left = excess + bytes / 32;
     for (int at = 0; at < candidates.size() && left > 0; at++) {
       View view = candidates.get(at).held.view;
-      left -= view.drop(candidates.get(at).kept);
+      left -= view.partitions().drop(candidates.get(at).kept);
     }
-    all.stream().filter(each -> each.view.isMostlyUnusedTerms()).forEach(each -> drop(each, false));
+    all.stream()
+        .filter(each -> each.view.partitions().isMostlyUnusedTerms())
+        .forEach(each -> drop(each, false));
     weigh();
   }
 
@@ -294,7 +297,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
     metrics.put("hindsight_views", all.size());
     metrics.put(
         "hindsight_view_partitions",
-        all.stream().mapToInt(each -> each.view.partitions().size()).sum());
+        all.stream().mapToInt(each -> each.view.partitions().all().size()).sum());
     metrics.put("hindsight_view_bytes", bytes);
     metrics.put("hindsight_views_dropped_total", dropped.sum());
     return metrics;

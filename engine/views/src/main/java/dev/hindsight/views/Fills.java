@@ -1,0 +1,265 @@
+package dev.hindsight.views;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Term;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.cache.SharedWork;
+import dev.hindsight.wire.CpuAccount;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Share;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills the partitions of a view: each once, by a query that needs it or else in the background.
+ */
+final class Fills {
+  /** Of a query's time, the part that a fill with residual filters may be expected to take. */
+  private static final double FILL_SHARE = 0.25;
+
+  /** Nor may it cost the query more than so many of its own runs, in work or in waiting. */
+  private static final double FILL_RUNS = 20;
+
+  private static final double LEAST_FILL_MICROS = 50_000;
+
+  private static final int MOST_UNFILLED = 4096;
+  private static final long LATE_FILL_MILLIS = TimeUnit.MINUTES.toMillis(1);
+
+  /** New partitions, and the rows that were read from them if they are all that a query needs. */
+  record Filled(Map<List<Term>, Kept> partitions, boolean suffice, @Nullable Rows rows) {
+    static final Filled NOTHING = new Filled(Map.of(), false, null);
+  }
+
+  private final Definition definition;
+  private final Shared shared;
+  private final Partitions partitions;
+  private final Upkeep upkeep;
+  private final Balance balance;
+  private final SharedWork<List<Term>> fills = new SharedWork<>();
+  private final Set<List<Term>> fillingLate = ConcurrentHashMap.newKeySet();
+
+  /** The hashes of the keys that a query has come for, and not yet filled. */
+  private final Set<Integer> wanted = ConcurrentHashMap.newKeySet();
+
+  /** The same for those whose fill is too much for a query. It is made only if they recur. */
+  private final Set<Integer> tooDear = ConcurrentHashMap.newKeySet();
+
+  /** For those whose fill has failed. */
+  private final Map<Integer, Rest> rests = new ConcurrentHashMap<>();
+
+  Fills(
+      Definition definition, Shared shared, Partitions partitions, Upkeep upkeep, Balance balance) {
+    this.definition = definition;
+    this.shared = shared;
+    this.partitions = partitions;
+    this.upkeep = upkeep;
+    this.balance = balance;
+  }
+
+  /**
+   * Hears of a query before admission does. Waits for the fill of its first missing partition, and
+   * says whether there was one. If an earlier query has come for that in vain, because it was
+   * refused or ran out of time, the fill is begun in the background.
+   */
+  boolean arrived(Query query, List<List<Term>> keys, Term[] parameters) {
+    List<Term> missing = partitions.firstMissing(keys);
+    if (missing == null) {
+      return false;
+    }
+    if (!fills.isUnderWay(missing) && !bounded(wanted).add(missing.hashCode())) {
+      fillLate(keys, parameters);
+    }
+    return awaitFill(query, missing);
+  }
+
+  private boolean awaitFill(Query query, List<Term> key) {
+    if (!fills.isUnderWay(key)) {
+      return false;
+    }
+    var _ = fills.await(key, query, _ -> true, (long) (mostFillMicros(query) / 1000));
+    return true;
+  }
+
+  /** Without its residual filters a fill may take far longer than the query would. */
+  private double mostFillMicros(Query query) {
+    return definition.tested().isEmpty()
+        ? Double.POSITIVE_INFINITY
+        : Math.min(
+            1000 * FILL_SHARE * (double) query.deadline().remainingMillis(),
+            Math.max(LEAST_FILL_MICROS, FILL_RUNS * shared.predictedMicros().applyAsDouble(query)));
+  }
+
+  private static Set<Integer> bounded(Set<Integer> hashes) {
+    if (hashes.size() >= MOST_UNFILLED) {
+      hashes.clear();
+    }
+    return hashes;
+  }
+
+  private boolean isResting(List<Term> key) {
+    Rest rest = rests.get(key.hashCode());
+    return rest != null && !rest.isOver();
+  }
+
+  /**
+   * Fills what a query lacks, or waits for that. Null if the query must run without the view.
+   *
+   * @param reading reads new partitions while they are still at the query's version
+   */
+  @Nullable Filled complete(
+      Runner query,
+      List<List<Term>> keys,
+      Function<Map<List<Term>, Kept>, @Nullable Rows> reading) {
+    List<Term> missing = partitions.firstMissing(keys);
+    if (missing != null && awaitFill(query.like(), missing)) {
+      missing = partitions.firstMissing(keys);
+    }
+    if (missing == null) {
+      return Filled.NOTHING;
+    }
+    if (isResting(missing) || fills.isUnderWay(missing)) {
+      return null;
+    }
+    if (tooDear.contains(missing.hashCode())) {
+      fillLate(keys, query.parameters());
+      return null;
+    }
+    long start = Fiber.computingNanos();
+    SharedWork<List<Term>>.Lead lead = fills.lead(missing, query.like());
+    Map<List<Term>, Kept> filled = new HashMap<>();
+    try (lead;
+        Haste.Claim haste = shared.haste().claim();
+        MemoryAccount.Holding memory =
+            query.like().congestion().memory(MemoryAccount.PROCESS).open()) {
+      fillMissing(
+          keys,
+          new Runner(
+              query.engine(),
+              lead.query(haste::tryHasten),
+              query.parameters(),
+              mostFillMicros(query.like())),
+          memory,
+          filled);
+      boolean alone = filled.keySet().containsAll(keys);
+      Rows rows = alone ? lead.ownStep(() -> reading.apply(filled)) : null;
+      keep(filled, query.catalog());
+      return new Filled(filled, alone, rows);
+    } catch (Runner.OverBudget _) {
+      bounded(tooDear).add(missing.hashCode());
+      balance.keptUp(Fiber.computingNanos() - start);
+      return null;
+    } catch (HindsightException failure) {
+      if (TooLarge.mayBe(failure)) {
+        failed(missing, Fiber.computingNanos() - start);
+        return null;
+      }
+      if (lead.wasAwaited()
+          && (failure.code() == ErrorCode.DEADLINE || failure.code() == ErrorCode.CANCELLED)) {
+        fillLate(keys, query.parameters());
+      }
+      throw failure;
+    }
+  }
+
+  /** The other partitions stay, unless the terms that it leaves behind outweigh them. */
+  private void failed(List<Term> key, long nanos) {
+    bounded(rests.keySet());
+    rests.computeIfAbsent(key.hashCode(), _ -> new Rest()).begin();
+    balance.keptUp(nanos);
+    if (partitions.isMostlyUnusedTerms()) {
+      balance.failed();
+    }
+  }
+
+  private void fillMissing(
+      List<List<Term>> keys,
+      Runner runner,
+      MemoryAccount.Holding memory,
+      Map<List<Term>, Kept> into) {
+    for (List<Term> key : keys) {
+      if (!partitions.byKey().containsKey(key) && !into.containsKey(key)) {
+        into.put(key, fill(key, runner, memory));
+      }
+    }
+  }
+
+  /**
+   * Fills partitions for no request, if few others are, at the cost of the caller's client. A fill
+   * that takes longer than its queries wait would otherwise begin again and again, and never end.
+   */
+  private void fillLate(List<List<Term>> keys, Term[] parameters) {
+    EventExecutor loop = Fiber.currentLoop();
+    CpuAccount client = Fiber.account();
+    List<Term> missing = partitions.firstMissing(keys);
+    if (loop == null || missing == null || isResting(missing)) {
+      return;
+    }
+    Haste.Claim haste = shared.haste().claim();
+    if (!haste.tryTake() || !fillingLate.add(missing)) {
+      haste.close();
+      return;
+    }
+    Query query = upkeep.atLatest(LATE_FILL_MILLIS).like();
+    SharedWork<List<Term>>.Lead lead = fills.lead(missing, query);
+    var _ =
+        Fiber.start(
+            loop,
+            () -> {
+              Fiber.join(new Share(client));
+              try (lead;
+                  haste;
+                  MemoryAccount.Holding memory = MemoryAccount.PROCESS.open()) {
+                haste.tryHasten();
+                Map<List<Term>, Kept> filled = new HashMap<>();
+                fillMissing(
+                    keys, new Runner(shared.engine(), lead.query(), parameters), memory, filled);
+                keep(filled, query.catalog());
+              } catch (HindsightException _) {
+                failed(missing, Fiber.computingNanos());
+              } finally {
+                fillingLate.remove(missing);
+              }
+              return true;
+            });
+  }
+
+  private void keep(Map<List<Term>, Kept> filled, Catalog filledAt) {
+    upkeep.keep(filled, filledAt);
+    filled.keySet().forEach(key -> wanted.remove(key.hashCode()));
+  }
+
+  private Kept fill(List<Term> key, Runner query, MemoryAccount.Holding memory) {
+    long start = Fiber.computingNanos();
+    long heldBefore = memory.bytes();
+    Runner runner = query;
+    for (int i = 0; i < definition.lifted().size(); i++) {
+      runner = runner.with(definition.lifted().get(i), key.get(i));
+    }
+    Partition partition =
+        definition
+            .form()
+            .fill(
+                runner,
+                key.size() > definition.lifted().size(),
+                partitions.dictionary(),
+                bytes -> {
+                  if (bytes + partitions.dictionary().bytes() > shared.settings().limitBytes() / 2
+                      || !memory.tryResize(heldBefore + bytes)) {
+                    throw new TooLarge();
+                  }
+                });
+    long nanos = Fiber.computingNanos() - start;
+    balance.filled(nanos);
+    return new Kept(key, partition, nanos);
+  }
+}
