@@ -1,4 +1,4 @@
-// Views: the aggregates that this gateway keeps, why, and what they cost and save.
+// Views: the aggregates that the gateways keep, why, and what they cost and save.
 
 import { json } from "./api.js";
 import { bar, byId, card, chip, count, millis, note, shapeLink, size, table } from "./dom.js";
@@ -22,28 +22,29 @@ function constants({ keyedBy, testedOnRead, oneViewForEach }) {
 /** A token with few rights is told no figures. */
 const figures = (view) =>
   "why" in view
-    ? [view.why, count(view.partitions), size(view.bytes), count(view.answers), time(cost(view)), time(view.savedSeconds)]
-    : Array(6).fill("");
+    ? [view.gateway ?? "", view.why, count(view.partitions), size(view.bytes), count(view.answers), time(cost(view)), time(view.savedSeconds)]
+    : Array(7).fill("");
 
 export const viewTable = (views) =>
   table(
-    ["Shape", "Keeps", "Constants", "Why", "Partitions", "Memory", "Answers", "Cost", "Saved"],
+    ["Shape", "Keeps", "Constants", "Gateway", "Why", "Partitions", "Memory", "Answers", "Cost", "Saved"],
     views.map((view) => [shapeLink(view.shape), view.keeps, constants(view), ...figures(view)]),
   );
 
 export async function viewsPage() {
-  const { gateway, views } = await json("views");
+  const { silent, views } = await json("views");
   const total = (of) => views.reduce((sum, view) => sum + of(view), 0);
   return () =>
     show(
       byId("views"),
       card(
         bar(
-          `Views on ${gateway}`,
+          "Views",
           chip(size(total((view) => view.bytes))),
           chip(`cost ${time(total(cost))}`),
           chip(`saved ${time(total((view) => view.savedSeconds))}`),
         ),
+        silent.length > 0 && note(`No answer from ${silent.join(", ")}.`),
         views.length > 0 ? viewTable(views) : note("None yet. A heavy aggregate gets a view when it recurs."),
       ),
     );

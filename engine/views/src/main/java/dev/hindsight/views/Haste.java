@@ -1,28 +1,29 @@
 package dev.hindsight.views;
 
 import dev.hindsight.wire.Fiber;
-import java.util.concurrent.Semaphore;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a few fills at a time go before other heavy work. On a busy machine that work gets a tenth
+ * Lets one fill on each loop go before other heavy work. On a busy machine that work gets a tenth
  * of a core, so a fill that many queries need would outlast them all.
  */
 final class Haste {
-  private final Semaphore common =
-      new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+  private final Set<Thread> common = ConcurrentHashMap.newKeySet();
 
   /** A client with a limit may be slow to give its place back, so it takes none of the others'. */
-  private final Semaphore ofLimited = new Semaphore(common.availablePermits());
+  private final Set<Thread> ofLimited = ConcurrentHashMap.newKeySet();
 
   /** One fill's claim on a place. For one thread. */
   final class Claim implements AutoCloseable {
-    private final Semaphore places = Fiber.account().isLimited() ? ofLimited : common;
+    private final Set<Thread> taken = Fiber.account().isLimited() ? ofLimited : common;
+    private final Thread loop = Thread.currentThread();
     private boolean held;
     private @Nullable Runnable relax;
 
     boolean tryTake() {
-      held = held || places.tryAcquire();
+      held = held || taken.add(loop);
       return held;
     }
 
@@ -39,7 +40,7 @@ final class Haste {
         relax.run();
       }
       if (held) {
-        places.release();
+        taken.remove(loop);
       }
     }
   }

@@ -89,6 +89,12 @@ final class HeavyShape {
     return fits(known, query) && (known.rewrite != null || !isProven()) ? known : revised(query);
   }
 
+  /** Whether one more heavy run would give it views, if it has none. It counts as being asked. */
+  boolean isNearlyProven() {
+    askedAtNanos = System.nanoTime();
+    return heavyRuns() + 1 >= shared.settings().heavyRuns();
+  }
+
   private boolean isProven() {
     return heavyRuns() >= shared.settings().heavyRuns();
   }

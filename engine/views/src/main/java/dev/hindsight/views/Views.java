@@ -2,6 +2,7 @@ package dev.hindsight.views;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.core.MemoryAccount;
@@ -32,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Views implements QueryRunner, MemoryAccount.Cache {
   public static final long TICK_MILLIS = 250;
+
+  /** The order of {@link #describe}. */
+  public static final Comparator<Map<String, Object>> MOST_SAVED_FIRST =
+      Comparator.comparingDouble(report -> -(Double) requireNonNull(report.get("savedSeconds")));
 
   /** In place of a plan's id. */
   static final String PLAN = "view";
@@ -114,6 +119,18 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
   public boolean awaitOthers(Query query) {
     Rewrite rewrite = rewriteFor(query);
     return rewrite != null && rewrite.awaitFills(query);
+  }
+
+  /** Whether a shape with an aggregate, or the like, has lately had a heavy run here. */
+  public boolean hasNoticed(Shape shape) {
+    Era now = era;
+    return now != null && now.shapes.containsKey(shape.id());
+  }
+
+  /** Whether a query is of the kind that gets a view. It says so before this gateway fills any. */
+  public boolean wouldKeep(Query query) {
+    HeavyShape shape = shapeOf(query);
+    return shape != null && isOpenToViews(query) && shape.isNearlyProven() && shared.isHeavy(query);
   }
 
   private static boolean isOpenToViews(Query query) {
@@ -279,9 +296,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
   public List<Map<String, Object>> describe() {
     return held().stream()
         .map(each -> ViewReports.of(each.shape, each.view))
-        .sorted(
-            Comparator.comparingDouble(
-                report -> -(Double) requireNonNull(report.get("savedSeconds"))))
+        .sorted(MOST_SAVED_FIRST)
         .toList();
   }
 

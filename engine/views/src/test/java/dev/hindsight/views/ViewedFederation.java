@@ -54,10 +54,10 @@ final class ViewedFederation implements AutoCloseable {
     stores = new TestFederation(folder, 1, 1);
     engine = new QueryEngine(stores, Endpoints.NONE);
     ServingCopy whole = stores.copy(Coverage.ALL);
-    // It has given up every third of the older versions, which the stores then stand in for.
+
     copy =
         at ->
-            at.version() < stores.catalog().version() && at.version() % 3 == 0
+            at.version() < stores.catalog().version() && isGivenUp(at)
                 ? ServingCopy.State.NONE
                 : whole.at(at);
     views = new Views(this::runPlainly, engine, _ -> 1000, settings);
@@ -77,6 +77,11 @@ final class ViewedFederation implements AutoCloseable {
           views.changed(
               carried.isEmpty() ? record : record.carrying(ShardBatch.encode(batches)), after);
         });
+  }
+
+  /** The copy gives up every third of the older versions, which the stores then stand in for. */
+  static boolean isGivenUp(Catalog older) {
+    return older.version() % 3 == 0;
   }
 
   static Term iri(String name) {
@@ -141,7 +146,7 @@ final class ViewedFederation implements AutoCloseable {
     return (ordered ? lines : lines.sorted()).toList();
   }
 
-  private Answer answer(QueryRunner runner, Query query) {
+  Answer answer(QueryRunner runner, Query query) {
     TestFederation.Rows rows = new TestFederation.Rows();
     boolean[] fromView = {false};
     ResultSink sink =

@@ -11,6 +11,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
+import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Congestion;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
@@ -116,6 +117,58 @@ final class ViewsTest {
     assertEquals(1, federation.metric("view_resets_total"));
     keep(COUNT);
     assertEquals(rowOf(Term.integer(2)), kept(COUNT));
+  }
+
+  @Test
+  void upkeepGivesWayToAFillWhenAWriteBearsOnTooManySolutions() {
+    String text =
+        "SELECT ?name (COUNT(DISTINCT ?r) AS ?n) { ?r :drug ?d . ?d :name ?name } GROUP BY ?name";
+    int reports = 140_000;
+    federation.write(
+        0,
+        IntStream.rangeClosed(0, reports)
+            .mapToObj(i -> quad(0, "r" + i, "drug", iri(i == 0 ? "rare" : "common")))
+            .toList(),
+        true,
+        true);
+    keep(text);
+
+    insert(quad(0, "rare", "name", iri("a")));
+    assertEquals(rowOf(iri("a"), Term.integer(1)), kept(text));
+    insert(quad(0, "common", "name", iri("a")));
+    federation.ask(text);
+    assertEquals(1, federation.metric("view_resets_total"));
+    keep(text);
+    assertEquals(rowOf(iri("a"), Term.integer(reports + 1)), kept(text));
+  }
+
+  @Test
+  void upkeepOnAStalledStoreLeavesAQueryTimeToUseTheCopy() {
+    insert(quad(0, "r", "drug", iri("d")));
+    while (!ViewedFederation.isGivenUp(federation.stores.catalog())) {
+      insert(quad(0, "r", "drug", iri("d")));
+    }
+    keep(COUNT);
+    insert(quad(0, "s", "drug", iri("d")));
+    federation.stores.pause("s0-a");
+    federation.stores.pause("s0-b");
+
+    Query query = query(COUNT);
+    Query brief =
+        new Query(
+                query.shape(),
+                query.parameters(),
+                query.dataset(),
+                query.catalog(),
+                query.stores(),
+                Deadline.afterMillis(5000),
+                false,
+                true,
+                null)
+            .on(query.copy());
+    assertEquals(rowOf(Term.integer(2)), federation.answer(federation.views, brief).rows());
+    assertTrue(brief.deadline().remainingMillis() > 0);
+    assertEquals(1, federation.metric("view_resets_total"));
   }
 
   @Test

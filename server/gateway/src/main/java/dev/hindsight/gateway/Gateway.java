@@ -177,8 +177,8 @@ public final class Gateway implements AutoCloseable {
     network.serve(
         Service.PLACEMENT,
         request -> CompletableFuture.supplyAsync(() -> reporter.answer(request), workers));
-    network.serve(Service.FORWARD, new HolderService(backend, learner, demands));
-    Forwarder forwarder = new Forwarder(network, gateways, backend, membership, demands);
+    network.serve(Service.FORWARD, new HolderService(backend, learner, demands, views));
+    Forwarder forwarder = new Forwarder(network, gateways, backend, membership, demands, views);
 
     Metrics metrics =
         new Metrics(
@@ -214,7 +214,7 @@ public final class Gateway implements AutoCloseable {
             forwarder,
             new CopyRoutes(
                 network, gateways, settings.copies(), copies, membership, demands, views),
-            new RunningRoutes(network, gateways, running, admission.clients()),
+            new RunningRoutes(network, gateways, running, admission.clients(), views),
             new ChangeFeed(network, ledger),
             policies,
             readiness,

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param version as a {@code ReadScope} has it
  * @param stores the mask of those that it reads
  * @param stamp the {@link RightsStamp} of the catalog that said so
+ * @param senderCovers whether the sender's own copy could answer it
  */
 record Forward(
     QueryText text,
@@ -25,7 +26,8 @@ record Forward(
     byte[] stamp,
     Sender client,
     boolean baseline,
-    boolean cache) {
+    boolean cache,
+    boolean senderCovers) {
 
   /**
    * The client, as the holder's admission needs it.
@@ -79,7 +81,8 @@ record Forward(
         .string(client.name)
         .fixed(Double.doubleToLongBits(client.cores))
         .bool(baseline)
-        .bool(cache);
+        .bool(cache)
+        .bool(senderCovers);
   }
 
   static Forward decode(Decoder in) {
@@ -94,6 +97,7 @@ record Forward(
         in.signed(),
         in.bytes(),
         new Sender((int) in.signed(), in.string(), Double.longBitsToDouble(in.fixed())),
+        in.bool(),
         in.bool(),
         in.bool());
   }

@@ -18,12 +18,14 @@ import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.forward.Forward.Outcome;
 import dev.hindsight.gateway.http.Json;
+import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.Served;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.QueryText;
+import dev.hindsight.views.Views;
 import dev.hindsight.wire.NettyNetwork;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
@@ -42,9 +44,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Counts what each query needs, and has a holder answer it if this gateway's copy cannot. */
+/**
+ * Counts what each query needs, and has a holder answer it if this gateway's copy cannot, or if its
+ * views are kept elsewhere.
+ */
 public final class Forwarder {
   private static final int MOST_ATTEMPTS = 3;
+  private static final int[] NO_GROUPS = {};
 
   /** Past the deadline, so that a holder that is merely at work is not taken for lost. */
   private static final long GRACE_MILLIS = 1_000;
@@ -81,6 +87,7 @@ public final class Forwarder {
   private final Backend backend;
   private final Membership membership;
   private final Demands demands;
+  private final Panels panels;
   private final IdentityHashMap<EventExecutor, Holders> holders = new IdentityHashMap<>();
   private final List<LongAdder> outcomes =
       Stream.of(Outcome.values()).map(_ -> new LongAdder()).toList();
@@ -92,7 +99,9 @@ public final class Forwarder {
       List<String> gateways,
       Backend backend,
       Membership membership,
-      Demands demands) {
+      Demands demands,
+      Views views) {
+    panels = new Panels(views, gateways.size());
     this.backend = backend;
     this.membership = membership;
     this.demands = demands;
@@ -147,7 +156,9 @@ public final class Forwarder {
     // A gateway that is behind the feed could only refuse the query.
     Coverage own =
         (backend.ledger().isBehind() ? ServingCopy.NONE : backend.copy()).at(known).coverage();
-    if ((known.layout().allStores() & ~own.stores(null)) == 0 && !demands.isNearlyFull()) {
+    if ((known.layout().allStores() & ~own.stores(null)) == 0
+        && !demands.isNearlyFull()
+        && !panels.mayInclude(parsed.shape())) {
       return null;
     }
     Asked asked = new Asked(kind, call, text, parsed, dataset);
@@ -192,8 +203,29 @@ public final class Forwarder {
         demands.count(demand);
       }
       Groups groups = membership.groups(known);
+      boolean covered = demand.isCoveredBy(own);
+      boolean baseline = call.parameters().chooses("planner", "learned", "baseline");
+      boolean cache = !call.parameters().chooses("cache", "on", "off");
+      List<String> owners =
+          cache && !baseline && panels.mayInclude(parsed.shape())
+              ? panels.ownersOf(
+                  new Query(
+                          parsed.shape(),
+                          parsed.parameters(),
+                          dataset,
+                          known,
+                          stores,
+                          call.deadline(),
+                          false,
+                          true,
+                          null)
+                      .on(backend.copy()),
+                  covered,
+                  groups,
+                  demand.holdingGroups(groups))
+              : List.of();
       // An endpoint that hangs would keep a place both here and at the holder.
-      if (demand.isCoveredBy(own)
+      if ((covered && owners.isEmpty())
           || demand.callsService()
           || demand.holdingGroups(groups).length == 0
           || text.length() >= Call.LONG_TEXT_CHARACTERS) {
@@ -209,18 +241,23 @@ public final class Forwarder {
               stamp.of(known),
               new Forward.Sender(
                   call.client().hashCode(), call.job().clientName(), call.job().cores()),
-              call.parameters().chooses("planner", "learned", "baseline"),
-              !call.parameters().chooses("cache", "on", "off")),
+              baseline,
+              cache,
+              covered),
+          owners,
           groups,
-          demand.holdingGroups(groups));
+          covered ? NO_GROUPS : demand.holdingGroups(groups));
     }
 
-    private @Nullable Reply tryHolders(Forward forward, Groups groups, int[] covering) {
+    /** Asks the owners of its views, if it has any, and then the holders in some groups. */
+    private @Nullable Reply tryHolders(
+        Forward forward, List<String> owners, Groups groups, int[] covering) {
       Holders own = requireNonNull(holders.get(call.exchange().loop()));
       List<HolderLink> tried = new ArrayList<>(1);
       boolean refused = false;
       while (tried.size() < MOST_ATTEMPTS) {
-        Holders.Seat seat = own.choose(groups, covering, tried);
+        Holders.Seat owner = own.first(owners, tried);
+        Holders.Seat seat = owner != null ? owner : own.choose(groups, covering, tried);
         if (seat == null) {
           break;
         }
@@ -236,7 +273,11 @@ public final class Forwarder {
         outcomes.get(outcome.ordinal()).increment();
         switch (outcome) {
           case ANSWERED -> {
-            return new Reply(seat.holder.name, requireNonNull(in).number(), in);
+            long version = requireNonNull(in).number();
+            if (kind == Forward.Kind.RUN) {
+              hear(in.oneOf(Owners.Verdict.values()));
+            }
+            return new Reply(seat.holder.name, version, in);
           }
           case TOO_LONG, TOO_OLD -> {
             return null;
@@ -245,14 +286,24 @@ public final class Forwarder {
             return onNewSnapshot();
           }
           case UNCOVERED -> seat.uncovered();
-          case REFUSED -> refused = true;
-          case FAILED -> {}
+          case REFUSED -> {
+            refused = true;
+            hear(Owners.Verdict.BUSY);
+          }
+          case FAILED -> seat.failedAfter(nowNanos - sentNanos);
         }
       }
-      if (refused && call.mayRefuse() && !own.maySpill()) {
+      if (refused && covering.length > 0 && call.mayRefuse() && !own.maySpill()) {
         throw new Refusal("the gateways that hold this query's data have too many waiting");
       }
       return null;
+    }
+
+    /** Where this gateway is busy too, all may be, and further views would only add to that. */
+    private void hear(Owners.Verdict verdict) {
+      if (verdict != Owners.Verdict.BUSY || !Owners.isBusy(call.job().waitedNanos())) {
+        panels.heard(parsed.shape(), verdict);
+      }
     }
 
     private @Nullable Reply onNewSnapshot() {

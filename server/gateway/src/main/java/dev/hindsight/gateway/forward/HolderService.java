@@ -23,6 +23,7 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
+import dev.hindsight.views.Views;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import java.util.Arrays;
@@ -39,10 +40,12 @@ public final class HolderService implements Network.Handler {
   private final Backend backend;
   private final Learner learner;
   private final Demands demands;
+  private final Views views;
   private final RightsStamp stamp = new RightsStamp();
   private final Map<Long, Deadline> running = new ConcurrentHashMap<>();
 
-  public HolderService(Backend backend, Learner learner, Demands demands) {
+  public HolderService(Backend backend, Learner learner, Demands demands, Views views) {
+    this.views = views;
     this.backend = backend;
     this.learner = learner;
     this.demands = demands;
@@ -111,13 +114,12 @@ public final class HolderService implements Network.Handler {
 
     byte[] answer() {
       enter(Admission.Kind.FORWARDED, () -> {});
+      long waitedNanos = waitedNanos();
       deadline.check();
       ParsedQuery parsed = Queries.parse(forward.text());
       Query query = query(parsed);
       Outcome miss = miss(query);
-      if (miss == null
-          && kind != Forward.Kind.EXPLAIN
-          && weigh(query.shape().id(), backend.predictedMicros().applyAsDouble(query))) {
+      if (miss == null && kind != Forward.Kind.EXPLAIN && waitsFor(query)) {
         query = query(parsed);
         miss = miss(query);
       }
@@ -127,21 +129,33 @@ public final class HolderService implements Network.Handler {
       long version = query.catalog().version();
       if (kind != Forward.Kind.RUN) {
         boolean runs = kind == Forward.Kind.ANALYZE;
-        byte[] report = Json.write(learner.explain(runs ? OutageGate.checked(query) : query, runs));
-        return reply(Outcome.ANSWERED).number(version).bytes(report).toBytes();
+        Map<String, Object> report =
+            learner.explain(runs ? OutageGate.checked(query) : query, runs);
+        report.put("served", views.explain(query));
+        return reply(Outcome.ANSWERED).number(version).bytes(Json.write(report)).toBytes();
       }
       Encoder packed = Encoder.SPARES.borrow();
       RowWriter rows = new RowWriter(packed, memory.hold());
       backend.runner().run(query, rows);
       finished = true;
-      byte[] answer = rows.after(reply(Outcome.ANSWERED).number(version));
+      byte[] answer =
+          rows.after(
+              reply(Outcome.ANSWERED)
+                  .number(version)
+                  .number(Owners.Verdict.of(rows.isFromView(), waitedNanos).ordinal()));
       Encoder.SPARES.giveBack(packed);
       return answer;
     }
 
+    /** Waits for others' work that it needs, and for its permit. Says whether it had to. */
+    private boolean waitsFor(Query query) {
+      boolean waited = backend.runner().awaitOthers(query);
+      return weigh(query.shape().id(), backend.predictedMicros().applyAsDouble(query)) || waited;
+    }
+
     /** On a snapshot begun after the query arrived here, and so after it arrived anywhere. */
     private Query query(ParsedQuery parsed) {
-      Catalog catalog = Fiber.await(Fiber.soon(backend.ledger().snapshotUnlessBehind()));
+      Catalog catalog = snapshot();
       outdated = !Arrays.equals(stamp.of(catalog), forward.stamp());
       return new Query(
           parsed.shape(),
@@ -199,6 +213,20 @@ public final class HolderService implements Network.Handler {
     @Override
     public MemoryAccount memory(MemoryAccount otherwise) {
       return memory;
+    }
+
+    /** A sender that could answer by itself may well reach the ledger while this gateway cannot. */
+    private Catalog snapshot() {
+      CompletableFuture<Catalog> snapshot = backend.ledger().snapshotUnlessBehind();
+      if (forward.senderCovers()
+          && !Fiber.await(
+              Fiber.soon(
+                  snapshot
+                      .thenApply(_ -> true)
+                      .completeOnTimeout(false, LOOK_MILLIS, TimeUnit.MILLISECONDS)))) {
+        throw new HindsightException(ErrorCode.LEDGER_UNREACHABLE, "the ledger is slow to answer");
+      }
+      return Fiber.await(Fiber.soon(snapshot));
     }
 
     private @Nullable Outcome miss(Query query) {

@@ -28,6 +28,7 @@ final class Holders {
   private static final int KNOWN_LEAVERS = 2;
 
   private static final long UNCOVERED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MOST_REST_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Of the queries that are forwarded, this share may go to the stores when holders refuse. */
   private static final double SPILL_SHARE = 0.05;
@@ -47,12 +48,26 @@ final class Holders {
     void uncovered() {
       restUntilNanos = System.nanoTime() + UNCOVERED_NANOS;
     }
+
+    /**
+     * One that answers pings but is slow to fail, as without the ledger, should delay few queries.
+     */
+    void failedAfter(long nanos) {
+      restUntilNanos = System.nanoTime() + Math.min(MOST_REST_NANOS, 4 * nanos);
+    }
+
+    private boolean isOpen(List<HolderLink> tried, long nowNanos) {
+      return nowNanos - restUntilNanos >= 0
+          && !tried.contains(holder)
+          && holder.isAnswering(nowNanos);
+    }
   }
 
   private final Network network;
   private final EventExecutor loop;
   private final int place;
   private final Map<String, HolderLink> byName = new HashMap<>();
+  private final Map<String, Seat> ofOwners = new HashMap<>();
   private Groups groups = Groups.NONE;
   private Seat[][] seats = {};
   private boolean ticking;
@@ -97,9 +112,7 @@ final class Holders {
       int used = 0;
       for (int at = 0; at < seats[number].length && used < USED; at++) {
         Seat seat = seats[number][at];
-        if (nowNanos - seat.restUntilNanos >= 0
-            && !tried.contains(seat.holder)
-            && seat.holder.isAnswering(nowNanos)) {
+        if (seat.isOpen(tried, nowNanos)) {
           used++;
           if (seat.holder != drawn) {
             double weight = size * seat.holder.appeal();
@@ -112,9 +125,27 @@ final class Holders {
     return chosen;
   }
 
+  /** The first of some {@link Owners} that is well. Null if that is this gateway, or none. */
+  @Nullable Seat first(List<String> owners, List<HolderLink> tried) {
+    for (String name : owners) {
+      if (name.equals(network.self())) {
+        return null;
+      }
+      Seat seat = ofOwners.computeIfAbsent(name, this::newSeat);
+      if (seat.isOpen(tried, System.nanoTime())) {
+        return seat;
+      }
+    }
+    return null;
+  }
+
+  private Seat newSeat(String name) {
+    return new Seat(byName.computeIfAbsent(name, _ -> new HolderLink(name, network)));
+  }
+
   private Seat[] seatsOf(Group group) {
     return Stream.concat(nearest(group.holders(), KNOWN), nearest(group.leavers(), KNOWN_LEAVERS))
-        .map(name -> new Seat(byName.computeIfAbsent(name, _ -> new HolderLink(name, network))))
+        .map(this::newSeat)
         .toArray(Seat[]::new);
   }
 

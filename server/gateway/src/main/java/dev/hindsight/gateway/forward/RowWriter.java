@@ -6,6 +6,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Terms;
 import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.Served;
 import java.util.Arrays;
 
 /**
@@ -44,6 +45,7 @@ final class RowWriter implements ResultSink {
   private Slice term = new Slice();
   private Slice before = new Slice();
   private long bytes;
+  private boolean fromView;
   private String plan = "";
   private PlanSource source = PlanSource.BASELINE;
 
@@ -84,6 +86,15 @@ final class RowWriter implements ResultSink {
         }
       }
     }
+  }
+
+  @Override
+  public void served(Served by) {
+    fromView = by == Served.VIEW;
+  }
+
+  boolean isFromView() {
+    return fromView;
   }
 
   private int shared() {

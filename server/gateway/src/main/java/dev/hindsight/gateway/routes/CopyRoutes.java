@@ -32,10 +32,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What users are told of serving copies: {@code /copies}, {@code /views}, and a part of {@code
- * /explain}.
- */
+/** What users are told of serving copies: {@code /copies}, and a part of {@code /explain}. */
 public record CopyRoutes(
     Network network,
     List<String> gateways,
@@ -44,16 +41,6 @@ public record CopyRoutes(
     Membership membership,
     Demands demands,
     Views views) {
-  /** Views show what all users ask for too. Each gateway has its own. */
-  void serveViews(Call call) {
-    Exchange exchange = call.exchange();
-    call.rights().requireAdmin();
-    Route.segments(exchange, 0);
-    exchange.allow("GET", "HEAD");
-    exchange
-        .response()
-        .json(200, Json.object("gateway", network.self(), "views", views.describe()));
-  }
 
   /** Groups show what all users ask for, so they are for administrators of the whole cluster. */
   void serve(Call call) {
@@ -180,12 +167,18 @@ public record CopyRoutes(
     return Math.round(1000 * share) / 10.0;
   }
 
+  /** For a query that runs here. */
+  Map<String, Object> explain(Query query) {
+    return explain(query, null, views.explain(query));
+  }
+
   /**
    * Where a query runs and why, and which of its patterns a copy covers.
    *
    * @param holder the gateway that it is forwarded to, if any
+   * @param kept what the views say where it runs
    */
-  Map<String, Object> explain(Query query, @Nullable String holder) {
+  Map<String, Object> explain(Query query, @Nullable String holder, Object kept) {
     Catalog catalog = query.catalog();
     Outline outline = Outline.of(query.shape());
     Coverage own = query.copy().at(catalog).coverage();
@@ -197,11 +190,11 @@ public record CopyRoutes(
             .filter(sources::isLocal)
             .boxed()
             .toList();
-    Map<String, Object> kept = views.explain(query);
+
     Served by =
         holder != null
             ? Served.FORWARDED
-            : Boolean.TRUE.equals(kept.get("used"))
+            : kept instanceof Map<?, ?> said && Boolean.TRUE.equals(said.get("used"))
                 ? Served.VIEW
                 : sources.isAllLocal()
                     ? Served.COPY
@@ -209,7 +202,11 @@ public record CopyRoutes(
     String why =
         switch (by) {
           case FORWARDED ->
-              "this gateway's copy lacks some of what it reads, and " + holder + "'s holds all";
+              query.isLocal(outline)
+                  ? holder + " is to keep the views of its shape"
+                  : "this gateway's copy lacks some of what it reads, and "
+                      + holder
+                      + "'s holds all";
           case VIEW -> "this gateway keeps its aggregates, and brings them to its version";
           case COPY -> "this gateway's copy holds all that it reads";
           default -> whyStores(query);
@@ -222,7 +219,7 @@ public record CopyRoutes(
         "why",
         why,
         "kept",
-        holder == null ? kept : Map.of(),
+        kept,
         "covered",
         covered.stream()
             .map(item -> Json.object("item", item, "pattern", outline.describe(item)))

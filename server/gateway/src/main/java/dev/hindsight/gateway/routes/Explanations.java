@@ -65,7 +65,7 @@ final class Explanations {
               } else {
                 report.putAll(learner.explain(where, false));
               }
-              report.put("served", copies.explain(where, null));
+              report.put("served", copies.explain(where));
               return report;
             });
     call.exchange().response().header(Call.VERSION, call.catalog().version());

@@ -165,7 +165,7 @@ public final class Router implements Consumer<Exchange> {
       case PREDICATES -> AdminRoutes.predicates(call);
       case NODES -> probes.nodes(call);
       case COPIES -> copies.serve(call);
-      case VIEWS -> copies.serveViews(call);
+      case VIEWS -> running.serveViews(call);
       case CONSOLE, HEALTH, READY, METRICS ->
           throw new IllegalArgumentException(route + " needs no call");
     }

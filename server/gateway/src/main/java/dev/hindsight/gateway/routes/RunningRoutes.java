@@ -9,6 +9,7 @@ import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.RunningCalls;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
+import dev.hindsight.views.Views;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -22,7 +23,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Lists and cancels the requests that are running, on this gateway and on the others. */
+/**
+ * Lists and cancels the requests that are running, on this gateway and on the others, and gathers
+ * their other lists.
+ */
 public final class RunningRoutes {
   private static final long ASK_MILLIS = 1000;
 
@@ -40,7 +44,8 @@ public final class RunningRoutes {
   enum Topic {
     RUNNING,
     SLOW,
-    CLIENTS
+    CLIENTS,
+    VIEWS
   }
 
   record Found(List<Map<String, Object>> queries, int total, List<Clients.Use> clients) {}
@@ -49,10 +54,12 @@ public final class RunningRoutes {
   private final List<String> gateways;
   private final RunningCalls running;
   private final Clients clients;
+  private final Views views;
 
   /** Begins to answer the other gateways. */
   public RunningRoutes(
-      Network network, List<String> gateways, RunningCalls running, Clients clients) {
+      Network network, List<String> gateways, RunningCalls running, Clients clients, Views views) {
+    this.views = views;
     this.clients = clients;
     this.network = network;
     this.gateways = gateways;
@@ -89,6 +96,21 @@ public final class RunningRoutes {
       exchange.notes().put("cancelled", requireNonNull(victim.get("caller")));
       exchange.response().json(200, Map.of("cancelled", path.getFirst()));
     }
+  }
+
+  /** Views show what all users ask for, so they are for administrators of the whole cluster. */
+  void serveViews(Call call) {
+    Exchange exchange = call.exchange();
+    call.rights().requireAdmin();
+    Route.segments(exchange, 0);
+    exchange.allow("GET", "HEAD");
+    Map<String, Found> answers = askAll(new Question(Topic.VIEWS, null, null));
+    List<?> all =
+        answers.values().stream()
+            .flatMap(found -> found.queries().stream())
+            .sorted(Views.MOST_SAVED_FIRST)
+            .toList();
+    exchange.response().json(200, Json.object("views", all, "silent", silent(answers)));
   }
 
   private Map<String, Object> listAll(@Nullable String owner) {
@@ -168,13 +190,15 @@ public final class RunningRoutes {
   private Found answer(Question question) {
     return switch (question.topic()) {
       case RUNNING -> answerOfRunning(question);
-      case SLOW -> {
-        List<Map<String, Object>> slow = running.slow().of(question.owner());
-        slow.forEach(entry -> entry.put("gateway", network.self()));
-        yield new Found(slow, slow.size(), List.of());
-      }
+      case SLOW -> fromHere(running.slow().of(question.owner()));
+      case VIEWS -> fromHere(views.describe().stream().limit(MAX_LISTED).toList());
       case CLIENTS -> new Found(List.of(), 0, clients.busiest());
     };
+  }
+
+  private Found fromHere(List<Map<String, Object>> entries) {
+    entries.forEach(entry -> entry.put("gateway", network.self()));
+    return new Found(entries, entries.size(), List.of());
   }
 
   private Found answerOfRunning(Question question) {

@@ -1,6 +1,7 @@
 package dev.hindsight.gateway.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.algebra.SizeLimit;
@@ -209,7 +210,11 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
             ? Explanations.of(call, learner, parsed, query, runs)
             : forwarded.explanation();
     report.put("names", call.parse(text.text(), () -> Queries.namesIn(text)));
-    report.put("served", copies.explain(query, forwarded == null ? null : forwarded.holder()));
+    report.put(
+        "served",
+        forwarded == null
+            ? copies.explain(query)
+            : copies.explain(query, forwarded.holder(), requireNonNull(report.get("served"))));
     return report;
   }
 
