@@ -17,6 +17,7 @@
     <module>base/core</module>
     <module>base/wire</module>
     <module>base/rdf</module>
+    <module>base/text</module>
     <module>store/storage</module>
     <module>store/compact</module>
     <module>store/catalog</module>
@@ -24,7 +25,6 @@
     <module>store/writer</module>
     <module>store/replica</module>
     <module>engine/algebra</module>
-    <module>engine/text</module>
     <module>engine/functions</module>
     <module>engine/sparql</module>
     <module>engine/operators</module>

@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.hindsight</groupId>
+      <artifactId>hindsight-text</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.hindsight</groupId>
       <artifactId>hindsight-storage</artifactId>
       <version>${project.version}</version>
     </dependency>

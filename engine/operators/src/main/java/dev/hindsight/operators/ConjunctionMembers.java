@@ -40,7 +40,13 @@ final class ConjunctionMembers {
       throw Decoder.malformed("the size of a conjunction");
     }
     all = (1L << count) - 1;
-    operators = Operators.compileInTurn(members.stream().map(Plan.Member::plan).toList());
+    List<Plan> plans = members.stream().map(Plan.Member::plan).toList();
+    operators = Operators.compileInTurn(plans);
+    for (Operator operator : operators) {
+      if (operator instanceof MatchOperator pattern) {
+        pattern.filteredBy(plans);
+      }
+    }
     given = mask(plan.given());
     kept = mask(plan.kept());
     mentions = new long[count];

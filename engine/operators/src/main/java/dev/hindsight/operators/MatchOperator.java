@@ -4,6 +4,7 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
 import dev.hindsight.functions.Evaluator;
 import dev.hindsight.storage.ShardView;
+import dev.hindsight.text.index.Searchable;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ final class MatchOperator implements Operator {
   private final boolean named;
 
   private List<Evaluation> objectTests = List.of();
+  private @Nullable TextConditions textConditions;
 
   /** All runs share it, and a lost update does no harm. */
   private @Nullable KnownIds known;
@@ -114,6 +116,7 @@ final class MatchOperator implements Operator {
         cursor.skipObjects((objects, count) -> dropFailing(run, objects, count));
       }
     }
+    cursor = searching(run, cursor);
     int[] ids = constants(run);
     int most = oneIsEnough && !repeatsVariable ? 1 : Integer.MAX_VALUE;
     Matches matches = new Matches(run, input, slots, dead, repeatsVariable);
@@ -212,6 +215,7 @@ final class MatchOperator implements Operator {
 
   /** Lets its scans pass over the objects that the filters which follow it would drop. */
   MatchOperator skipping(List<Plan> following) {
+    filteredBy(following.stream().takeWhile(Plan.Filter.class::isInstance).toList());
     objectTests =
         following.stream()
             .takeWhile(Plan.Filter.class::isInstance)
@@ -223,6 +227,20 @@ final class MatchOperator implements Operator {
             .map(Evaluation::new)
             .toList();
     return this;
+  }
+
+  /**
+   * Lets a text index stand in for its scans. All its matches will meet the filters among these.
+   */
+  void filteredBy(List<Plan> plans) {
+    textConditions = TextConditions.of(plan, plans);
+  }
+
+  /** The cursor, or one that reads it for the candidates of a text index. */
+  ShardView.Cursor searching(ShardRun run, ShardView.Cursor cursor) {
+    return textConditions != null && run.view() instanceof Searchable view
+        ? new SearchCursor(run, view, textConditions, cursor)
+        : cursor;
   }
 
   private void dropFailing(Run run, int[] objects, int count) {
@@ -294,7 +312,7 @@ final class MatchOperator implements Operator {
 
   /** About how many matches it has by itself. */
   long estimate(ShardRun run) {
-    ShardView.Cursor cursor = run.briefCursor();
+    ShardView.Cursor cursor = searching(run, run.briefCursor());
     return run.peek(cursor, constants(run), named) ? cursor.estimate() : 0;
   }
 

@@ -26,6 +26,7 @@ record ObjectCounts(Plan.Match match, MatchOperator pattern, int item) implement
         && !match.firstOnly()
         && !subject.equals(object)
         && stages.stream().skip(1).allMatch(stage -> isFilterOf(object, stage.plan()))
+        && TextConditions.of(match, stages.stream().map(Plan.Stage::plan).toList()) == null
         && Arrays.stream(group.keys()).allMatch(key -> key == object.slot())
         && group.aggregates().stream().allMatch(each -> needsNoMore(each, subject, object)))) {
       return null;

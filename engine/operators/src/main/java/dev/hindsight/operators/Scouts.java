@@ -62,7 +62,7 @@ final class Scouts {
     Finding found =
         terrain != null && terrain.isFar(member)
             ? new FarFinding(run, terrain, member, pattern, keys, count, goOn && !isStart)
-            : new NearFinding(run, cursor, pattern, keys, count);
+            : new NearFinding(run, pattern.searching(run, cursor), pattern, keys, count);
     found.earlier = latest[member];
     latest[member] = found;
     return found;

@@ -28,6 +28,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardView;
+import dev.hindsight.text.index.TextIndexes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -65,6 +66,7 @@ public final class CompactStore implements AutoCloseable {
   private final Dictionary dictionary;
   private final Tables tables;
   private final FoldPolicy policy;
+  private final TextIndexes textIndexes;
 
   /** The owner, open views and work under way. The last frees the memory. */
   private final AtomicInteger users = new AtomicInteger(1);
@@ -82,6 +84,7 @@ public final class CompactStore implements AutoCloseable {
     this.dictionary = dictionary;
     this.tables = tables;
     policy = new FoldPolicy(tables, MOST_CHANGE_BYTES);
+    textIndexes = new TextIndexes(new TableCorpus(dictionary, tables, this::whileOpen));
   }
 
   /** Merges parts, none of them subtracted, into a store at version 0. */
@@ -450,6 +453,21 @@ public final class CompactStore implements AutoCloseable {
     }
   }
 
+  /** They are not counted in {@link #bytes}, nor saved. */
+  public TextIndexes textIndexes() {
+    return textIndexes;
+  }
+
+  private void whileOpen(Runnable work) {
+    if (tryEnter()) {
+      try {
+        work.run();
+      } finally {
+        leave();
+      }
+    }
+  }
+
   private boolean tryEnter() {
     return !closed.get() && users.getAndUpdate(count -> count == 0 ? 0 : count + 1) != 0;
   }
@@ -463,8 +481,13 @@ public final class CompactStore implements AutoCloseable {
   private void leave() {
     if (users.decrementAndGet() == 0) {
       // Freeing stops every thread briefly, and the caller may be an event loop.
-      Background.threads("free").newThread(allocator::close).start();
+      Background.threads("free").newThread(this::free).start();
     }
+  }
+
+  private void free() {
+    textIndexes.reclaim();
+    allocator.close();
   }
 
   /** Whether it is closed, and no view or work uses it any more. */
@@ -476,6 +499,7 @@ public final class CompactStore implements AutoCloseable {
   @Override
   public void close() {
     if (!closed.getAndSet(true)) {
+      textIndexes.stop();
       leave();
     }
   }

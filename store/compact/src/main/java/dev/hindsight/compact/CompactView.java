@@ -6,14 +6,21 @@ import dev.hindsight.compact.table.Sight;
 import dev.hindsight.compact.terms.Dictionary;
 import dev.hindsight.core.Slice;
 import dev.hindsight.storage.ShardView;
+import dev.hindsight.text.index.IndexSnapshot;
+import dev.hindsight.text.index.Searchable;
+import dev.hindsight.text.index.TextIndexes;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A copy as of one version, with the rows of some stores. */
-final class CompactView implements ShardView {
+final class CompactView implements ShardView, Searchable {
   private final Root root;
   private final Dictionary.Snapshot terms;
   private final Sight sight;
   private final CompactStore store;
   private final Slice scratch = new Slice();
+  private @Nullable Map<Integer, IndexSnapshot> indexes;
   private boolean closed;
 
   /** Keeps the compiler from dropping the reads that only warm the cache. */
@@ -66,6 +73,19 @@ final class CompactView implements ShardView {
     return new CompactView(root, terms, sight.fork(), store);
   }
 
+  @Override
+  public @Nullable IndexSnapshot textIndex(int predicate) {
+    checkOpen();
+    indexes = indexes == null ? new HashMap<>() : indexes;
+    return indexes.computeIfAbsent(
+        predicate, _ -> textIndexes().snapshot(predicate, sight.version()));
+  }
+
+  @Override
+  public TextIndexes textIndexes() {
+    return store.textIndexes();
+  }
+
   /** Its memory may have been freed. */
   private void checkOpen() {
     if (closed) {
@@ -77,6 +97,9 @@ final class CompactView implements ShardView {
   public void close() {
     if (!closed) {
       closed = true;
+      if (indexes != null) {
+        indexes.values().forEach(IndexSnapshot::close);
+      }
       store.release(root);
     }
   }

@@ -356,7 +356,10 @@ final class Normalizer {
                   .map(it -> it.with(it.slot(), it.arguments().stream().map(lowered).toList()))
                   .toList()));
     }
-    return subquery(top, rest[0], modifiers, context);
+    // A score that an EXISTS substitutes is tested before the sort.
+    Algebra body =
+        context.substituted().isEmpty() ? SearchLimit.pushedInto(rest[0], modifiers) : rest[0];
+    return subquery(top, body, modifiers, context);
   }
 
   /** The variables of a sorted SELECT, as they were written. */

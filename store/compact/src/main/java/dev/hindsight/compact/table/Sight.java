@@ -49,6 +49,10 @@ public final class Sight {
     return now;
   }
 
+  public long version() {
+    return version;
+  }
+
   public Sources sources() {
     return sources;
   }

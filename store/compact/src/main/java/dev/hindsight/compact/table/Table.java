@@ -4,12 +4,15 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntConsumer;
 
 /**
  * One predicate in one direction. Each chunk is for the pairs from its fence to the next, so a long
  * list may lie in several. Immutable, but for the changes that its chunks take.
  */
 public final class Table {
+  private static final int KEYS_AT_A_TIME = 1024;
+
   /** Neighbouring chunks, each with its fence. */
   public record Span(long[] fences, Chunk[] chunks) {
     /** A whole table, from neighbouring spans of new chunks. Some may have no rows. */
@@ -77,7 +80,21 @@ public final class Table {
     return Arrays.stream(chunks).mapToLong(chunk -> chunk.blob.bytes()).sum();
   }
 
-  long rowsAndChanges() {
+  /** Passes the key of every row and change, whoever may see it. Some come more than once. */
+  public void forEachKey(IntConsumer action) {
+    int[] keys = new int[KEYS_AT_A_TIME];
+    int[] counts = new int[KEYS_AT_A_TIME];
+    for (Chunk chunk : chunks) {
+      ChunkRows rows = new ChunkRows(chunk);
+      rows.seek(chunk, 0, Integer.MAX_VALUE);
+      for (int count; (count = rows.readKeys(keys, counts, 0)) > 0; ) {
+        Arrays.stream(keys, 0, count).forEach(action);
+      }
+      chunk.forEachChange(0, Long.MAX_VALUE, (pair, _, _) -> action.accept(Pairs.key(pair)));
+    }
+  }
+
+  public long rowsAndChanges() {
     long count = 0;
     for (Chunk chunk : chunks) {
       count += chunk.rows + chunk.loud.size();

@@ -6,9 +6,12 @@ import dev.hindsight.compact.memory.ImageReader;
 import dev.hindsight.compact.memory.ImageWriter;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.text.index.ObjectWatcher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,10 @@ public final class Tables {
 
   public final Sources sources;
   public final int chunkRows;
+
+  /** By the number of a table, what hears of its new keys before a reader can see them. */
+  public final Map<Integer, ObjectWatcher> watchers = new ConcurrentHashMap<>();
+
   private final Allocator allocator;
 
   /** What a new table has. It takes no memory of its own until it is first folded. */
@@ -125,6 +132,10 @@ public final class Tables {
     table.chunks[table.indexOf(pair)].change(pair, time, source, sources);
     root.keyFilters.add(number, Pairs.key(pair));
     changeCount = changeCount + 1;
+    ObjectWatcher watcher = watchers.isEmpty() ? null : watchers.get(number);
+    if (watcher != null && !Times.isDelete(time)) {
+      watcher.written(Pairs.key(pair));
+    }
   }
 
   /** Makes a load count from the next version on. */
@@ -168,6 +179,11 @@ public final class Tables {
       }
     } finally {
       lock.unlock();
+    }
+    // One that begins to watch later finds these rows in the chunks, or hears of them as changes.
+    ObjectWatcher watcher = watchers.get(number);
+    if (watcher != null) {
+      watcher.staged(Arrays.stream(rows.pairs, 0, rows.size).mapToInt(Pairs::key).toArray());
     }
   }
 

@@ -90,9 +90,7 @@ public final class Scorer {
       case Clause.Prefix prefix ->
           best((word, _) -> startsWith(word, prefix.start()) ? prefix.weight() : 0);
       case Clause.Wildcard wild ->
-          best(
-              (word, _) ->
-                  wild.automaton().run(word.buffer(), 0, word.length()) ? wild.weight() : 0);
+          best((word, _) -> wild.test().test(word.toString()) ? wild.weight() : 0);
       case Clause.Fuzzy fuzzy -> {
         EditDistance distance = new EditDistance(fuzzy.word(), fuzzy.mostEdits());
         yield best(

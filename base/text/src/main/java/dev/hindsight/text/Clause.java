@@ -1,20 +1,24 @@
 package dev.hindsight.text;
 
 import java.util.List;
-import org.apache.lucene.util.automaton.CharacterRunAutomaton;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** A part of a search, over folded words. One that a text matches has a weight above 0 there. */
 public sealed interface Clause {
-  Clause EVERYTHING = new Everything();
-  Clause NOTHING = new Group(List.of(), List.of(), List.of());
+  /** The most that it can weigh: the number of characters that it spells out, and at least 1. */
+  float weight();
 
-  /** One that has no clauses of its own. */
-  sealed interface Leaf extends Clause {
-    /** Of an exact match: the number of characters that it spells out, and at least 1. */
-    float weight();
+  /** There must be at least one. */
+  static Clause allOf(List<Clause> clauses) {
+    return clauses.size() == 1 ? clauses.getFirst() : new Group(clauses, List.of(), List.of());
   }
 
-  record Everything() implements Leaf {
+  static Clause anyOf(List<Clause> clauses) {
+    return clauses.size() == 1 ? clauses.getFirst() : new Group(List.of(), clauses, List.of());
+  }
+
+  record Everything() implements Clause {
     @Override
     public float weight() {
       return 1;
@@ -22,7 +26,7 @@ public sealed interface Clause {
   }
 
   /** One word, or up to 64 in a row. */
-  record Phrase(List<String> words) implements Leaf {
+  record Phrase(List<String> words) implements Clause {
     @Override
     public float weight() {
       int characters = words.size() - 1;
@@ -33,7 +37,7 @@ public sealed interface Clause {
     }
   }
 
-  record Prefix(String start) implements Leaf {
+  record Prefix(String start) implements Clause {
     @Override
     public float weight() {
       return start.length();
@@ -41,7 +45,7 @@ public sealed interface Clause {
   }
 
   /** A word with {@code *} or {@code ?} in it, and the parts between those. */
-  record Wildcard(List<String> parts, CharacterRunAutomaton automaton) implements Leaf {
+  record Wildcard(List<String> parts, Predicate<String> test) implements Clause {
     @Override
     public float weight() {
       return Math.max(1, parts.stream().mapToInt(String::length).sum());
@@ -49,7 +53,7 @@ public sealed interface Clause {
   }
 
   /** A word within an {@link EditDistance}. */
-  record Fuzzy(String word, int mostEdits) implements Leaf {
+  record Fuzzy(String word, int mostEdits) implements Clause {
     @Override
     public float weight() {
       return word.length();
@@ -66,5 +70,11 @@ public sealed interface Clause {
    * match.
    */
   record Group(List<Clause> required, List<Clause> optional, List<Clause> excluded)
-      implements Clause {}
+      implements Clause {
+    @Override
+    public float weight() {
+      return (float)
+          Stream.concat(required.stream(), optional.stream()).mapToDouble(Clause::weight).sum();
+    }
+  }
 }

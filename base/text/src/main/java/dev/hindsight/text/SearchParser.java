@@ -99,7 +99,7 @@ final class SearchParser extends QueryParser {
     if (query instanceof BoostQuery) {
       throw refusal(search.indexOf('^'), "boosts are not supported");
     }
-    return query instanceof Parsed parsed ? parsed.clause : Clause.NOTHING;
+    return query instanceof Parsed parsed ? parsed.clause : Clause.anyOf(List.of());
   }
 
   /** Unlike in Lucene, a group that only excludes matches everything else. */
@@ -113,7 +113,7 @@ final class SearchParser extends QueryParser {
           .add(clause(each.query()));
     }
     if (required.isEmpty() && optional.isEmpty()) {
-      required.add(Clause.EVERYTHING);
+      required.add(new Clause.Everything());
     }
     return clauses.isEmpty() ? null : new Parsed(new Clause.Group(required, optional, excluded));
   }
@@ -159,17 +159,14 @@ final class SearchParser extends QueryParser {
   }
 
   private static @Nullable Query allOf(List<Clause> parts) {
-    return parts.isEmpty()
-        ? null
-        : new Parsed(
-            parts.size() == 1 ? parts.getFirst() : new Clause.Group(parts, List.of(), List.of()));
+    return parts.isEmpty() ? null : new Parsed(Clause.allOf(parts));
   }
 
   @Override
   protected Query getWildcardQuery(String field, String text) {
     count(field.equals("*") ? NO_FIELD : field, 1);
     if (text.equals("*")) {
-      return new Parsed(Clause.EVERYTHING);
+      return new Parsed(new Clause.Everything());
     }
     List<String> parts = new ArrayList<>();
     List<Automaton> steps = new ArrayList<>();
@@ -191,7 +188,7 @@ final class SearchParser extends QueryParser {
       if (text.length() <= Words.MOST_CHARS) {
         Automaton whole =
             Operations.determinize(Operations.concatenate(steps), MOST_AUTOMATON_WORK);
-        return new Parsed(new Clause.Wildcard(parts, new CharacterRunAutomaton(whole)));
+        return new Parsed(new Clause.Wildcard(parts, new CharacterRunAutomaton(whole)::run));
       }
     } catch (TooComplexToDeterminizeException _) {
       // It is refused as a long one is.

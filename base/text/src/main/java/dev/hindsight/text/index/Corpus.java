@@ -1,0 +1,24 @@
+package dev.hindsight.text.index;
+
+import java.util.function.IntConsumer;
+
+/** The data that is indexed. A term has one id for as long as it is open. For any thread. */
+public interface Corpus {
+  /** Runs some work during which it is not freed, unless it is closed already. */
+  void whileOpen(Runnable work);
+
+  /** Knows every id that has been given out so far. */
+  TermReader terms();
+
+  /** About how many triples have the predicate. */
+  long triples(int predicate);
+
+  /**
+   * Passes a predicate's present objects to one, and all that come later to the other.
+   *
+   * @return the version from which on the two together have them all
+   */
+  long watch(int predicate, IntConsumer present, ObjectWatcher later);
+
+  void unwatch(int predicate, ObjectWatcher watcher);
+}

@@ -1,0 +1,11 @@
+package dev.hindsight.text.index;
+
+import org.jspecify.annotations.Nullable;
+
+/** A view of data whose predicates may have text indexes. */
+public interface Searchable {
+  /** Null if there is none for this view. It lasts as long as the view. */
+  @Nullable IndexSnapshot textIndex(int predicate);
+
+  TextIndexes textIndexes();
+}

@@ -1,0 +1,95 @@
+package dev.hindsight.text.index;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * Some terms as Lucene documents in {@link RankOrder}, so that each word's postings begin with its
+ * best matches. A second index has the distinct words as documents, under their trigrams.
+ */
+final class Segment {
+  /** The indexed field of both. */
+  static final String TOKENS = "tokens";
+
+  /** The stored field of both: a term's id, or a word. */
+  static final String VALUE = "value";
+
+  static final int GRAM = 3;
+
+  final LeafReader texts;
+  final LeafReader words;
+  final long bytes;
+
+  /** By length, the first document that is longer. */
+  private final int[] ends;
+
+  private final AtomicInteger holders = new AtomicInteger(1);
+  private final List<Closeable> resources;
+
+  Segment(LeafReader texts, LeafReader words, int[] ends, long bytes, List<Closeable> resources) {
+    this.texts = texts;
+    this.words = words;
+    this.ends = ends;
+    this.bytes = bytes;
+    this.resources = resources;
+  }
+
+  int size() {
+    return texts.maxDoc();
+  }
+
+  /** The length of a document's text, which is known to be at least so much. */
+  int length(int document, int least) {
+    int length = least;
+    while (ends[length] <= document) {
+      length++;
+    }
+    return length;
+  }
+
+  /** Gives the ids of ascending documents. */
+  IntUnaryOperator ids() {
+    NumericDocValues ids = InMemory.get(() -> texts.getNumericDocValues(VALUE));
+    return document -> {
+      try {
+        ids.advanceExact(document);
+        return (int) ids.longValue();
+      } catch (IOException impossible) {
+        throw new UncheckedIOException(impossible);
+      }
+    };
+  }
+
+  void forEachId(IntConsumer action) {
+    IntStream.range(0, size()).map(ids()).forEach(action);
+  }
+
+  /** Only for a caller who knows that it is held. */
+  void retain() {
+    holders.incrementAndGet();
+  }
+
+  void release() {
+    holders.decrementAndGet();
+  }
+
+  /**
+   * Frees it unless it is held. Unmapping stops all threads briefly, so readers leave it undone.
+   */
+  boolean tryFree() {
+    boolean isFree = holders.get() == 0;
+    if (isFree) {
+      IOUtils.closeWhileHandlingException(resources);
+    }
+    return isFree;
+  }
+}

@@ -1,0 +1,157 @@
+package dev.hindsight.text.index;
+
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.Slice;
+import dev.hindsight.text.Folding;
+import dev.hindsight.text.Scorer;
+import dev.hindsight.text.Substrings;
+import dev.hindsight.text.Words;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.ngram.NGramTokenizer;
+import org.apache.lucene.document.BinaryDocValuesField;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.FieldType;
+import org.apache.lucene.document.NumericDocValuesField;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LogDocMergePolicy;
+import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.index.SerialMergeScheduler;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.MMapDirectory;
+import org.apache.lucene.store.NoLockFactory;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * Writes one {@link Segment}. A small one lies in the heap. A large one is written to files, which
+ * are mapped and then deleted, so nothing of it outlives the process.
+ */
+final class SegmentWriter {
+  private static final int MOST_TEXT_BYTES_IN_HEAP = 1 << 20;
+  private static final int READER_BYTES = 8 << 10;
+  private static final long BUFFER_MIB = Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 2, 32);
+  private static final FieldType POSTINGS = new FieldType();
+
+  static {
+    POSTINGS.setIndexOptions(IndexOptions.DOCS);
+    POSTINGS.setOmitNorms(true);
+    POSTINGS.freeze();
+  }
+
+  private interface Filling {
+    void addTo(IndexWriter writer) throws IOException;
+  }
+
+  private final Workshop workshop;
+  private final List<Closeable> resources = new ArrayList<>();
+  private final int[] ends = new int[Scorer.MOST_LENGTH + 1];
+  private long textBytes;
+  private long bytes;
+
+  private SegmentWriter(Workshop workshop) {
+    this.workshop = workshop;
+  }
+
+  /** Of the ranks from one and below another, of which there is at least one. */
+  static Segment write(RankOrder order, int from, int to, TermReader terms, Workshop workshop)
+      throws IOException {
+    SegmentWriter writer = new SegmentWriter(workshop);
+    try {
+      return writer.write(order, from, to, terms);
+    } catch (IOException | RuntimeException | Error failure) {
+      IOUtils.closeWhileHandlingException(writer.resources);
+      throw failure;
+    }
+  }
+
+  private Segment write(RankOrder order, int from, int to, TermReader terms) throws IOException {
+    Slice term = new Slice();
+    for (int rank = from; rank < to; rank++) {
+      terms.read(order.get(rank), term);
+      ends[Scorer.length(term)] = rank - from + 1;
+      textBytes += term.length();
+    }
+    int[] usedEnds = Arrays.copyOf(ends, Scorer.length(term) + 1);
+    LeafReader texts =
+        index(
+            writer -> {
+              Field text = new Field(Segment.TOKENS, "", POSTINGS);
+              Field id = new NumericDocValuesField(Segment.VALUE, 0);
+              List<Field> document = List.of(text, id);
+              for (int rank = from; rank < to; rank++) {
+                terms.read(order.get(rank), term);
+                text.setStringValue(Substrings.marked(Folding.fold(term.text())));
+                id.setLongValue(order.get(rank));
+                writer.addDocument(document);
+              }
+            });
+    LeafReader words = index(writer -> addWords(texts, writer));
+    return new Segment(texts, words, usedEnds, bytes, resources);
+  }
+
+  private void addWords(LeafReader texts, IndexWriter writer) throws IOException {
+    Tokenizer grams = new NGramTokenizer(Segment.GRAM, Segment.GRAM);
+    Field value = new BinaryDocValuesField(Segment.VALUE, new BytesRef());
+    // Lucene makes no segment of no documents.
+    writer.addDocument(List.of(value));
+    List<Field> document = List.of(new Field(Segment.TOKENS, grams, POSTINGS), value);
+    TermsEnum words = Terms.getTerms(texts, Segment.TOKENS).iterator();
+    for (BytesRef word; (word = words.next()) != null; ) {
+      workshop.checkWanted().run();
+      grams.setReader(new StringReader(word.utf8ToString()));
+      value.setBytesValue(word);
+      writer.addDocument(document);
+    }
+  }
+
+  private LeafReader index(Filling filling) throws IOException {
+    if (textBytes <= MOST_TEXT_BYTES_IN_HEAP) {
+      return index(filling, new ByteBuffersDirectory());
+    }
+    Path folder = workshop.newFolder(textBytes);
+    try {
+      MMapDirectory files = new MMapDirectory(folder, NoLockFactory.INSTANCE);
+      return index(filling, files);
+    } finally {
+      Folders.delete(folder);
+    }
+  }
+
+  private LeafReader index(Filling filling, Directory directory) throws IOException {
+    resources.add(directory);
+    // This policy merges only neighbours, and so keeps the documents in order.
+    LogDocMergePolicy merges = new LogDocMergePolicy();
+    merges.setMergeFactor(128);
+    merges.setNoCFSRatio(0);
+    IndexWriterConfig config =
+        new IndexWriterConfig(Words.SPLITTER)
+            .setMergePolicy(merges)
+            .setMergeScheduler(new SerialMergeScheduler())
+            .setRAMBufferSizeMB((double) BUFFER_MIB)
+            .setUseCompoundFile(false)
+            .setCommitOnClose(false);
+    try (IndexWriter writer = new IndexWriter(directory, config)) {
+      filling.addTo(writer);
+      writer.forceMerge(1);
+      DirectoryReader reader = DirectoryReader.open(writer);
+      resources.addFirst(reader);
+      SegmentReader only = (SegmentReader) reader.leaves().getFirst().reader();
+      bytes += only.getSegmentInfo().sizeInBytes() + READER_BYTES;
+      return only;
+    }
+  }
+}
