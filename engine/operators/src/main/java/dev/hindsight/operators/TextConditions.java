@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The filters on a pattern's object that a text index can help with. */
-final class TextConditions {
+public final class TextConditions {
   /** A text index knows neither case nor the kinds of terms. */
   private static final Set<String> KEEPING_WORDS = Set.of("str", "lcase", "ucase");
 
@@ -58,6 +58,11 @@ final class TextConditions {
       }
     }
     return found == null || found.conditions.isEmpty() ? null : found;
+  }
+
+  /** Whether a filter is one of them, for a pattern with this object. */
+  public static boolean include(Expression filter, Operand object) {
+    return new TextConditions(object).read(filter) != null;
   }
 
   private @Nullable Condition read(Expression filter) {

@@ -133,6 +133,8 @@ final class HeldCopies implements CommitListener, Room {
     Kept serving = current;
     if (serving != null && serving.copy != copy && serving.copy.bytes() > left) {
       retire(serving);
+    } else if (serving != null) {
+      CopyIndexes.of(serving.copy).shrinkTo(left - serving.copy.bytes());
     }
     while (drainingBytes() > Math.max(left, 0)) {
       copy.checkOpen();

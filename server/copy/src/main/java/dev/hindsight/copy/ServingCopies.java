@@ -6,13 +6,14 @@ import dev.hindsight.copy.HeldCopies.Kept;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.storage.ShardStore;
+import dev.hindsight.text.index.TextIndexes;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.CopyHolders;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ExecutorService;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +88,11 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
     return held.sizes();
   }
 
+  public TextIndexes.Totals textIndexes() {
+    Kept serving = held.current();
+    return serving == null ? TextIndexes.Totals.NONE : CopyIndexes.of(serving.copy()).totals();
+  }
+
   public Status status() {
     Kept serving = held.current();
 
@@ -112,11 +118,13 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
     upkeep.close();
     List<Kept> open = held.all();
     open.forEach(kept -> kept.copy().end("the gateway is stopping"));
+    tablesOf(open).forEach(tables -> tables.textIndexes().stop());
     threads.close();
     upkeep.lending.close();
-    open.stream()
-        .map(kept -> kept.copy().tables())
-        .filter(Objects::nonNull)
-        .forEach(CompactStore::close);
+    tablesOf(open).forEach(CompactStore::close);
+  }
+
+  private static Stream<CompactStore> tablesOf(List<Kept> copies) {
+    return copies.stream().flatMap(kept -> Stream.ofNullable(kept.copy().tables()));
   }
 }

@@ -66,6 +66,7 @@ final class Upkeep implements AutoCloseable {
   private final ReplicaClient replicas;
   private final HeldCopies held;
   private final Executor threads;
+  private final CopyIndexes indexes;
   final Lending lending = new Lending();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -111,6 +112,7 @@ final class Upkeep implements AutoCloseable {
     this.held = held;
     this.threads = threads;
     replicas = new ReplicaClient(network);
+    indexes = new CopyIndexes(held, threads);
   }
 
   void start() {
@@ -282,6 +284,7 @@ final class Upkeep implements AutoCloseable {
   private void maintain(Kept kept) {
     CompactStore tables = requireNonNull(kept.copy().tables());
     tables.maintain();
+    indexes.review(kept.copy());
     long stagings = kept.base().stagings();
     if (kept.base().isStaging()) {
       return;
@@ -398,6 +401,7 @@ final class Upkeep implements AutoCloseable {
     try {
 
       base.lay();
+      indexes.passOn(kept.copy());
       CompletableFuture<Boolean> caughtUp = kept.catchUp().start().thenApply(_ -> true);
       // With no other, it serves what it can. Only a copy in service is told of loads.
       Fiber.await(

@@ -196,6 +196,7 @@ public final class Gateway implements AutoCloseable {
               all.put("hindsight_copy_bytes", copies.status().bytes());
               all.put("hindsight_copy_builds_total", copies.status().builds());
               all.put("hindsight_copy_lagging_stores", Long.bitCount(copies.status().lagging()));
+              all.putAll(copies.textIndexes().metrics());
               all.putAll(results.metrics());
               all.putAll(views.metrics());
               all.put("hindsight_key_filter_bytes", engine.keyFilters().bytesHeld());

@@ -32,6 +32,7 @@ import dev.hindsight.text.index.TextIndexes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -456,6 +457,25 @@ public final class CompactStore implements AutoCloseable {
   /** They are not counted in {@link #bytes}, nor saved. */
   public TextIndexes textIndexes() {
     return textIndexes;
+  }
+
+  /** Those that have a text index, or are getting one. */
+  public List<Term> indexedPredicates() {
+    List<Term> predicates = new ArrayList<>();
+    Slice term = new Slice();
+    whileOpen(
+        () -> {
+          for (int id : textIndexes.predicates()) {
+            dictionary.snapshot().read(id, term);
+            predicates.add(term.toTerm());
+          }
+        });
+    return predicates;
+  }
+
+  /** See {@link TextIndexes#expectSearches}. */
+  public void expectSearches(Term predicate) {
+    whileOpen(() -> textIndexes.expectSearches(dictionary.find(predicate)));
   }
 
   private void whileOpen(Runnable work) {

@@ -19,6 +19,9 @@ final class BestMatches {
   /** Keeps a weight below the exact one, however floats are rounded. */
   private static final float ROUNDING = 0.99999f;
 
+  /** Weights are multiples of a sixteenth. Lucene rounds a much smaller difference away. */
+  private static final float HALF_A_STEP = 1f / 32;
+
   private static final int OFFERS_BETWEEN_PAUSES = 16;
 
   private record Match(int id, float score, int rows) {}
@@ -76,7 +79,7 @@ final class BestMatches {
       } else {
         pauseAtTimes();
       }
-      float needed = Math.max(leastWeight(length), hasChance ? 0 : Math.nextUp(weight));
+      float needed = Math.max(leastWeight(length), hasChance ? 0 : weight + HALF_A_STEP);
       if (needed > least) {
         least = needed;
         weights.setMinCompetitiveScore(least);

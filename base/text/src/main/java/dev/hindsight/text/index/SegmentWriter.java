@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.ngram.NGramTokenizer;
 import org.apache.lucene.document.BinaryDocValuesField;
@@ -46,7 +48,11 @@ final class SegmentWriter {
   private static final long BUFFER_MIB = Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 2, 32);
   private static final FieldType POSTINGS = new FieldType();
 
+  /** Lucene's advice to turn on the vector API is for other kinds of search. */
+  private static final Logger ADVICE = Logger.getLogger("org.apache.lucene.internal.vectorization");
+
   static {
+    ADVICE.setLevel(Level.OFF);
     POSTINGS.setIndexOptions(IndexOptions.DOCS);
     POSTINGS.setOmitNorms(true);
     POSTINGS.freeze();

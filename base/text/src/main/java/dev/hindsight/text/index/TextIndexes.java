@@ -53,6 +53,15 @@ public final class TextIndexes {
    */
   public record Totals(long ready, long building, long terms, long bytes, long searches) {
     public static final Totals NONE = new Totals(0, 0, 0, 0, 0);
+
+    public Map<String, Number> metrics() {
+      return Map.of(
+          "hindsight_text_indexes", ready,
+          "hindsight_text_indexes_building", building,
+          "hindsight_text_index_terms", terms,
+          "hindsight_text_index_bytes", bytes,
+          "hindsight_text_index_searches_total", searches);
+    }
   }
 
   private static final class Account {
@@ -86,6 +95,11 @@ public final class TextIndexes {
   /** What hears of the triples whose objects a search had to test, for want of an index. */
   public LongConsumer testsOf(int predicate) {
     return account(predicate).tested::add;
+  }
+
+  /** Has the next review build an index, as scans would. */
+  public void expectSearches(int predicate) {
+    account(predicate).tested.add((long) Math.ceil(SCANS_BEFORE_BUILD) * corpus.triples(predicate));
   }
 
   /** Hears that an index took the place of a scan. */

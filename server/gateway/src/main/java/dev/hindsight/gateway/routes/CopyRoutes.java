@@ -21,6 +21,7 @@ import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.Sources;
+import dev.hindsight.query.plan.TextSearches;
 import dev.hindsight.views.Views;
 import dev.hindsight.wire.Network;
 import java.util.Collection;
@@ -220,6 +221,8 @@ public record CopyRoutes(
         why,
         "kept",
         kept,
+        "textSearches",
+        holder == null ? TextSearches.explain(query, outline, sources) : List.of(),
         "covered",
         covered.stream()
             .map(item -> Json.object("item", item, "pattern", outline.describe(item)))

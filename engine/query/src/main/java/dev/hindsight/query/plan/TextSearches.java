@@ -1,0 +1,61 @@
+package dev.hindsight.query.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.core.Term;
+import dev.hindsight.operators.TextConditions;
+import dev.hindsight.query.Query;
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.text.index.Searchable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Tells a user which patterns of a query search text, and whether they have an index. */
+public final class TextSearches {
+  private TextSearches() {}
+
+  public static List<Map<String, Object>> explain(Query query, Outline outline, Sources sources) {
+    List<Map<String, Object>> report = new ArrayList<>();
+    for (Item item : searching(outline.root()).toList()) {
+      Term predicate = requireNonNull(((Pattern) item.operation()).fixedPredicate());
+      String index =
+          sources.of(item.id()) == 0 || !sources.isLocal(item.id())
+              ? "none, since no serving copy is read"
+              : isIndexed(predicate, query)
+                  ? "ready"
+                  : "none yet; repeated scans of many triples build one, if the copy leaves room";
+      report.add(
+          new TreeMap<>(
+              Map.of("item", item.id(), "predicate", predicate.toString(), "textIndex", index)));
+    }
+    return report;
+  }
+
+  private static Stream<Item> searching(Block block) {
+    return block.items().stream()
+        .flatMap(
+            item ->
+                item.operation() instanceof Pattern pattern && isSearched(pattern, block)
+                    ? Stream.of(item)
+                    : item.operation().blocks().stream().flatMap(TextSearches::searching));
+  }
+
+  private static boolean isSearched(Pattern pattern, Block block) {
+    return pattern.fixedPredicate() != null
+        && block.items().stream()
+            .anyMatch(
+                item ->
+                    item.operation() instanceof Operation.Test(var filter)
+                        && TextConditions.include(filter, pattern.object()));
+  }
+
+  private static boolean isIndexed(Term predicate, Query query) {
+    try (ShardView view = query.copy().at(query.catalog()).open(query.stores())) {
+      return view instanceof Searchable copy
+          && copy.textIndex(view.find(predicate.bytes(), 0, predicate.bytes().length)) != null;
+    }
+  }
+}
