@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class Chunk {
   static final int NO_MEMBER = -1;
 
-  private static final int ROWS_PER_MARK_WORD = 128;
-  private static final int LEAST_MARK_WORDS = 16;
+  private static final int CHANGES_PER_MARK_WORD = 2;
+  private static final int LEAST_MARK_WORDS = 4;
 
   final Blob blob;
 
@@ -36,6 +36,14 @@ public final class Chunk {
 
   final KeyDirectory keys;
   final Members members;
+
+  /**
+   * The stores of its members, and whether any is staged: every look-up asks, so they are at hand.
+   */
+  final long stores;
+
+  final boolean hasStaged;
+
   private final Codebook values;
   private final @Nullable ListStarts starts;
   private final LongLists longLists;
@@ -58,8 +66,10 @@ public final class Chunk {
   /** The others, which only change the sources of a row that stays. */
   volatile Changes silent = Changes.NONE;
 
-  /** Two bits for each key of a loud change. Readers see those of their versions. */
-  private long @Nullable [] marks;
+  /**
+   * Two bits for each key of a loud change. It grows with them, so that a few stay in the cache.
+   */
+  private volatile long @Nullable [] marks;
 
   Chunk(Blob blob) {
     this.blob = blob;
@@ -68,6 +78,8 @@ public final class Chunk {
     rows = header.natural();
     sourcesPerRow = header.natural();
     members = Members.read(blob, header);
+    stores = members.stores();
+    hasStaged = members.staged().length > 0;
     keys = new KeyDirectory(blob, header);
     values = Codebook.read(blob, header);
     bias = header.natural();
@@ -76,6 +88,17 @@ public final class Chunk {
     memberWidth = members.codes().width();
     width = values.width() + memberWidth;
     longLists = new LongLists(fields, values.width(), memberWidth);
+  }
+
+  /**
+   * Reads each object that a look-up will, so that their cache misses overlap. Returns a sum of it.
+   */
+  int touch() {
+    long[] words = marks;
+    return keys.first
+        + values.base()
+        + (starts == null ? 0 : starts.width())
+        + (words == null ? 0 : words.length);
   }
 
   /** Whether each slot has just one row, which is the field of its number. */
@@ -259,11 +282,19 @@ public final class Chunk {
       return;
     }
     loud = loud.plus(pair, time, source);
-    if (marks == null) {
-      marks = new long[Math.max(LEAST_MARK_WORDS, rows / ROWS_PER_MARK_WORD)];
+    long[] words = marks;
+    if (words != null && loud.size() <= CHANGES_PER_MARK_WORD * words.length) {
+      mark(pair, words);
+      return;
     }
+    long[] more = new long[words == null ? LEAST_MARK_WORDS : 2 * words.length];
+    loud.forEach(Long.MIN_VALUE, Long.MAX_VALUE, (each, _, _) -> mark(each, more));
+    marks = more;
+  }
+
+  private static void mark(long pair, long[] words) {
     long hash = hashOf(Pairs.key(pair));
-    marks[wordOf(hash, marks)] |= bitsOf(hash);
+    words[wordOf(hash, words)] |= bitsOf(hash);
   }
 
   private boolean hasGraph(int memberCode, int graph, Sources sources) {

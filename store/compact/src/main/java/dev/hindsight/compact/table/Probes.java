@@ -160,6 +160,7 @@ public final class Probes implements ShardView.Stretch {
 
   private void findChunks(Table in, int count, boolean valued) {
     if (in.chunks.length == 1) {
+      touched += in.chunks[0].touch();
       Arrays.fill(chunks, 0, count, in.chunks[0]);
       Arrays.fill(counts, 0, count, sight.seesAll(in.chunks[0]) ? 0 : IRREGULAR);
       return;
@@ -170,6 +171,7 @@ public final class Probes implements ShardView.Stretch {
       int index = in.indexOf(Pairs.of(keys[entry], values[entry]));
       long bit = index < Long.SIZE ? 1L << index : 0;
       chunks[entry] = in.chunks[index];
+      touched += chunks[entry].touch();
       boolean seesAll = (seen & bit) != 0 || sight.seesAll(chunks[entry]);
       seen |= seesAll ? bit : 0;
       counts[entry] = seesAll && (valued || !in.continues(index, keys[entry])) ? 0 : IRREGULAR;

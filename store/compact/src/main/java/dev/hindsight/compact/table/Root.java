@@ -1,8 +1,6 @@
 package dev.hindsight.compact.table;
 
 import java.util.Arrays;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -17,24 +15,23 @@ public final class Root {
   private final Table[][] pages;
   private final int count;
 
-  /** The forward table of each predicate. All roots share it, so some are not in this one. */
-  private final Map<Integer, Integer> numbers;
+  /**
+   * A hash table of each predicate above its forward table's number plus one. Roots share it until
+   * it grows, so some are not in this one. Every pattern asks it, and boxes would cost three more
+   * misses.
+   */
+  private final long[] numbers;
 
   final KeyFilters keyFilters;
 
   private final AtomicInteger holders = new AtomicInteger(1);
 
   Root() {
-    this(0, 0, new Table[0][], 0, new ConcurrentHashMap<>(), new KeyFilters());
+    this(0, 0, new Table[0][], 0, new long[4], new KeyFilters());
   }
 
   private Root(
-      long epoch,
-      long floor,
-      Table[][] pages,
-      int count,
-      Map<Integer, Integer> numbers,
-      KeyFilters keyFilters) {
+      long epoch, long floor, Table[][] pages, int count, long[] numbers, KeyFilters keyFilters) {
     this.epoch = epoch;
     this.floor = floor;
     this.pages = pages;
@@ -53,8 +50,30 @@ public final class Root {
 
   /** The number of a predicate's forward table, or -1. */
   public int numberOf(int predicate) {
-    Integer number = numbers.get(predicate);
-    return number == null || number >= count ? -1 : number;
+    // An empty place may be filled meanwhile, but only for a table that this root lacks.
+    int number = Pairs.value(numbers[placeOf(predicate, numbers)]) - 1;
+    return number >= count ? -1 : number;
+  }
+
+  private static int placeOf(int predicate, long[] entries) {
+    int mask = entries.length - 1;
+    int place = (predicate * 0x9E3779B1) >>> Integer.numberOfLeadingZeros(mask);
+    while (entries[place] != 0 && entries[place] >>> Integer.SIZE != predicate) {
+      place = (place + 1) & mask;
+    }
+    return place;
+  }
+
+  /** The numbers with those of one more predicate. At most half of the places are used. */
+  private long[] numbersWith(int predicate) {
+    long[] entries = count < numbers.length ? numbers : new long[2 * numbers.length];
+    for (int at = 0; entries != numbers && at < numbers.length; at++) {
+      if (numbers[at] != 0) {
+        entries[placeOf(Pairs.key(numbers[at]), entries)] = numbers[at];
+      }
+    }
+    entries[placeOf(predicate, entries)] = Pairs.of(predicate, count + 1);
+    return entries;
   }
 
   /** Its successor, in which tables from a number on are replaced or added. */
@@ -63,8 +82,9 @@ public final class Root {
     Table[] page = number / PAGE < pages.length ? pages[number / PAGE].clone() : new Table[PAGE];
     System.arraycopy(tables, 0, page, number % PAGE, tables.length);
     next[number / PAGE] = page;
+    long[] nextNumbers = numbers;
     if (number == count && tables.length > 0) {
-      numbers.put(tables[0].predicate, number);
+      nextNumbers = numbersWith(tables[0].predicate);
       keyFilters.open(number);
     }
     return new Root(
@@ -72,7 +92,7 @@ public final class Root {
         Math.max(floor, newFloor),
         next,
         Math.max(count, number + tables.length),
-        numbers,
+        nextNumbers,
         keyFilters);
   }
 

@@ -59,9 +59,8 @@ public final class Sight {
 
   /** Whether every row of a chunk counts, but for its changes. */
   boolean seesAll(Chunk chunk) {
-    Members members = chunk.members;
-    return (members.stores() & ~stores) == 0
-        && ((members.staged().length == 0 && chunk.floor >= lastClear) || seesEachSource(chunk));
+    return (chunk.stores & ~stores) == 0
+        && ((!chunk.hasStaged && chunk.floor >= lastClear) || seesEachSource(chunk));
   }
 
   private boolean seesEachSource(Chunk chunk) {
@@ -92,8 +91,8 @@ public final class Sight {
 
   /** True only if no row of a chunk counts, but for its changes. */
   boolean seesNone(Chunk chunk, int @Nullable [] graphs) {
-    int[] all = chunk.members.all();
-    return (chunk.members.stores() & stores) == 0
+    int[] all = graphs == null ? null : chunk.members.all();
+    return (chunk.stores & stores) == 0
         || (graphs != null && all != null && countIn(all, graphs) == 0);
   }
 

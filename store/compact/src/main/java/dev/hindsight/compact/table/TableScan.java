@@ -180,7 +180,7 @@ public final class TableScan {
     named.size = nextDropped = nextResolved = 0;
     knownMembers = 0;
     graphsMember = Chunk.NO_MEMBER;
-    if (Pairs.key(low) != Pairs.key(high) || chunk.mayBeChanged(Pairs.key(low))) {
+    if (mayBeChanged(chunk)) {
       chunk.loud.collect(low, high, named);
     }
     if (quads || !seesAll) {
@@ -200,6 +200,10 @@ public final class TableScan {
           sight.resolve(
               chunk, chunk.find(low), named, 0, 0, graphs, quads ? Integer.MAX_VALUE : 1));
     }
+  }
+
+  private boolean mayBeChanged(Chunk in) {
+    return Pairs.key(low) != Pairs.key(high) || in.mayBeChanged(Pairs.key(low));
   }
 
   /** Reads some rows, and keeps those that are seen and that no change names. */
@@ -390,7 +394,7 @@ public final class TableScan {
         rows.seek(each, Pairs.key(low), Pairs.key(high));
         count += rows.skip(Long.MAX_VALUE) * Math.min(mostEach, each.sourcesPerRow);
       }
-      count += each.loud.count(low, high);
+      count += mayBeChanged(each) ? each.loud.count(low, high) : 0;
       count += quads || sight.seesNone(each, graphs) ? each.silent.count(low, high) : 0;
     }
     return count;

@@ -27,6 +27,14 @@ public final class Dictionary {
   private static final int RECENT_TERMS = 1 << 12;
   private static final int MOST_RECENT_BYTES = 256;
 
+  private static final int SHORT_TERM_BITS = 11;
+
+  /**
+   * Terms of the base that fit an int, such as the counts that queries compute, each above its id.
+   * A lost update does no harm.
+   */
+  private final long[] shortTerms = new long[1 << SHORT_TERM_BITS];
+
   private final AddedTerms added;
   private volatile SortedRun[] runs;
   private final SortedRun base;
@@ -73,6 +81,24 @@ public final class Dictionary {
       recentIds[place] = id;
     }
     return id;
+  }
+
+  private int findInBase(byte[] array, int offset, int length, Slice spare) {
+    // With a last byte that is not 0, the key gives the length too.
+    if (length == 0 || length > Integer.BYTES || array[offset + length - 1] == 0) {
+      return 1 + base.find(array, offset, length, spare);
+    }
+    int key = 0;
+    for (int at = 0; at < length; at++) {
+      key |= Byte.toUnsignedInt(array[offset + at]) << (Byte.SIZE * at);
+    }
+    int place = (key * 0x9E3779B1) >>> (Integer.SIZE - SHORT_TERM_BITS);
+    long entry = shortTerms[place];
+    if ((int) (entry >>> Integer.SIZE) != key) {
+      entry = (long) key << Integer.SIZE | (1 + base.find(array, offset, length, spare));
+      shortTerms[place] = entry;
+    }
+    return (int) entry;
   }
 
   boolean takesRun() {
@@ -161,13 +187,19 @@ public final class Dictionary {
 
     /** A term's id, or 0. The spare slice is overwritten. */
     public int find(byte[] array, int offset, int length, Slice spare) {
-      // A term of the base is never added, and the hash index is the quicker to ask.
+      // Most terms that queries name are in the base, and none of those is ever added.
+      int id = findInBase(array, offset, length, spare);
+      if (id != 0) {
+        return id;
+      }
+
       int number = added.find(array, offset, length, addedCount, spare);
       if (number >= 0) {
         return FIRST_ADDED + number;
       }
-      int first = 1;
-      for (SortedRun run : known) {
+      int first = 1 + base.count;
+      for (int later = 1; later < known.length; later++) {
+        SortedRun run = known[later];
         int index = run.find(array, offset, length, spare);
         if (index >= 0) {
           return first + index;
