@@ -1,5 +1,7 @@
 package dev.hindsight.gateway.http;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Fiber;
@@ -59,6 +61,7 @@ final class ClientConnection extends ChannelDuplexHandler {
 
   private final ConnectionMemory memory;
   private final LoopLag lag;
+  private final Flushes flushes;
   private final Consumer<Exchange> handler;
   private final ArrayDeque<Object> pipelined = new ArrayDeque<>();
   private long pipelinedBytes;
@@ -83,7 +86,9 @@ final class ClientConnection extends ChannelDuplexHandler {
       ConnectionMemory memory,
       LoopLag lag,
       LoopLag listenerLag,
+      Flushes flushes,
       Consumer<Exchange> handler) {
+    this.flushes = flushes;
     this.lag = lag;
     unacceptedNanos = listenerLag.nanos(System.nanoTime());
     this.channel = channel;
@@ -197,12 +202,26 @@ final class ClientConnection extends ChannelDuplexHandler {
       exchange.fail(HindsightException.of(failure));
     } finally {
       exchange.release();
-      watchUnread(exchange.recipient());
-      handled = true;
-      proceed();
-      adjustReading();
+      if (exchange.response().awaitsFlush()) {
+        flushes.add(this);
+      } else {
+        retire(exchange);
+      }
     }
     return exchange;
+  }
+
+  /** Sends the response that the current request has left to {@link Flushes}. */
+  void flushResponse() {
+    channel.flush();
+    retire(requireNonNull(current));
+  }
+
+  private void retire(Exchange exchange) {
+    watchUnread(exchange.recipient());
+    handled = true;
+    proceed();
+    adjustReading();
   }
 
   private void watchUnread(Recipient recipient) {

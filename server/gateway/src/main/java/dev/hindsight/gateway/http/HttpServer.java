@@ -13,6 +13,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
@@ -78,6 +79,8 @@ public final class HttpServer implements AutoCloseable {
             .setMaxChunkSize(MAX_CHUNK_BYTES);
     Map<EventExecutor, Handshakes> handshakes = new HashMap<>();
     loops.forEach(loop -> handshakes.put(loop, new Handshakes(loop, System::nanoTime)));
+    Map<EventExecutor, Flushes> flushes = new HashMap<>();
+    loops.forEach(loop -> flushes.put(loop, new Flushes((EventLoop) loop)));
     loops.forEach(loop -> lags.put(loop, new LoopLag(loop)));
     Consumer<Exchange> noting =
         exchange -> {
@@ -121,7 +124,12 @@ public final class HttpServer implements AutoCloseable {
                             memory,
                             new RequestDecoder(limits),
                             new ClientConnection(
-                                channel, memory, lagOf(channel), lagOf(channel.parent()), noting));
+                                channel,
+                                memory,
+                                lagOf(channel),
+                                lagOf(channel.parent()),
+                                requireNonNull(flushes.get(channel.eventLoop())),
+                                noting));
                   }
                 })
             .bind(address)

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** One response: sent whole, or in parts as fast as the client takes them. */
 public final class Response {
   private static final int MIN_COMPRESSED_BYTES = 1024;
+  private static final int MAX_UNFLUSHED_BYTES = 64 << 10;
   private static final AsciiString NO_SNIFF_NAME = AsciiString.cached("x-content-type-options");
   private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
 
@@ -51,6 +52,7 @@ public final class Response {
   private State state = State.UNSENT;
 
   private boolean continued;
+  private boolean awaitsFlush;
   private Consumer<Runnable> stalled = Runnable::run;
   private Runnable succeeding = () -> {};
   private @Nullable Gzip gzip;
@@ -166,6 +168,18 @@ public final class Response {
 
   /** Sends the last part, or the whole response. It does nothing if the response has ended. */
   public void end(int status, byte[] bytes, int length) {
+    finish(status, bytes, length, false);
+  }
+
+  /**
+   * The same for the last act of a handler that has succeeded, so it may leave with {@link
+   * Flushes}.
+   */
+  public void endAnswer(byte[] bytes, int length) {
+    finish(200, bytes, length, state == State.UNSENT);
+  }
+
+  private void finish(int status, byte[] bytes, int length, boolean mayWait) {
     ByteBuf last;
     if (state == State.HOLDING) {
       sendHeld(bytes, length);
@@ -186,9 +200,17 @@ public final class Response {
       channel
           .writeAndFlush(last)
           .addListener(_ -> connection.finish(request.decoderResult().isSuccess()));
+    } else if (mayWait && last.readableBytes() <= MAX_UNFLUSHED_BYTES) {
+      awaitsFlush = true;
+      channel.write(last, channel.voidPromise());
     } else {
       channel.writeAndFlush(last, channel.voidPromise());
     }
+  }
+
+  /** Whether it is written, and its connection is to flush it once the handler has returned. */
+  boolean awaitsFlush() {
+    return awaitsFlush;
   }
 
   /** Breaks the connection, so that what was sent cannot be read as complete. */

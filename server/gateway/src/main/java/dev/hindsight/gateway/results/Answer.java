@@ -121,7 +121,7 @@ public abstract sealed class Answer implements ResultSink
     Output out = output();
     end(out);
     exchange.check();
-    response().end(200, out.bytes(), out.length());
+    response().endAnswer(out.bytes(), out.length());
     Output.SPARES.giveBack(out);
   }
 

@@ -30,7 +30,7 @@ final class JsonSolutions implements SolutionWriter {
   private final AtomicReferenceArray<byte[]> openings;
 
   private JsonSolutions(List<String> variables) {
-    this.variables = List.copyOf(variables);
+    this.variables = variables;
     // Names of variables hold nothing that needs escaping.
     head =
         Output.encode(
@@ -40,11 +40,14 @@ final class JsonSolutions implements SolutionWriter {
     openings = new AtomicReferenceArray<>(variables.size() * OPENINGS.length);
   }
 
-  /** Threads may share it. */
+  /**
+   * Threads may share it. A recurring query has the very same list, whose names are then not read.
+   */
+  @SuppressWarnings("ReferenceEquality")
   static JsonSolutions of(List<String> variables) {
-    int place = variables.hashCode() & (RECENT.length - 1);
+    int place = System.identityHashCode(variables) & (RECENT.length - 1);
     JsonSolutions writer = RECENT[place];
-    if (writer == null || !writer.variables.equals(variables)) {
+    if (writer == null || writer.variables != variables) {
       writer = new JsonSolutions(variables);
       if (writer.head.length <= MAX_KEPT_HEAD_BYTES) {
         RECENT[place] = writer;
