@@ -24,6 +24,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Goodput on 32 cores](goodput.md) | A gateway with many loops uses ZGC, recounts back off, and the driver gets a loop for 4 cores. The target is missed. |
 | [The tail](tail.md) | On one core, the collector pauses seldom in a heap that is touched beforehand, background threads give way, and snapshot rounds overlap. |
 | [The request path](request-path.md) | A recurring text is compared with its known wording, and a reply is one buffer. The collector and the HTTP parser stay. |
+| [Queries in batches](query-batches.md) | A busy gateway spaces its rounds by 4 ms and sleeps between them, unless that lowers its rate. |
 | [Process sizing](process-sizing.md) | Each role of a local cluster gets its own heap and collector. The gateways' collector has changed since. |
 | [Sharing cores](cores.md) | Threads are not pinned, since nothing that was tried raised the peak. |
 

@@ -71,7 +71,10 @@ final class Incoming extends ChannelInboundHandlerAdapter {
       return;
     }
     switch (frame.kind()) {
-      case CALL, TELL -> services.handle(frame, channel.eventLoop(), replies);
+      case CALL, TELL -> {
+        RestingPoller.stayAlert();
+        services.handle(frame, channel.eventLoop(), replies);
+      }
       case PING -> answer(frame);
       default -> throw Decoder.malformed("frame of kind " + frame.kind());
     }

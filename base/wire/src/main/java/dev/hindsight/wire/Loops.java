@@ -1,6 +1,7 @@
 package dev.hindsight.wire;
 
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
@@ -25,6 +26,7 @@ public final class Loops {
   private Loops() {}
 
   public static EventLoopGroup create(String name, int count) {
+    IoHandlerFactory pollers = EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     return new MultiThreadIoEventLoopGroup(
         count,
         new DefaultThreadFactory(name, true) {
@@ -33,7 +35,7 @@ public final class Loops {
             return new FastThreadLocalThread(threadGroup, task, threadName, STACK_BYTES);
           }
         },
-        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        loop -> new RestingPoller(pollers.newHandler(loop)));
   }
 
   public static Class<? extends ServerSocketChannel> serverChannel() {

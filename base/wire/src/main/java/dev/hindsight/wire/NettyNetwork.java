@@ -160,6 +160,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
     if (request.length > MAX_MESSAGE_BYTES) {
       return CompletableFuture.failedFuture(Services.tooLarge(request));
     }
+    if (!service.isPaced()) {
+      RestingPoller.stayAlert();
+    }
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
     long deadlineNanos =
         System.nanoTime() + Math.clamp(timeoutMillis, 0, MAX_TIMEOUT_MILLIS) * 1_000_000;

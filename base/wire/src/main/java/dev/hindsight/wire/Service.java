@@ -18,5 +18,10 @@ public enum Service {
   ACCESS_NEWS,
   KEEPER,
   RUNNING,
-  HEALTH
+  HEALTH;
+
+  /** Whether its callers go in rounds and bunches, and so expect to wait some milliseconds. */
+  boolean isPaced() {
+    return this == LEDGER || this == RELAY || this == RELAYED_COMMAND;
+  }
 }

@@ -10,6 +10,7 @@ import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.RestingPoller;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,14 +32,8 @@ public final class Snapshots {
   /** More would only add to the queue of a ledger that is slow. */
   private static final int MOST_ROUNDS_OUT = 3;
 
-  /**
-   * A round costs some 150 µs here and at the members, whatever it serves. So the pace is 1 ms for
-   * each 30,000 callers a second, which bounds that cost at a tenth of what their queries take.
-   */
-  private static final double PACE_NANOS_PER_CALLER_A_SECOND = 33;
-
-  private static final long MOST_OWN_PACE_NANOS = 2_000_000;
-  private static final long RATE_NANOS = 100_000_000;
+  /** Loops read their requests in the last one of so many parts of the time between rounds. */
+  private static final int PARTS_OF_PACE = 8;
 
   /** A node is behind while a round has waited so long for the feed. */
   private static final long BEHIND_NANOS = 400_000_000;
@@ -72,8 +67,11 @@ public final class Snapshots {
   private int roundsOut;
   private boolean due;
   private long beganNanos = System.nanoTime();
-  private long rateBeganNanos = beganNanos;
-  private long ownPaceNanos;
+  private final RoundPace ownPace = new RoundPace(beganNanos);
+
+  /** A caller that comes before this is served no sooner than one that comes then. */
+  private volatile long gathersFromNanos = beganNanos;
+
   private volatile long paceNanos;
   private volatile boolean behind;
   private volatile @Nullable Catalog returned;
@@ -182,7 +180,7 @@ public final class Snapshots {
   }
 
   private long pace() {
-    return Math.max(paceNanos, ownPaceNanos);
+    return Math.max(paceNanos, ownPace.nanos());
   }
 
   private void begin(ScheduledExecutorService home) {
@@ -199,7 +197,11 @@ public final class Snapshots {
       unserved.add(own);
       roundsOut++;
       beganNanos = began;
-      measureRate(began);
+      if (ownPace.isPeriodOver(began)) {
+        ownPace.endPeriod(served.sumThenReset(), newestBatches.size(), began);
+      }
+      gathersFromNanos =
+          began + (ownPace.isPatient() ? ownPace.nanos() - ownPace.nanos() / PARTS_OF_PACE : 0);
       // With several loops waiting more will come, and then none has to wake the side loop.
       due = own.batches.size() > 1 && home == members.sideLoop();
       againNanos = due ? pace() : -1;
@@ -226,16 +228,6 @@ public final class Snapshots {
                 finish(home, ended(own, false), caller -> caller.completeExceptionally(failure));
               }
             });
-  }
-
-  private void measureRate(long nowNanos) {
-    long elapsedNanos = nowNanos - rateBeganNanos;
-    if (elapsedNanos > RATE_NANOS) {
-      double perSecond = 1e9 * served.sumThenReset() / elapsedNanos;
-      ownPaceNanos =
-          Math.min(MOST_OWN_PACE_NANOS, (long) (perSecond * PACE_NANOS_PER_CALLER_A_SECOND));
-      rateBeganNanos = nowNanos;
-    }
   }
 
   private void succeed(ScheduledExecutorService home, Round own, Catalog catalog) {
@@ -268,6 +260,7 @@ public final class Snapshots {
           served.add(batch.callers.size());
           batch.callers.forEach(finish);
           batch.callers.clear();
+          RestingPoller.restUntil(gathersFromNanos);
         };
     // Other loops first: this loop's waiters run their queries before the call returns.
     for (Batch batch : ended) {
