@@ -10,6 +10,6 @@ public abstract class Shortage extends HindsightException {
     super(ErrorCode.OVERLOADED, message);
   }
 
-  /** Whether another try is worth making. It throws a {@link Refusal} to end the wait. */
+  /** Whether another try is worth making. */
   public abstract boolean isOver();
 }

@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -78,6 +79,7 @@ final class ClientConnection extends ChannelDuplexHandler {
 
   private @Nullable CompletableFuture<Void> writable;
   private @Nullable Future<?> watch;
+  private @Nullable ParkedAnswer parked;
   private int quietMinutes;
   private long unacceptedNanos;
 
@@ -243,7 +245,22 @@ final class ClientConnection extends ChannelDuplexHandler {
 
   private long unsentBytes() {
     ChannelOutboundBuffer outbound = channel.unsafe().outboundBuffer();
-    return outbound == null ? 0 : outbound.totalPendingWriteBytes();
+    int leastBytes = parked == null || parked.isEmpty() ? 0 : ParkedAnswer.PIECE_BYTES;
+    return outbound == null ? 0 : Math.max(leastBytes, outbound.totalPendingWriteBytes());
+  }
+
+  /** Sends the rest of the current response by way of the disk. */
+  void park(Object client, Path folder) {
+    if (channel.isActive() && channel.pipeline().get(ParkedAnswer.class) == null) {
+      parked = new ParkedAnswer(client, folder, () -> quietMinutes = 0);
+      channel.pipeline().addLast(parked);
+    }
+  }
+
+  void endParking() {
+    if (parked != null) {
+      parked.end();
+    }
   }
 
   private void takePipelined() {

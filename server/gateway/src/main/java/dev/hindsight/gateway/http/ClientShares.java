@@ -16,6 +16,9 @@ public final class ClientShares {
   /** Answers that have ended, and wait in their connections outside the heap. */
   static final ClientShares UNREAD = new ClientShares(MemoryAccount.PROCESS.limitBytes() / 4);
 
+  /** Answers that wait on disk. */
+  static final ClientShares PARKED = new ClientShares(6L << 30);
+
   private static final int HELD_PER_FREE = 2;
 
   private final long poolBytes;
@@ -28,6 +31,10 @@ public final class ClientShares {
 
   public long poolBytes() {
     return poolBytes;
+  }
+
+  long totalBytes() {
+    return totalBytes;
   }
 
   /** A client that holds nothing has room, until so many have come that the pool is held twice. */
@@ -49,6 +56,7 @@ public final class ClientShares {
 
   private synchronized void change(Object client, long bytes) {
     totalBytes += bytes;
-    byClient.merge(client, bytes, (held, more) -> held + more == 0 ? null : held + more);
+    byClient.merge(client, bytes, Long::sum);
+    byClient.remove(client, 0L);
   }
 }

@@ -83,7 +83,15 @@ public final class Exchange {
     }
     body = new RequestBody(connection);
     response = new Response(connection, request, memory);
-    recipient = new Recipient(connection);
+    recipient = new Recipient(connection, this::parks);
+  }
+
+  private boolean parks(Object client) {
+    boolean parks = !mayRefuse();
+    if (parks) {
+      connection.park(client, scratch);
+    }
+    return parks;
   }
 
   /** RFC 9112 has a server accept a whole URL as the target, and prefer its host to the header. */
@@ -482,7 +490,7 @@ public final class Exchange {
       connection.timer.disarmIfClear();
     }
     answerWith(() -> {});
-    recipient.release();
+    connection.endParking();
     memory.close();
     text.makeWay();
     body.discard();

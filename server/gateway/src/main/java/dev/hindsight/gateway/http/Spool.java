@@ -57,17 +57,21 @@ final class Spool implements AutoCloseable {
     }
     try {
       if (rest == null) {
-        rest =
-            FileChannel.open(
-                Files.createTempFile(Files.createDirectories(folder), "text-", ""),
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE);
+        rest = createFile(folder);
       }
       Channels.newOutputStream(rest).write(piece);
     } catch (IOException failure) {
       throw noRoom(failure);
     }
+  }
+
+  /** A file that goes when it is closed. */
+  static FileChannel createFile(Path folder) throws IOException {
+    return FileChannel.open(
+        Files.createTempFile(Files.createDirectories(folder), "text-", ""),
+        StandardOpenOption.READ,
+        StandardOpenOption.WRITE,
+        StandardOpenOption.DELETE_ON_CLOSE);
   }
 
   static HindsightException noRoom(IOException failure) {

@@ -27,7 +27,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call that finds no room. */
 class CallMemoryTest extends OnOneCall {
@@ -63,7 +62,6 @@ class CallMemoryTest extends OnOneCall {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void anOldAnswerWhoseClientReadsNoOtherIsNotRefusedLate() throws Exception {
     assertAnOldAnswerBegins(UnreadAnswers::fillUnreadOf);
   }
