@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request is refused if its wait would take too much of its timeout. A queue of brief work is
  * also kept short under overload. A burst or a pause leaves a queue that drains, and clients who
- * wait for their answers one that stays as it is. Only overload leaves one that grows. Its owner
- * guards it.
+ * wait for their answers one that stays as it is. Only overload leaves one that grows. Only a gate
+ * of brief work has state, which its owner guards.
  */
 final class Gate {
   /**
@@ -20,8 +20,17 @@ final class Gate {
    * @param nanos how long those will take
    * @param ahead how many would go before it, when clients take turns
    * @param waitNanos for how long it would wait
+   * @param delayNanos for how long it would wait for something else, even if it were alone
    */
-  record Outlook(int count, long nanos, int ahead, long waitNanos) {}
+  record Outlook(int count, long nanos, int ahead, long waitNanos, long delayNanos) {
+    Outlook(int count, long nanos, int ahead, long waitNanos) {
+      this(count, nanos, ahead, waitNanos, 0);
+    }
+
+    static Outlook ofDelay(long nanos) {
+      return new Outlook(0, 0, 0, 0, nanos);
+    }
+  }
 
   private static final long MILLI = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -61,6 +70,7 @@ final class Gate {
   static final long WARMING_NANOS = 30_000 * MILLI;
 
   private final Refusal refusal;
+  private final Refusal delayed;
   private final double waitShare;
   private final boolean brief;
 
@@ -80,7 +90,13 @@ final class Gate {
 
   /** {@code waitShare} is the most of its time that a request should be expected to wait for. */
   Gate(String what, double waitShare, boolean brief) {
+    this(what, "too many " + what + " are under way", waitShare, brief);
+  }
+
+  /** The same, with the words for a delay that is too long by itself. */
+  Gate(String what, String delay, double waitShare, boolean brief) {
     refusal = new Refusal("too many " + what + " are waiting");
+    delayed = new Refusal(delay + " for this request's timeout");
     this.waitShare = waitShare;
     this.brief = brief;
   }
@@ -91,11 +107,12 @@ final class Gate {
    * @param full whether its client has used up its room to wait in
    */
   void judge(Outlook outlook, boolean full, long leftNanos, long now) {
-    boolean late =
-        outlook.ahead >= (brief ? TELLING : 0)
-            && (double) outlook.waitNanos > waitShare * (double) leftNanos;
+    double neededNanos =
+        (double) outlook.delayNanos
+            + (outlook.ahead >= (brief ? TELLING : 0) ? (double) outlook.waitNanos / waitShare : 0);
+    boolean late = neededNanos > (double) Math.max(0, leftNanos);
     if ((brief && sheds(outlook, now)) || late || full) {
-      throw refusal;
+      throw outlook.delayNanos > Math.max(0, leftNanos) ? delayed : refusal;
     }
   }
 

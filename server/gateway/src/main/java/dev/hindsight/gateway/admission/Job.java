@@ -97,7 +97,7 @@ public abstract class Job implements Congestion, AutoCloseable {
     long now = System.nanoTime();
     try {
       boolean full = entering && of == Kind.WRITE && !seat.mayWrite(now);
-      resources.judge(shareOf(of), full, leftNanos, now);
+      resources.judge(shareOf(of), admission.snapshots().nanos(), full, leftNanos, now);
       if (of == Kind.WRITE) {
         resources.commits.screen(seat.client, leftNanos);
       } else if (entering && of == Kind.LIGHT) {

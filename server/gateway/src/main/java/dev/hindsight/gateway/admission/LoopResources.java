@@ -31,7 +31,7 @@ final class LoopResources {
   static final Capacity COMMITS = new Capacity(8, 96, 4096, 0, 4096, SECOND, Admission.WAIT_SHARE);
 
   final EventExecutor loop;
-  final Gate cpu = new Gate("requests", Admission.WAIT_SHARE, true);
+  final Gate cpu = new Gate("requests", "the ledger is too far behind", Admission.WAIT_SHARE, true);
   final RefusalSpacing spacing = new RefusalSpacing(System.nanoTime());
   final Permits heavy;
   final Permits commits;
@@ -70,15 +70,16 @@ final class LoopResources {
         name, _ -> new Permits("queries for store " + name, STORE, clock));
   }
 
-  /** Refuses a request that would wait too long for the loop. */
-  void judge(Share share, boolean full, long leftNanos, long now) {
+  /** Refuses a request that would wait too long for the loop and its snapshot. */
+  void judge(Share share, long snapshotNanos, boolean full, long leftNanos, long now) {
     RunQueue queue = RunQueue.of(loop);
     cpu.judge(
         new Gate.Outlook(
             queue.backlog(),
             queue.backlogNanos(now),
             queue.aheadOf(share),
-            queue.waitNanos(share, now)),
+            queue.waitNanos(share, now),
+            snapshotNanos),
         full,
         leftNanos,
         now);

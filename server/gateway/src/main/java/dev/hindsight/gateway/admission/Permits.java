@@ -202,7 +202,7 @@ public final class Permits {
   private void screen(Object client, long leftNanos, long now) {
     Line line = lines.get(client);
     if (isFreeFor(line)) {
-      gate.judge(new Gate.Outlook(0, 0, 0, 0), false, Long.MAX_VALUE, now);
+      gate.judge(Gate.Outlook.ofDelay(0), false, Long.MAX_VALUE, now);
     } else {
       // Holders that have all outlasted the last few say more than those.
       long youngestNanos = held.isEmpty() ? 0 : now - held.getLast().sinceNanos;

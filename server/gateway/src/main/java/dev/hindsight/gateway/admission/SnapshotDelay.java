@@ -2,15 +2,14 @@ package dev.hindsight.gateway.admission;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Refusal;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**
- * Refuses requests that would time out waiting for a ledger or relay that is behind. No queue can
- * tell that on a gateway with few requests in hand. For any thread.
+ * How long a snapshot takes from a ledger or relay that is behind. No queue shows that on a gateway
+ * with few requests in hand. For any thread.
  */
 public final class SnapshotDelay {
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -75,11 +74,8 @@ public final class SnapshotDelay {
             });
   }
 
-  /** Refuses a request whose time left is less than a snapshot takes. */
-  public void check(long leftNanos) {
-    long delay = delayNanos;
-    if (delay > 0 && delay > leftNanos) {
-      throw new Refusal("the ledger is too far behind for this request's timeout");
-    }
+  /** 0 while snapshots come quickly. */
+  long nanos() {
+    return delayNanos;
   }
 }

@@ -14,9 +14,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
- * Refuses, as it arrives, a load or an update that reads, if its timeout has no room for the
- * commits that it may need. An update learns that it has lost only at the end of a commit, which is
- * too late for a refusal.
+ * Estimates, as a load or an update that reads arrives, the time of the commits that it may need,
+ * and has a {@link Gate} judge that. An update learns that it has lost only at the end of a commit,
+ * which is too late for a refusal.
  *
  * <p>Of updates that read the same data, one wins in each round. So all that are let in finish, if
  * they are few and no more join them. Rivals on this gateway are counted. Those on others show in
@@ -45,6 +45,8 @@ public final class WriteGate {
 
   private record Heard(CommitRecord record, long nanos) {}
 
+  private final Gate commits = new Gate("writes", "commits are too slow", 1, false);
+  private final Gate updates = new Gate("updates of the same data", 1, false);
   private final CommitDelay delay = new CommitDelay();
   private final Map<Object, Set<Region>> admitted = new ConcurrentHashMap<>();
   private final ArrayDeque<Heard> heard = new ArrayDeque<>();
@@ -84,26 +86,33 @@ public final class WriteGate {
    * @throws Refusal if it might not finish in time
    */
   public void check(Set<Region> reads, boolean strained, long timeoutNanos, long now) {
-    long commitNanos = Math.max(1, delay.nanos(now));
-    long spare = timeoutNanos / commitNanos - (strained ? COMMITS_UNDER_STRAIN : 0);
-    if (spare < 0) {
-      throw new Refusal("commits are too slow for this write's timeout");
+    long commitNanos = delay.nanos(now);
+    long ownNanos = strained ? COMMITS_UNDER_STRAIN * commitNanos : 0;
+    commits.judge(Gate.Outlook.ofDelay(ownNanos), false, timeoutNanos, now);
+    if (!reads.isEmpty()) {
+      long nanos =
+          ownNanos + rivalsNanos(reads, strained, commitNanos, timeoutNanos - ownNanos, now);
+      updates.judge(Gate.Outlook.ofDelay(nanos), false, timeoutNanos, now);
     }
-    if (reads.isEmpty()) {
-      return;
-    }
+  }
+
+  /** For how long rivals may keep it from winning. None is sought that it has the time for. */
+  private long rivalsNanos(
+      Set<Region> reads, boolean strained, long commitNanos, long spareNanos, long now) {
     if (admitted.isEmpty()) {
       busySinceNanos = now;
     }
-    boolean troubled = strained || now - lostNanos < TROUBLE_NANOS;
-    if ((spare < (long) COMMITS_PER_RIVAL * admitted.size()
-            && spare < COMMITS_PER_RIVAL * rivals(reads))
-        || (timeoutNanos < COLD_RIVALRY_NANOS && isSlowAndCold(now) && rivals(reads) > 0)
-        || (troubled
-            && spare < COMMITS_FOR_A_CROWD
-            && hasChanged(reads, now - COMMITS_PER_ROUND * commitNanos))) {
-      throw new Refusal("too many updates of the same data are under way");
+    long crowdNanos = COMMITS_FOR_A_CROWD * commitNanos;
+    if (crowdNanos > spareNanos
+        && (strained || now - lostNanos < TROUBLE_NANOS)
+        && hasChanged(reads, now - COMMITS_PER_ROUND * commitNanos)) {
+      return crowdNanos;
     }
+    if (COLD_RIVALRY_NANOS > spareNanos && isSlowAndCold(now) && rivals(reads) > 0) {
+      return COLD_RIVALRY_NANOS;
+    }
+    long eachNanos = COMMITS_PER_RIVAL * commitNanos;
+    return eachNanos * admitted.size() > spareNanos ? eachNanos * rivals(reads) : 0;
   }
 
   /** Counts an update as a rival of those that read the same, until it is {@link #withdraw}n. */

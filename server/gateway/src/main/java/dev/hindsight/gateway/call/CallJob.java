@@ -38,11 +38,8 @@ public final class CallJob extends Job {
   /** Lets the request in or refuses it, runs {@code placed}, and waits for the loop. */
   void enter(Admission.Kind kind, long timeoutMillis, Runnable placed) {
     timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
-    if (mayRefuse()) {
-      admission.snapshots().check(timeoutNanos);
-      if (kind == Admission.Kind.LIGHT) {
-        exchange.recipient().checkRoom();
-      }
+    if (kind == Admission.Kind.LIGHT && mayRefuse()) {
+      exchange.recipient().checkRoom();
     }
     exchange.response().whenStalled(this::standAside);
     enter(kind, placed);
