@@ -83,6 +83,8 @@ run_hindsight() {
   case ${1:-} in
     node)
       tuning="-XX:MaxRAMPercentage=50 -XX:+ExitOnOutOfMemoryError -XX:-UsePerfData"
+      # What a load or a build has freed would otherwise stay with the process: 400 MB of 4 GB.
+      if [[ $OSTYPE == linux-gnu* ]]; then tuning+=" -XX:TrimNativeHeapInterval=10000"; fi
       # A gateway needs the speed, and other roles the short pauses. See journal/one-core.md.
       collector=-XX:+UseZGC
       if names_a_gateway "$@"; then
