@@ -69,7 +69,7 @@ final class ChangeLog implements AutoCloseable {
   /** The last version whose files are known to be missing, though its commit may not be. */
   private final AtomicLong lostFiles = new AtomicLong();
 
-  /** Through this version, commits that are applied again were saved before the start. */
+  /** The last run of commits that was saved before the start. Some are applied again. */
   private final ChangeParts.Span savedBefore;
 
   private long sealedNanos = Clock.nanos();
@@ -106,10 +106,11 @@ final class ChangeLog implements AutoCloseable {
   void add(Commit commit, ShardChange change, ShardStore store) {
     LoggedChange logged =
         LoggedChange.of(commit.link().version(), commit.link().previous(), commit.batch());
-    if (logged.hasFiles()) {
+    boolean saved = savedBefore.continues(logged.previous());
+    if (logged.hasFiles() && !(saved && bulk.has(logged.version()))) {
       logged = keepQuads(logged, change, store);
     }
-    if (!savedBefore.continues(logged.previous())) {
+    if (!saved) {
       unsaved.put(logged.version(), logged);
       unsavedBytes.addAndGet(logged.weight());
     }

@@ -3,6 +3,7 @@ package dev.hindsight.faults;
 import dev.hindsight.faults.check.Verdict;
 import dev.hindsight.faults.cluster.Cluster;
 import dev.hindsight.faults.history.Episode;
+import dev.hindsight.faults.history.FeedReplay;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Route;
 import dev.hindsight.faults.history.RunClock;
@@ -11,6 +12,7 @@ import dev.hindsight.faults.inject.Fault;
 import dev.hindsight.faults.inject.Nemesis;
 import dev.hindsight.faults.load.Backups;
 import dev.hindsight.faults.load.Client;
+import dev.hindsight.faults.load.FeedClient;
 import dev.hindsight.faults.load.Gateways;
 import dev.hindsight.faults.load.Rehearsal;
 import dev.hindsight.faults.load.Workload;
@@ -273,7 +275,8 @@ public final class FaultsCommand implements Callable<Integer> {
     String token =
         tokenFile == null ? null : Files.readString(tokenFile).replace("\uFEFF", "").strip();
     try (Gateways gateways = new Gateways(addresses, token, authority, clock);
-        Workload workload = new Workload(gateways, setting(), clock, seed)) {
+        Workload workload = new Workload(gateways, setting(), clock, seed);
+        FeedClient feed = new FeedClient(gateways, clock)) {
       workload.start(reads, writes, clients == null ? List.of() : clients);
       System.out.println("The load has begun.");
       if (cluster == null) {
@@ -284,13 +287,17 @@ public final class FaultsCommand implements Callable<Integer> {
       List<Episode> episodes;
       try (backups) {
         backups.start();
+        workload.startChurn();
+        feed.start();
         episodes =
             new Nemesis(cluster, workload, clock, System.out).run(kinds, seed, duration, draws);
       }
       if (episodes.stream().allMatch(episode -> episode.problems().isEmpty())) {
         Thread.sleep(settle);
       }
-      return workload.finish(true, episodes).with(backups.restoreLast(port + RESTORED_PORT));
+      History history = workload.finish(true, episodes);
+      List<FeedReplay> replays = feed.finish();
+      return history.with(backups.restoreLast(port + RESTORED_PORT), replays);
     }
   }
 

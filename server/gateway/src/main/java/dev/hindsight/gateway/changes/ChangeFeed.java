@@ -3,6 +3,7 @@ package dev.hindsight.gateway.changes;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
@@ -18,8 +19,12 @@ import dev.hindsight.ledger.CommitNotes;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
+import dev.hindsight.writer.protocol.LoggedChange;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Answers {@code GET /changes}. One serves a gateway. */
 public final class ChangeFeed {
@@ -35,6 +40,8 @@ public final class ChangeFeed {
 
   private final LedgerClient ledger;
   private final ChangeReplicas replicas;
+  private final RecentCommits recent = new RecentCommits();
+  private final AtomicBoolean listening = new AtomicBoolean();
 
   public ChangeFeed(Network network, LedgerClient ledger) {
     this.ledger = ledger;
@@ -58,6 +65,10 @@ public final class ChangeFeed {
         Admission.Kind.LIGHT, "GET " + exchange.target(), UploadedFiles.USUAL_TIMEOUT_MILLIS);
 
     Range first = range(call, since, until);
+    recent.want();
+    if (!listening.getAndSet(true)) {
+      ledger.listen(recent);
+    }
     if (waitMillis > 0
         && first.through() < until
         && (first.through() - since < FAR_BEHIND || first.shards().isEmpty())) {
@@ -93,6 +104,7 @@ public final class ChangeFeed {
     for (long left; (left = endNanos - System.nanoTime()) > 0 && !exchange.isDraining(); ) {
       Fiber.sleepNanos(Math.min(left, PACE_NANOS));
       exchange.check();
+      recent.want();
       if (range.mayHaveNewsIn(requireNonNullElse(ledger.latest(), range.catalog()))) {
         return;
       }
@@ -102,13 +114,15 @@ public final class ChangeFeed {
   private PatchAnswer answer(Exchange exchange, Range range) {
     PatchAnswer answer = new PatchAnswer(exchange, range.through());
     try (MemoryAccount.Holding pages = exchange.memory().open()) {
-      Merger merger =
-          new Merger(
-              range,
-              range.shards().stream()
-                  .map(shard -> new ShardCursor(replicas, exchange, range, shard, pages))
-                  .toList(),
-              answer);
+      Map<Integer, List<LoggedChange>> atHand = recent.of(range);
+      List<ShardCursor> cursors = new ArrayList<>();
+      for (Shard shard : range.shards()) {
+        cursors.add(new ShardCursor(replicas, exchange, range, shard, pages));
+        if (atHand.containsKey(shard.id())) {
+          cursors.getLast().take(new LoggedChange.Page(range.through(), atHand.get(shard.id())));
+        }
+      }
+      Merger merger = new Merger(range, cursors, answer);
       for (long reached = range.since(); reached < range.through(); ) {
         CommitNotes notes =
             exchange.await(

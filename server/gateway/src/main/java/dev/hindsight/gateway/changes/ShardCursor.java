@@ -73,7 +73,7 @@ final class ShardCursor {
     return !page.isEmpty();
   }
 
-  private void take(LoggedChange.Page next) {
+  void take(LoggedChange.Page next) {
     memory.add(next.changes().stream().mapToLong(LoggedChange::weight).sum());
     page.addAll(next.changes());
     reached = next.reached();

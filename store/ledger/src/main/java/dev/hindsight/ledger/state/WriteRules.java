@@ -127,7 +127,9 @@ final class WriteRules {
       return new Refused(Reason.NOT_SETTLED, Outages.HOMES_UNKNOWN);
     }
     // An earlier release's commits are not in the feed of changes.
-if (books.times.covers(books.catalog.version())) { books.homeChanges.add(next.version(), record, books.catalog.homes(), next.homes()); }
+    if (books.times.covers(books.catalog.version())) {
+      books.homeChanges.add(next.version(), record, books.catalog.homes(), next.homes());
+    }
     advanceTo(next);
     long version = books.catalog.version();
     List<Long> previous = new ArrayList<>();

@@ -52,6 +52,10 @@ public record Episode(
     return Math.max(longest, recovered - last);
   }
 
+  public boolean dropsAStore() {
+    return faults.stream().anyMatch(fault -> fault.startsWith("cluster drop-store "));
+  }
+
   public boolean splitsAShard() {
     return faults.stream().anyMatch(fault -> fault.startsWith("cluster split "));
   }

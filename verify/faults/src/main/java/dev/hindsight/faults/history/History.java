@@ -19,6 +19,7 @@ public record History(
     List<Read> reads,
     List<Write> writes,
     List<Backup> backups,
+    List<FeedReplay> replays,
     List<TokenRequest> tokenRequests,
     List<RuleRequest> ruleRequests,
     List<Cancellation> cancellations,
@@ -29,7 +30,7 @@ public record History(
     long loadBegan,
     long end) {
 
-  public History with(List<Backup> taken) {
+  public History with(List<Backup> taken, List<FeedReplay> replayed) {
     return new History(
         setting,
         stores,
@@ -37,6 +38,7 @@ public record History(
         reads,
         writes,
         taken,
+        replayed,
         tokenRequests,
         ruleRequests,
         cancellations,

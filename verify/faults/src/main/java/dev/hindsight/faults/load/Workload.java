@@ -155,6 +155,18 @@ public final class Workload implements AutoCloseable {
             ask(new View(Shape.PANEL, 1 + random.nextInt(Entries.PANEL_BOUNDS)), Mode.DEFAULT));
   }
 
+  /** Adds the kinds of write that only the feed of changes can judge. */
+  public void startChurn() {
+    ChurnClient churn = new ChurnClient(gateways, requests);
+    streams.writes(
+        0.5,
+        random ->
+            () -> {
+              churn.step(random);
+              return true;
+            });
+  }
+
   private void keepTokens(boolean writes) throws IOException, InterruptedException {
     if (!rights.makeTokens(writes)) {
       throw new IOException("could not make the tokens for some stores");
@@ -409,6 +421,7 @@ public final class Workload implements AutoCloseable {
         storesFound.stream().filter(store -> !requests.stores().contains(store)).toList(),
         recorder.reads(),
         recorder.writes(),
+        List.of(),
         List.of(),
         Stream.concat(tokens.finish(receipts != null).stream(), rights.tokenRequests().stream())
             .toList(),

@@ -37,6 +37,7 @@ public final class RunFiles {
     lines.addAll(history.writes());
     lines.addAll(history.reads());
     lines.addAll(history.backups());
+    lines.addAll(history.replays());
     lines.addAll(history.tokenRequests());
     lines.addAll(history.ruleRequests());
     lines.addAll(history.cancellations());

@@ -5,6 +5,7 @@ import dev.hindsight.faults.check.Verdict;
 import dev.hindsight.faults.history.Backup;
 import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
+import dev.hindsight.faults.history.FeedReplay;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.View;
@@ -36,6 +37,8 @@ public final class Summary {
     text.append("\nServing copies replaced by running gateways: ")
         .append(history.copies().rebuilds());
     text.append("\nWrite attempts: ").append(outcomes(history.attempts()));
+    text.append("\nReplays of changes: ")
+        .append(outcomes(history.replays().stream().map(FeedReplay::exchange)));
     text.append("\nBackups and restores: ");
     text.append(outcomes(history.backups().stream().map(Backup::exchange))).append("\n\n");
     for (Promise promise : Promise.values()) {

@@ -11,6 +11,7 @@ import dev.hindsight.faults.history.Copies;
 import dev.hindsight.faults.history.Digest;
 import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
+import dev.hindsight.faults.history.FeedReplay;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.Route;
@@ -45,6 +46,7 @@ class VerdictTest {
   private final List<Read> reads = new ArrayList<>();
   private final List<Write> writes = new ArrayList<>();
   private final List<Backup> backups = new ArrayList<>();
+  private final List<FeedReplay> replays = new ArrayList<>();
   private final List<TokenRequest> tokenRequests = new ArrayList<>();
   private final List<RuleRequest> ruleRequests = new ArrayList<>();
   private final List<Cancellation> cancellations = new ArrayList<>();
@@ -109,6 +111,31 @@ class VerdictTest {
             List.of(problems)));
   }
 
+  @Test
+  void theFeedMustMatchAndEndsOnlyAfterADropOrAForcedStart() {
+    Exchange gone = new Exchange(at(20), at(21), 0, 503, "VERSION_GONE", "", "", 0);
+    replays.add(new FeedReplay(1, at(5), 9, ok(20, 9), List.of()));
+    assertBroken();
+    replays.set(0, new FeedReplay(1, at(5), 9, ok(20, 9), List.of("it lacks a quad")));
+    assertBroken(Promise.CHANGES);
+    replays.set(0, new FeedReplay(1, at(5), 9, gone, List.of()));
+    episode(6, 7, true);
+    assertBroken(Promise.CHANGES);
+    episodes.add(
+        new Episode(
+            List.of("cluster drop-store stock"),
+            at(8),
+            at(9),
+            at(9),
+            true,
+            Set.of(),
+            Set.of(),
+            List.of()));
+    assertBroken();
+    replays.set(0, new FeedReplay(1, at(10), 9, gone, List.of()));
+    assertBroken(Promise.CHANGES);
+  }
+
   private void assertBroken(Promise... expected) {
     History history =
         new History(
@@ -118,6 +145,7 @@ class VerdictTest {
             reads,
             writes,
             backups,
+            replays,
             tokenRequests,
             ruleRequests,
             cancellations,

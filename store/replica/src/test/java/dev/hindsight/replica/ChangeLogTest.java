@@ -1,0 +1,109 @@
+package dev.hindsight.replica;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.ledger.ShardCommits.Link;
+import dev.hindsight.storage.ShardChange;
+import dev.hindsight.storage.ShardStore;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.WritePart;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ChangeLogTest {
+  private static final long GIB = 1L << 30;
+  private static final Shard SHARD =
+      Layout.EMPTY.with(new LayoutChange.AddStore("left", List.of(List.of("a")))).shard(0);
+
+  private final Map<ChangeBudget, Long> used = new HashMap<>();
+  private long free = 900 * GIB;
+  private final File disk =
+      new File("") {
+        @Override
+        public long getTotalSpace() {
+          return 1000 * GIB;
+        }
+
+        @Override
+        public long getUsableSpace() {
+          return free;
+        }
+      };
+
+  @Test
+  void theLargestLogGivesWayToTheShareOfTheDiskAndOfItsFreeRoom() {
+    ChangeBudget small = new ChangeBudget(disk, used);
+    ChangeBudget large = new ChangeBudget(disk, used);
+    small.allowance(GIB);
+    assertEquals(99 * GIB, large.allowance(9 * GIB));
+    free = 13 * GIB;
+    assertEquals(3 * GIB, large.allowance(9 * GIB));
+    assertEquals(2 * GIB, small.allowance(GIB));
+  }
+
+  @Test
+  void onAFullDiskOnlyTheLatestStayAndNoGapIsReadAcross(@TempDir Path folder) throws IOException {
+    Random random = new Random(1);
+    try (ShardStore store = ShardStore.open(folder.resolve("data-0"));
+        ChangeLog log =
+            new ChangeLog(folder, SHARD, 0, new ChangeBudget(disk, used), Runnable::run)) {
+      for (long version = 1; version <= 40; version++) {
+        byte[] noise = new byte[1 << 20];
+        random.nextBytes(noise);
+        Term text = Term.string(Base64.getEncoder().encodeToString(noise));
+        ShardChange change =
+            ShardChange.of(
+                List.of(),
+                List.of(),
+                List.of(
+                    new Quad(LocalCluster.LEFT, LocalCluster.PREDICATE, text, LocalCluster.LEFT)));
+        Encoder encoded = new Encoder();
+        change.encode(encoded);
+        if (version != 38) {
+          log.add(
+              new Commit(
+                  new Link(version, version - 1, new WriteId(0, 0, version)),
+                  new WritePart(encoded.toBytes(), List.of(), List.of())),
+              change,
+              store);
+        }
+        log.maintain();
+      }
+      assertEquals(1, log.read(after(0)).reached());
+      free = 0;
+      log.maintain();
+      assertTrue(SharedDisk.exclusiveBytes(Stream.of(log.folder())) < 20 << 20);
+      assertEquals(31, log.read(after(30)).reached());
+      assertEquals(39, log.read(after(38)).reached());
+      for (long version : List.of(0, 20, 37)) {
+        assertEquals(
+            ErrorCode.VERSION_GONE,
+            assertThrows(HindsightException.class, () -> log.read(after(version))).code());
+      }
+    }
+  }
+
+  private static ReplicaRequest.ReadChanges after(long version) {
+    return new ReplicaRequest.ReadChanges(0, version, 40, 40, 1);
+  }
+}
