@@ -132,12 +132,14 @@ final class BulkChanges {
   /**
    * Puts the quads that a commit has cleared in the place of the whole shard, if they are a small
    * part of it. One thread at a time may call.
+   *
+   * @param room what they may take, as a share of the size of the shard
    */
-  void extract(long version, ShardView before, List<Term> graphs, BooleanSupplier stopped) {
+  void extract(
+      long version, ShardView before, List<Term> graphs, double room, BooleanSupplier stopped) {
     try (SegmentBuilder builder = new SegmentBuilder(newDraft(DRAFTS.getLast()), BUILDER_BYTES)) {
-      long most =
-          QuadScan.seek(before, List.of(ShardChange.EVERY_GRAPH)).estimate() / EXTRACTED_SHARE;
-      if (QuadScan.seek(before, graphs).skipAll() > most) {
+      long all = QuadScan.seek(before, List.of(ShardChange.EVERY_GRAPH)).estimate();
+      if (QuadScan.seek(before, graphs).skipAll() > all * Math.min(1, room) / EXTRACTED_SHARE) {
         return;
       }
       for (QuadScan scan = new QuadScan(before, graphs); scan.advance(); ) {

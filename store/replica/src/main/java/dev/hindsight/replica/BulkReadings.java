@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 
 /**
@@ -29,9 +30,12 @@ import java.util.function.Predicate;
  * other is opened again at its place, so a reader may take as long as it likes. Methods block.
  */
 final class BulkReadings implements AutoCloseable {
-  private static final int MOST_OPEN = 8;
+  private static final int MOST_OPEN = 32;
   private static final int PAGE_BYTES = 256 << 10;
   private static final long IDLE_MILLIS = 30_000;
+
+  /** Opening reads whole files, so a scan that is in use does not give way to another. */
+  private static final long BUSY_MILLIS = 2_000;
 
   /** Large files take longer to check. An empty page then shows that the replica is alive. */
   private static final long OPENING_MILLIS = 500;
@@ -51,6 +55,7 @@ final class BulkReadings implements AutoCloseable {
   private final Shard shard;
   private final Cleared cleared;
   private final Executor threads;
+  private final Semaphore places = new Semaphore(MOST_OPEN);
 
   /** The oldest first. Whoever removes one owns it. */
   private final Deque<Waiting> waiting = new ConcurrentLinkedDeque<>();
@@ -83,7 +88,7 @@ final class BulkReadings implements AutoCloseable {
                 new Place(place.version, place.source, edition, page.reached()),
                 open,
                 Timers.SYSTEM.nowMillis()));
-        closeIf(_ -> waiting.size() > MOST_OPEN);
+
       } else {
         release(open);
       }
@@ -120,6 +125,11 @@ final class BulkReadings implements AutoCloseable {
       if (each.place.equals(place) && waiting.remove(each)) {
         return each.open;
       }
+    }
+    long now = Timers.SYSTEM.nowMillis();
+    closeIf(each -> places.availablePermits() == 0 && now - each.sinceMillis > BUSY_MILLIS);
+    if (!places.tryAcquire()) {
+      throw new HindsightException(ErrorCode.OVERLOADED, "too many are reading its large writes");
     }
     return Blocking.call(threads, () -> open(place));
   }
@@ -171,8 +181,8 @@ final class BulkReadings implements AutoCloseable {
     }
   }
 
-  private static void release(CompletableFuture<Open> open) {
-    open.thenAccept(opened -> opened.view.close());
+  private void release(CompletableFuture<Open> open) {
+    open.thenAccept(opened -> opened.view.close()).whenComplete((_, _) -> places.release());
   }
 
   @Override

@@ -48,6 +48,7 @@ final class ChangeBackfill {
   private final Map<Source, Integer> lenders = new ConcurrentHashMap<>();
 
   private CompletableFuture<Void> pass = CompletableFuture.completedFuture(null);
+  private volatile boolean hasFetched;
   private long restMillis = FIRST_REST_MILLIS;
   private long dueMillis = Long.MIN_VALUE;
 
@@ -104,18 +105,21 @@ final class ChangeBackfill {
     boolean whole = true;
     try {
       long missing = log.lastMissing(applied);
-      if (missing == 0) {
+      // One peer may have given a commit, and another have its files.
+      if (missing == 0 && !hasFetched) {
         return true;
       }
       List<ChangeFiles> offered =
           new ArrayList<>(
               ChangeFiles.decode(
                   lister.apply(new ReplicaRequest.ListChangeFiles(history, missing))));
-      offered.sort(Comparator.comparingLong(ChangeFiles::version).reversed());
+      // A commit comes after its files, so a pass that is cut off leaves a gap that shows.
+      offered.sort(Comparator.comparingLong(ChangeFiles::start).reversed());
+      long unfitting = 0;
       for (ChangeFiles each : offered) {
         try {
-          if (log.lacks(each, applied) && !fetch(source, each)) {
-            break;
+          if (each.version() > unfitting && log.lacks(each, applied) && !fetch(source, each)) {
+            unfitting = each.version();
           }
         } catch (HindsightException failure) {
           if (failure.code() != ErrorCode.CORRUPT) {
@@ -169,6 +173,7 @@ final class ChangeBackfill {
           copy, FileTime.fromMillis(System.currentTimeMillis() - wanted.ageMillis()));
       Folders.sync(copy);
       log.adopt(wanted, copy);
+      hasFetched = true;
       return true;
     } finally {
       Folders.delete(incoming);

@@ -57,6 +57,12 @@ record ChangeFiles(String name, long ageMillis, Map<String, Long> files) {
     return path;
   }
 
+  /** A folder's version, or the one before all that a file has. */
+  long start() {
+    ChangeParts.Span span = ChangeParts.Span.named(name);
+    return span == null ? version() : span.after();
+  }
+
   /** The last version that it has. */
   long version() {
     ChangeParts.Span span = ChangeParts.Span.named(name);

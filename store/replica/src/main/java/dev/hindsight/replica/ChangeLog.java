@@ -127,7 +127,7 @@ final class ChangeLog implements AutoCloseable {
             logged.clears() ? store : null);
       }
       if (logged.clears()) {
-        extractSoon(logged.version(), store.view(store.appliedVersion()), change.clearedGraphs());
+        extractSoon(logged.version(), store, change.clearedGraphs());
       }
     } catch (IOException | UncheckedIOException | HindsightException failure) {
       LOG.warn(
@@ -158,12 +158,15 @@ final class ChangeLog implements AutoCloseable {
         sent.version(), sent.previous(), listed.toBytes(), sent.subtracted(), sent.added());
   }
 
-  private void extractSoon(long version, ShardView before, List<Term> graphs) {
+  private void extractSoon(long version, ShardStore store, List<Term> graphs) {
+    ShardView before = store.view(store.appliedVersion());
+    double shardBytes = store.diskBytes();
     Blocking.run(
             threads,
             () -> {
               synchronized (extracting) {
-                bulk.extract(version, before, graphs, () -> stopped);
+                bulk.extract(
+                    version, before, graphs, budget.allowance(bytes()) / shardBytes, () -> stopped);
               }
             })
         .whenComplete((_, _) -> before.close());

@@ -40,6 +40,7 @@
  *       CRC-32C and a payload.
  *   <li>{@code kept/FROM-TO/}: Links to the data as it was before a bulk write. {@code readings/}
  *       has those that a rollback is reading.
+ *   <li>{@code changes-HISTORY/}: The commits of the last days; see {@code ChangeLog}.
  *   <li>{@code loads/ID/NUMBER}: Segments of running and recent loads.
  *   <li>{@code incoming/}: Files that are being copied from a peer.
  *   <li>{@code provenance}: The shard and the history that it is of.

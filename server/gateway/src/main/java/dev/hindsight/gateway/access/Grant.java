@@ -38,11 +38,11 @@ public record Grant(String name, List<String> read, List<String> write, List<Str
     return Stream.of(read, write, admin).flatMap(List::stream);
   }
 
+  /** With dropped stores, so that a reader of changes is told of the drop. */
   private static long mask(List<String> names, Layout layout) {
-    long mask = 0;
-    for (String name : names) {
-      Store store = layout.store(name);
-      mask |= name.equals(EVERY_STORE) ? Rights.ALL : store == null ? 0 : store.mask();
+    long mask = names.contains(EVERY_STORE) ? Rights.ALL : 0;
+    for (Store store : layout.stores()) {
+      mask |= names.contains(store.name()) ? store.mask() : 0;
     }
     return mask;
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
@@ -93,9 +94,24 @@ public final class ChangeFeed {
             catalog,
             since,
             Math.min(until, catalog.version()),
-            call.readStores(),
+            stores(call, since),
             call.rights().read() == Rights.ALL)
         .checked();
+  }
+
+  /** To a reader from before its drop, a store that is named is gone, and not unknown. */
+  private static long stores(Call call, long since) {
+    Catalog catalog = call.catalog();
+    for (Shard shard : catalog.layout().shards()) {
+      Store store = catalog.layout().store(shard.store());
+      if (shard.isDropped()
+          && catalog.lastCommit(shard.id()) > since
+          && store.name().equals(call.scope().store())
+          && call.rights().canRead(store.id())) {
+        return store.mask();
+      }
+    }
+    return call.readStores();
   }
 
   /** It looks only at what the gateway hears anyway. */
@@ -127,7 +143,10 @@ public final class ChangeFeed {
         CommitNotes notes =
             exchange.await(
                 ledger.notes(range.catalog().history().name(), reached, range.through()));
+        long bytes = Headers.bytesFor(notes);
+        pages.add(bytes);
         merger.write(notes);
+        pages.add(-bytes);
         reached = notes.through();
       }
     }

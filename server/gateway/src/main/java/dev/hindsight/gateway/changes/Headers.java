@@ -32,6 +32,8 @@ final class Headers {
           .appendLiteral("\"^^<http://www.w3.org/2001/XMLSchema#dateTime>")
           .toFormatter(Locale.ROOT);
 
+  private static final long NOTE_BYTES = 192;
+
   /** A bare key, and the mask of its write's stores. */
   private record Key(long stores, Term text) {}
 
@@ -67,6 +69,12 @@ final class Headers {
             .add(new Key(stores[key], Term.string(Base64.getEncoder().encodeToString(bare))));
       }
     }
+  }
+
+  /** About how much memory some notes and their headers take. */
+  static long bytesFor(CommitNotes notes) {
+    return notes.homes().stream().mapToLong(home -> NOTE_BYTES + home.name().bytes().length).sum()
+        + NOTE_BYTES * (notes.keys().length / KeyTable.KEY_BYTES);
   }
 
   private Notes at(long version) {

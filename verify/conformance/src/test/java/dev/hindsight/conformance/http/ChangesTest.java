@@ -206,8 +206,14 @@ class ChangesTest extends OnSmallCluster {
       assertEquals("403 FORBIDDEN", reader.get("/changes?since=0&store=c").problem());
       assertEquals("401 UNAUTHENTICATED", open.get("/changes?since=0").problem());
 
+      own.ledger().amend(new LayoutChange.DropStore("b")).join();
+      assertEquals("503 VERSION_GONE", reader.get("/changes?since=" + both).problem());
+      assertEquals("503 VERSION_GONE", reader.get("/changes?store=b&since=" + both).problem());
+      long added = own.ledger().amend(new LayoutChange.AddStore("b", List.of(List.of("b")))).join();
+      SmallCluster.await(() -> open.get("/ready").status() == 200);
+
       var waiting =
-          CompletableFuture.supplyAsync(() -> reader.get("/changes?wait=60&since=" + both));
+          CompletableFuture.supplyAsync(() -> reader.get("/changes?wait=60&since=" + added));
       SmallCluster.await(() -> root.get("/queries").body().contains("/changes"));
       root.send("DELETE", "/tokens/r").ok();
       root.update("INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:p> 'later' } }").ok();
@@ -266,6 +272,8 @@ class ChangesTest extends OnSmallCluster {
 
       long dropped = own.ledger().amend(new LayoutChange.DropStore("b")).join();
       assertEquals("503 VERSION_GONE", gateway.get("/changes?since=" + (dropped - 1)).problem());
+      assertEquals(
+          "503 VERSION_GONE", gateway.get("/changes?store=b&since=" + (dropped - 1)).problem());
       gateway.get("/changes?since=0&store=a").ok();
       gateway.get("/changes?since=" + dropped).ok();
 
