@@ -8,9 +8,8 @@ import org.jspecify.annotations.Nullable;
  * Decides whether a newcomer may join one resource's queue. Whoever has joined is served.
  *
  * <p>A request is refused if its wait would take too much of its timeout. A queue of brief work is
- * also kept short under overload. A burst or a pause leaves a queue that drains, and clients who
- * wait for their answers one that stays as it is. Only overload leaves one that grows. Only a gate
- * of brief work has state, which its owner guards.
+ * also kept short under overload, which it tells from a burst or a pause by whether it drains. Only
+ * such a gate has state, which its owner guards.
  */
 final class Gate {
   /**
@@ -43,19 +42,22 @@ final class Gate {
   /** Of brief work, fewer than this say little about the wait. */
   private static final int TELLING = 4;
 
-  /** Under overload a queue is kept to this. */
+  /** A shorter queue is drained. Under overload it is kept to this. */
   private static final long SHORT_NANOS = 10 * MILLI;
 
-  /** A shorter queue may stand for ever. An overload, however slight, makes it longer. */
   private static final long LONG_NANOS = 100 * MILLI;
 
   /** No burst is queued for longer. */
   private static final long LONGEST_NANOS = 2000 * MILLI;
 
-  /** A long queue has so long to begin to drain: if more requests come than usual, and if not. */
-  private static final long BRIEF_PATIENCE_NANOS = 200 * MILLI;
+  /**
+   * A queue has so long to begin to drain: if more requests come than usual, if it is long, and
+   * anyhow. Even a short one may hold all its clients' connections, and hide a long one there.
+   */
+  private static final long RISING_PATIENCE_NANOS = 200 * MILLI;
 
-  private static final long PATIENCE_NANOS = 1000 * MILLI;
+  private static final long LONG_PATIENCE_NANOS = 1000 * MILLI;
+  private static final long PATIENCE_NANOS = 2000 * MILLI;
 
   /** From its peak it must fall at a pace that ends it within this time. */
   private static final long DRAINING_NANOS = 8000 * MILLI;
@@ -77,9 +79,10 @@ final class Gate {
   private @Nullable ArrivalRate demand;
   private long openedNanos;
 
-  /** When the queue was last not long, and the most that it has held since. */
+  /** When the queue was last drained, when last not long, and its peak since it drained. */
   private long drainedNanos;
 
+  private long modestNanos;
   private int peak;
   private long peakNanos;
 
@@ -121,11 +124,13 @@ final class Gate {
       demand = new ArrivalRate(now);
       openedNanos = now;
       drainedNanos = now;
+      modestNanos = now;
     }
     demand.countOne(now);
     boolean grows = grows(outlook, demand, now) && now - openedNanos > WARMING_NANOS;
     if (shedding ? now - countedSinceNanos > SHEDDING_NANOS : grows) {
-      shedding = grows || (shed * RARELY > arrived && now - countedSinceNanos < PATIENCE_NANOS);
+      shedding =
+          grows || (shed * RARELY > arrived && now - countedSinceNanos < LONG_PATIENCE_NANOS);
       countedSinceNanos = now;
       arrived = 0;
       shed = 0;
@@ -142,6 +147,9 @@ final class Gate {
   /** Follows the queue's length, and says whether it shows an overload. */
   private boolean grows(Outlook outlook, ArrivalRate arrivals, long now) {
     if (outlook.count < FEW || outlook.nanos <= LONG_NANOS) {
+      modestNanos = now;
+    }
+    if (outlook.count < FEW || outlook.nanos <= SHORT_NANOS) {
       drainedNanos = now;
       peak = 0;
     } else if (outlook.count >= peak) {
@@ -154,7 +162,9 @@ final class Gate {
         && arrivals.hasDoubled()) {
       return true;
     }
-    return now - drainedNanos > (arrivals.isAboveUsual() ? BRIEF_PATIENCE_NANOS : PATIENCE_NANOS)
-        && outlook.count >= peak * (1 - (double) (now - peakNanos) / DRAINING_NANOS);
+    boolean stands =
+        now - drainedNanos > (arrivals.isAboveUsual() ? RISING_PATIENCE_NANOS : PATIENCE_NANOS)
+            || now - modestNanos > LONG_PATIENCE_NANOS;
+    return stands && outlook.count >= peak * (1 - (double) (now - peakNanos) / DRAINING_NANOS);
   }
 }

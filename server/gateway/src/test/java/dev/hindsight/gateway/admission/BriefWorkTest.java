@@ -165,12 +165,21 @@ class BriefWorkTest extends Simulation {
     assertTrue(latencies("a", 5, 30).getCount() > 0.98 * 25 * CAPACITY);
   }
 
+  /** The rest of the overload waits in the client, which only refusals can relieve. */
   @Test
-  void hundredsOfClientsThatWaitForTheirAnswersAreNoOverload() {
-    warmUp();
-    IntStream.range(0, 400).forEach(_ -> askAgainUntil(now + 5 * SECOND));
-    run();
-    assertEquals(0, refused.size());
+  void aSmallPoolOfConnectionsThatIsAlwaysFullIsShed() {
+    Gate gate = new Gate("requests", Admission.WAIT_SHARE, true);
+    long fullAt = 2 * Gate.WARMING_NANOS;
+    assertThrows(
+        Refusal.class,
+        () -> {
+          for (; now < fullAt + 3 * SECOND; now += costNanos) {
+            int count = now < fullAt ? 5 : 80;
+            long nanos = count * costNanos;
+            gate.judge(new Gate.Outlook(count, nanos, count, nanos), false, timeoutNanos, now);
+          }
+        });
+    assertTrue(now > fullAt + SECOND);
   }
 
   @ParameterizedTest
