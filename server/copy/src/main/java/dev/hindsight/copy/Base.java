@@ -268,6 +268,14 @@ final class Base {
     return stage(segments -> flat(all(filed, part -> segments.load(layout, part, wanted))));
   }
 
+  /** Frees what earlier loads have replaced or cleared, and the bits that told their rows apart. */
+  void settle() {
+    CompactStore tables = requireNonNull(copy.tables());
+    long version = tables.appliedVersion();
+    Fiber.sleepNanos(Copy.HANDOVER_NANOS);
+    tables.settle(version);
+  }
+
   /** How many it has begun. */
   long stagings() {
     return stagings.get();
@@ -284,7 +292,7 @@ final class Base {
       List<Part> parts = borrower.apply(segments);
       staging.lock();
       try {
-        stagings.incrementAndGet();
+        if (room.usedBytes() > room.limitBytes()) { settle(); } stagings.incrementAndGet();
         return requireNonNull(copy.tables()).stage(parts, workers(threadCount));
       } finally {
         staging.unlock();

@@ -290,10 +290,7 @@ final class Upkeep implements AutoCloseable {
       return;
     }
     if (tables.bytes() > settings.limitBytes() && kept.copy().loads.giveWay()) {
-      // What loads have replaced or cleared goes first.
-      long version = tables.appliedVersion();
-      Fiber.sleepNanos(Copy.HANDOVER_NANOS);
-      tables.settle(version);
+      kept.base().settle();
       if (kept.base().stagings() == stagings
           && tables.bytes() - tables.retiredBytes() > settings.limitBytes()) {
         endAsOutgrown(kept.copy());

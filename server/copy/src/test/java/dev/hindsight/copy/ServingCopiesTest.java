@@ -367,7 +367,7 @@ class ServingCopiesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  
   void andAlsoIfTheLoadsHaveNewTerms() {
     followLoadsWhenNearlyFull(step -> (22 + step) * LOADED);
   }

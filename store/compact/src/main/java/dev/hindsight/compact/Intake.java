@@ -230,7 +230,7 @@ final class Intake {
    * A build's ids are in the order of its sources' own, so its rows come sorted. A load's may not.
    */
   private void take(Job job, int slice) {
-    PriorityQueue<Reader> readers = new PriorityQueue<>(Comparator.comparingLong(Reader::head));
+    List<Reader> readers = new ArrayList<>();
     for (Share share : job.shares) {
       Reader reader = new Reader(share, job.isBackward(), job.bounds[slice], job.bounds[slice + 1]);
       if (reader.fill()) {
@@ -240,25 +240,22 @@ final class Intake {
     ChunkWriter writer =
         load == null ? tables.writer(Pairs.of(job.bounds[slice], 0), 0, tables.chunkRows) : null;
     Rows batch = new Rows();
-    for (Reader least; (least = readers.poll()) != null; ) {
-      long limit = readers.isEmpty() ? Long.MAX_VALUE : readers.element().head();
-      do {
-        if (writer != null) {
-          writer.add(least.head(), least.source());
-        } else {
-          batch.add(least.head(), least.source());
-        }
-      } while (++least.at < least.end && least.head() <= limit);
-      if (least.at < least.end || least.fill()) {
-        readers.add(least);
+    Tournament heads = new Tournament(readers.isEmpty() ? new long[] {Tournament.OUT} : readers.stream().mapToLong(Reader::head).toArray());
+    for (long pair; (pair = heads.least()) != Tournament.OUT; ) {
+      Reader least = readers.get(heads.winner());
+      int source = least.source();
+      heads.replace(++least.at < least.end || least.fill() ? least.head() : Tournament.OUT);
+      if (writer != null) {
+        writer.add(pair, source);
+        continue;
       }
-      if (batch.size() >= 2 * tables.chunkRows || (readers.isEmpty() && writer == null)) {
+      batch.add(pair, source);
+      if (batch.size() >= 2 * tables.chunkRows || heads.least() == Tournament.OUT) {
         tables.merge(job.number, batch, load);
         batch.clear();
       }
     }
-    if (writer != null) {
-      finish(job, slice, writer.finish());
+    if (writer != null) { finish(job, slice, writer.finish());
     }
   }
 

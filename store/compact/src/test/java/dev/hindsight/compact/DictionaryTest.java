@@ -131,7 +131,29 @@ class DictionaryTest {
   }
 
   @Test
-  void writtenTermsKeepTheirIdsWhenPackedAndSaved() throws IOException {
+  void termsOfManySmallLoadsHaveOneIdEachAndKeepItWhenSaved() throws IOException {
+    List<Term> all = new ArrayList<>(terms(2000));
+    Collections.shuffle(all, random);
+    int each = all.size() / 40;
+    try (CompactStore store = build(all.subList(0, each))) {
+      for (int from = 0; from < all.size(); from += each) {
+        List<Term> some = all.subList(from, Math.min(all.size(), from + 2 * each));
+        try (Segments segments = new Segments(folder).add(0, quadsOf(some), false)) {
+          store.apply(0, ShardChange.NONE, store.stage(segments.parts, Workers.CALLER));
+        }
+      }
+      assertHolds(store, all);
+      store.save(folder.resolve("saved"));
+    }
+    try (CompactStore store = CompactStore.open(folder.resolve("saved"))) {
+      long before = store.wornBytes();
+      store.apply(0, ShardChange.of(List.of(), List.of(), quadsOf(all)), null);
+      assertEquals(before, store.wornBytes());
+      assertHolds(store, all);
+    }
+  }
+
+  @Test void writtenTermsKeepTheirIdsWhenPackedAndSaved() throws IOException {
     List<Term> all = new ArrayList<>(terms(4000));
     IntStream.range(0, 90).forEach(n -> all.add(Term.string(n + "long".repeat(16_000))));
     Collections.shuffle(all, random);

@@ -34,7 +34,7 @@ public final class ImageFiles {
   private static final String IMAGE = "image";
   private static final String BLOB_SUFFIX = ".blob";
   private static final String MARKER = "hindsight-copy";
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
   private static final int LEAST_FILE_BYTES = 64 << 10;
 
   private ImageFiles() {}

@@ -45,7 +45,8 @@ public record Workers(int threads, Runnable checkCancelled) {
     }
     for (CompletableFuture<Void> other : others) {
       if (other.isCompletedExceptionally()) {
-        throw HindsightException.of(other.exceptionNow());
+        // The caller tells by its type why the work was abandoned.
+throw other.exceptionNow() instanceof RuntimeException own ? own : HindsightException.of(other.exceptionNow());
       }
     }
   }

@@ -21,8 +21,11 @@ public final class Dictionary {
   /** The id of the first of the {@link AddedTerms}. */
   static final int FIRST_ADDED = Integer.MAX_VALUE - (1 << AddedTerms.NUMBER_BITS) + 1;
 
-  /** Each makes the search for a term that it lacks longer. */
-  private static final int MOST_RUNS = 8;
+  /** A load of fewer terms has them added one by one. */
+  private static final int LEAST_TERMS_PER_RUN = 256;
+
+  /** Each run makes the search for a term that it lacks longer, so with this many that doubles. */
+  private static final int RUNS_PER_DOUBLING = 32;
 
   private static final int RECENT_TERMS = 1 << 12;
   private static final int MOST_RECENT_BYTES = 256;
@@ -36,7 +39,7 @@ public final class Dictionary {
   private final long[] shortTerms = new long[1 << SHORT_TERM_BITS];
 
   private final AddedTerms added;
-  private volatile SortedRun[] runs;
+  private volatile LaterRuns later;
   private final SortedRun base;
   private final ShardView.SortedTerms sorted;
 
@@ -45,9 +48,7 @@ public final class Dictionary {
   private final int[] recentIds = new int[RECENT_TERMS];
   private final Slice scratch = new Slice();
 
-  Dictionary(List<SortedRun> runs, Allocator allocator) {
-    this.runs = runs.toArray(SortedRun[]::new);
-    base = runs.getFirst();
+  Dictionary(SortedRun base, Allocator allocator) { this.base = base; later = new LaterRuns(base.count + 1);
     sorted = new ShardView.SortedTerms(base.count);
     added = new AddedTerms(allocator);
   }
@@ -55,7 +56,7 @@ public final class Dictionary {
   /** The terms as they are now. */
   public Snapshot snapshot() {
     // A run may repeat a term that was added before it came, and then that one's id counts.
-    SortedRun[] known = runs;
+    LaterRuns known = later;
     return new Snapshot(known, added.count());
   }
 
@@ -83,7 +84,7 @@ public final class Dictionary {
     return id;
   }
 
-  private int findInBase(byte[] array, int offset, int length, Slice spare) {
+private int findInBase(byte[] array, int offset, int length, Slice spare) {
     // With a last byte that is not 0, the key gives the length too.
     if (length == 0 || length > Integer.BYTES || array[offset + length - 1] == 0) {
       return 1 + base.find(array, offset, length, spare);
@@ -101,20 +102,26 @@ public final class Dictionary {
     return (int) entry;
   }
 
-  boolean takesRun() {
-    return runs.length < MOST_RUNS;
+  
+  boolean takesRunFrom(long terms) {
+    return terms >= (long) LEAST_TERMS_PER_RUN << (later.runs.length / RUNS_PER_DOUBLING);
+  }
+
+  /** Those that were learned last. */
+  Symbols symbols() {
+    SortedRun[] runs = later.runs;
+    return (runs.length == 0 ? base : runs[runs.length - 1]).symbols;
   }
 
   /** Adds a run of terms that a snapshot lacks, and returns its first id. One thread at a time. */
-  synchronized int addRun(SortedRun run) {
-    long first = 1 + Arrays.stream(runs).mapToLong(each -> each.count).sum();
-    requireIds(first + run.count);
+  int addRun(SortedRun run) {
+    int first = later.nextId();
     if (run.count > 0) {
-      SortedRun[] more = Arrays.copyOf(runs, runs.length + 1);
-      more[runs.length] = run;
-      runs = more;
+      LaterRuns more = later.plus(run, LaterRuns.filterOf(run));
+      // A write that found the term missing has added it by the time this has the lock.
+      synchronized (this) { later = more; }
     }
-    return (int) first;
+    return first;
   }
 
   static void requireIds(long terms) {
@@ -148,7 +155,7 @@ public final class Dictionary {
 
   /** What it takes beside its blobs. */
   public long heapBytes() {
-    return added.heapBytes();
+    return added.heapBytes() + later.heapBytes;
   }
 
   /** What the terms of the build take. */
@@ -158,25 +165,26 @@ public final class Dictionary {
 
   /** What the terms that came after the build take. */
   public long laterBytes() {
-    return added.bytes() + Arrays.stream(runs).skip(1).mapToLong(SortedRun::bytes).sum();
+    return added.bytes() + later.blobBytes + later.heapBytes;
   }
 
   public static Dictionary open(ImageReader in, Allocator allocator) {
-    List<SortedRun> runs = new ArrayList<>();
+    SortedRun run = SortedRun.open(in, null);
+    Dictionary dictionary = new Dictionary(run, allocator);
     for (int left = in.record().natural(); left > 0; left--) {
-      runs.add(SortedRun.open(in, null));
+      run = SortedRun.open(in, run);
+      dictionary.addRun(run);
     }
-    Dictionary dictionary = new Dictionary(runs, allocator);
     dictionary.added.open(in);
     return dictionary;
   }
 
   /** The terms at one moment. Whether it finds a term never changes. */
   public final class Snapshot {
-    private final SortedRun[] known;
+    private final LaterRuns known;
     private final int addedCount;
 
-    private Snapshot(SortedRun[] known, int addedCount) {
+    private Snapshot(LaterRuns known, int addedCount) {
       this.known = known;
       this.addedCount = addedCount;
     }
@@ -197,16 +205,7 @@ public final class Dictionary {
       if (number >= 0) {
         return FIRST_ADDED + number;
       }
-      int first = 1 + base.count;
-      for (int later = 1; later < known.length; later++) {
-        SortedRun run = known[later];
-        int index = run.find(array, offset, length, spare);
-        if (index >= 0) {
-          return first + index;
-        }
-        first += run.count;
-      }
-      return 0;
+return  known.find(array, offset, length, spare);
     }
 
     public void read(int id, Slice into) {
@@ -215,12 +214,7 @@ public final class Dictionary {
       } else if (id >= FIRST_ADDED) {
         added.read(id - FIRST_ADDED, into);
       } else {
-        int index = id - 1;
-        int run = 0;
-        while (index >= known[run].count) {
-          index -= known[run++].count;
-        }
-        known[run].read(index, into);
+        known.read(id, into);
       }
     }
 
@@ -235,9 +229,12 @@ public final class Dictionary {
     }
 
     public void save(ImageWriter out) {
-      out.record(new Encoder().number(known.length));
-      for (SortedRun run : known) {
-        run.save(out, null);
+      base.save(out, null);
+      out.record(new Encoder().number(known.runs.length));
+      SortedRun previous = base;
+      for (SortedRun run : known.runs) {
+        run.save(out, previous);
+        previous = run;
       }
       added.save(out, addedCount);
     }

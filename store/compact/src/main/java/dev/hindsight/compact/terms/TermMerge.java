@@ -33,12 +33,16 @@ public final class TermMerge implements AutoCloseable {
 
   private static final int FENCES_PER_RANGE = 16;
   private static final int SEARCHES_PER_TASK = 16;
+
+/** A search mostly waits, and needs no memory. */
+private static final int SEARCHERS_PER_THREAD = 4;
+
+
   private static final int NUMBERS_PER_BLOB = 1 << 12;
   private static final int MOST_FENCE_BYTES = 256;
   private static final int SAMPLED_TERMS = 1 << 16;
 
-  /** Fewer are added one by one. */
-  private static final int LEAST_TERMS_PER_RUN = 1 << 16;
+  
 
   private static final int PAGE_BITS = 16;
 
@@ -100,16 +104,16 @@ public final class TermMerge implements AutoCloseable {
 
   /** Makes a new dictionary of them. */
   public Dictionary build(Allocator allocator) {
-    SortedRun run = write(_ -> 0, allocator);
+    SortedRun run = write(_ -> 0, Symbols.train(sample()), allocator);
     Dictionary.requireIds(run.count);
     finish(1, Map.of());
-    return new Dictionary(List.of(run), allocator);
+    return new Dictionary(run, allocator);
   }
 
   /** Adds those that a dictionary lacks. One merge at a time may, beside small writes. */
   public void addTo(Dictionary dictionary, Allocator allocator) {
     Dictionary.Snapshot before = dictionary.snapshot();
-    if (termCount() < LEAST_TERMS_PER_RUN || !dictionary.takesRun()) {
+    if (!dictionary.takesRunFrom(termCount())) {
       workers.forEach(
           numbers.length, range -> merge(range, term -> dictionary.intern(term.toTerm()), _ -> {}));
       finish(0, Map.of());
@@ -118,8 +122,7 @@ public final class TermMerge implements AutoCloseable {
     ThreadLocal<Slice> spare = ThreadLocal.withInitial(Slice::new);
     SortedRun run =
         write(
-            term -> before.find(term.array(), term.offset(), term.length(), spare.get()),
-            allocator);
+            term -> before.find(term.array(), term.offset(), term.length(), spare.get()), termCount() < SAMPLED_TERMS ? dictionary.symbols() : Symbols.train(sample()), allocator);
     spare.remove();
     finish(dictionary.addRun(run), dictionary.addedToo(run, before));
   }
@@ -194,8 +197,7 @@ public final class TermMerge implements AutoCloseable {
         tasks.add(new Task(source, from, Math.min(count, from + SEARCHES_PER_TASK)));
       }
     }
-    workers.forEach(
-        tasks.size(),
+    new Workers(SEARCHERS_PER_THREAD * workers.threads(), workers.checkCancelled()).forEach( tasks.size(),
         number -> {
           Task task = tasks.get(number);
           QuadSource.TermReader terms = sources.get(task.source).terms();
@@ -253,8 +255,7 @@ public final class TermMerge implements AutoCloseable {
     return bursts.stream().flatMap(List::stream).flatMap(List::stream).toList();
   }
 
-  private SortedRun write(ToIntFunction<Slice> known, Allocator allocator) {
-    Symbols.Matcher matcher = Symbols.train(sample()).matcher();
+  private SortedRun write(ToIntFunction<Slice> known, Symbols symbols, Allocator allocator) { Symbols.Matcher matcher = symbols.matcher();
     List<List<Blob>> pieces =
         Stream.<List<Blob>>generate(ArrayList::new).limit(numbers.length).toList();
     try {
