@@ -95,7 +95,7 @@ public final class CompactStore implements AutoCloseable {
 
   /** The same. It often tells how much the store takes so far, and may be stopped by a throw. */
   public static CompactStore build(List<Part> parts, Workers workers, LongConsumer checkBytes) {
-    Allocator allocator = Allocator.forCopy();
+    Allocator allocator = new Allocator();
     Runnable check =
         () -> {
           workers.checkCancelled().run();

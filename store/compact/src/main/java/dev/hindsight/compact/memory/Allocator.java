@@ -2,8 +2,6 @@ package dev.hindsight.compact.memory;
 
 import dev.hindsight.storage.NativeMemory;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,7 +10,6 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives out blobs from slabs of huge pages, by best fit. The C library would map each by itself, in
@@ -36,21 +33,6 @@ public final class Allocator implements AutoCloseable {
   private final NavigableSet<Extent> bySize =
       new TreeSet<>(Comparator.comparingLong(Extent::bytes).thenComparingLong(Extent::address));
   private volatile long usedBytes;
-  private @Nullable Pager pager;
-
-  /**
-   * For a copy's own blobs. For comparing paging with groups, the properties {@code
-   * hindsight.paging.folder} and {@code hindsight.paging.bytes} have them paged.
-   */
-  public static Allocator forCopy() {
-    Allocator allocator = new Allocator();
-    String folder = System.getProperty("hindsight.paging.folder", "");
-    if (!folder.isEmpty()) {
-      allocator.pager =
-          new Pager(Path.of(folder), () -> Long.getLong("hindsight.paging.bytes", Long.MAX_VALUE));
-    }
-    return allocator;
-  }
 
   /** Its content is undefined. */
   public synchronized Blob allocate(int bytes, long name) {
@@ -72,11 +54,7 @@ public final class Allocator implements AutoCloseable {
     long bytes = Math.max(least, Math.clamp(sizeOf(usedBytes), LEAST_SLAB_BYTES, MOST_SLAB_BYTES));
     slabs.add(Arena.ofShared());
     // The unused line keeps extents of two slabs from joining.
-    MemorySegment slab =
-        pager == null
-            ? NativeMemory.allocate(bytes + LINE_BYTES, slabs.getLast())
-            : pager.allocate(bytes + LINE_BYTES, slabs.getLast());
-    return new Extent(slab.address(), bytes);
+    return new Extent(NativeMemory.allocate(bytes + LINE_BYTES, slabs.getLast()).address(), bytes);
   }
 
   /** Nothing may read it any more. */
@@ -132,10 +110,6 @@ public final class Allocator implements AutoCloseable {
   /** Frees every blob. It stops all threads for a moment. */
   @Override
   public synchronized void close() {
-    if (pager != null) {
-      pager.close();
-      pager = null;
-    }
     slabs.forEach(Arena::close);
     slabs.clear();
     byAddress.clear();

@@ -42,7 +42,7 @@ public final class Image implements AutoCloseable {
   /** One that is yet to be filled, and takes memory only as it is. */
   public static Image blank(Decoder outline) {
     Allocator ofPages = new Allocator();
-    Allocator allocator = Allocator.forCopy();
+    Allocator allocator = new Allocator();
     try {
       int pages = outline.natural();
       List<Blob> blobs = new ArrayList<>();
