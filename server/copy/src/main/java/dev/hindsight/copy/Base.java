@@ -292,7 +292,10 @@ final class Base {
       List<Part> parts = borrower.apply(segments);
       staging.lock();
       try {
-        if (room.usedBytes() > room.limitBytes()) { settle(); } stagings.incrementAndGet();
+        if (room.usedBytes() > room.limitBytes()) {
+          settle();
+        }
+        stagings.incrementAndGet();
         return requireNonNull(copy.tables()).stage(parts, workers(threadCount));
       } finally {
         staging.unlock();

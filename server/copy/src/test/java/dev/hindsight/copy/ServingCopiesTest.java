@@ -41,7 +41,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real writers, replicas and a ledger. What a copy claims to cover must equal a plain model. */
 @Timeout(180)
@@ -367,7 +366,6 @@ class ServingCopiesTest {
   }
 
   @Test
-  
   void andAlsoIfTheLoadsHaveNewTerms() {
     followLoadsWhenNearlyFull(step -> (22 + step) * LOADED);
   }

@@ -16,7 +16,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -240,7 +239,11 @@ final class Intake {
     ChunkWriter writer =
         load == null ? tables.writer(Pairs.of(job.bounds[slice], 0), 0, tables.chunkRows) : null;
     Rows batch = new Rows();
-    Tournament heads = new Tournament(readers.isEmpty() ? new long[] {Tournament.OUT} : readers.stream().mapToLong(Reader::head).toArray());
+    Tournament heads =
+        new Tournament(
+            readers.isEmpty()
+                ? new long[] {Tournament.OUT}
+                : readers.stream().mapToLong(Reader::head).toArray());
     for (long pair; (pair = heads.least()) != Tournament.OUT; ) {
       Reader least = readers.get(heads.winner());
       int source = least.source();
@@ -255,7 +258,8 @@ final class Intake {
         batch.clear();
       }
     }
-    if (writer != null) { finish(job, slice, writer.finish());
+    if (writer != null) {
+      finish(job, slice, writer.finish());
     }
   }
 

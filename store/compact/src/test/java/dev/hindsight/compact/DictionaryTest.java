@@ -153,7 +153,8 @@ class DictionaryTest {
     }
   }
 
-  @Test void writtenTermsKeepTheirIdsWhenPackedAndSaved() throws IOException {
+  @Test
+  void writtenTermsKeepTheirIdsWhenPackedAndSaved() throws IOException {
     List<Term> all = new ArrayList<>(terms(4000));
     IntStream.range(0, 90).forEach(n -> all.add(Term.string(n + "long".repeat(16_000))));
     Collections.shuffle(all, random);

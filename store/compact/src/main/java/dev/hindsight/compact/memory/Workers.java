@@ -46,7 +46,9 @@ public record Workers(int threads, Runnable checkCancelled) {
     for (CompletableFuture<Void> other : others) {
       if (other.isCompletedExceptionally()) {
         // The caller tells by its type why the work was abandoned.
-throw other.exceptionNow() instanceof RuntimeException own ? own : HindsightException.of(other.exceptionNow());
+        throw other.exceptionNow() instanceof RuntimeException own
+            ? own
+            : HindsightException.of(other.exceptionNow());
       }
     }
   }

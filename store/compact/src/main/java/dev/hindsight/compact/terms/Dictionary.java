@@ -9,10 +9,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardView;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +45,9 @@ public final class Dictionary {
   private final int[] recentIds = new int[RECENT_TERMS];
   private final Slice scratch = new Slice();
 
-  Dictionary(SortedRun base, Allocator allocator) { this.base = base; later = new LaterRuns(base.count + 1);
+  Dictionary(SortedRun base, Allocator allocator) {
+    this.base = base;
+    later = new LaterRuns(base.count + 1);
     sorted = new ShardView.SortedTerms(base.count);
     added = new AddedTerms(allocator);
   }
@@ -84,7 +83,7 @@ public final class Dictionary {
     return id;
   }
 
-private int findInBase(byte[] array, int offset, int length, Slice spare) {
+  private int findInBase(byte[] array, int offset, int length, Slice spare) {
     // With a last byte that is not 0, the key gives the length too.
     if (length == 0 || length > Integer.BYTES || array[offset + length - 1] == 0) {
       return 1 + base.find(array, offset, length, spare);
@@ -102,7 +101,6 @@ private int findInBase(byte[] array, int offset, int length, Slice spare) {
     return (int) entry;
   }
 
-  
   boolean takesRunFrom(long terms) {
     return terms >= (long) LEAST_TERMS_PER_RUN << (later.runs.length / RUNS_PER_DOUBLING);
   }
@@ -119,7 +117,9 @@ private int findInBase(byte[] array, int offset, int length, Slice spare) {
     if (run.count > 0) {
       LaterRuns more = later.plus(run, LaterRuns.filterOf(run));
       // A write that found the term missing has added it by the time this has the lock.
-      synchronized (this) { later = more; }
+      synchronized (this) {
+        later = more;
+      }
     }
     return first;
   }
@@ -205,7 +205,7 @@ private int findInBase(byte[] array, int offset, int length, Slice spare) {
       if (number >= 0) {
         return FIRST_ADDED + number;
       }
-return  known.find(array, offset, length, spare);
+      return known.find(array, offset, length, spare);
     }
 
     public void read(int id, Slice into) {

@@ -1,8 +1,9 @@
 package dev.hindsight.compact.terms;
 
+import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import java.util.Arrays;
-import dev.hindsight.core.Slice;
+
 /**
  * The runs of the terms that loads have brought, whose ids follow one another. A Bloom filter of
  * each lets a search pass over it. Immutable.
@@ -27,7 +28,8 @@ final class LaterRuns {
     this(new SortedRun[0], new int[] {firstId}, new long[0][], 0, 0);
   }
 
-  private LaterRuns(SortedRun[] runs, int[] firstIds, long[][] filters, long blobBytes, long heapBytes) {
+  private LaterRuns(
+      SortedRun[] runs, int[] firstIds, long[][] filters, long blobBytes, long heapBytes) {
     this.runs = runs;
     this.firstIds = firstIds;
     this.filters = filters;

@@ -34,15 +34,12 @@ public final class TermMerge implements AutoCloseable {
   private static final int FENCES_PER_RANGE = 16;
   private static final int SEARCHES_PER_TASK = 16;
 
-/** A search mostly waits, and needs no memory. */
-private static final int SEARCHERS_PER_THREAD = 4;
-
+  /** A search mostly waits, and needs no memory. */
+  private static final int SEARCHERS_PER_THREAD = 4;
 
   private static final int NUMBERS_PER_BLOB = 1 << 12;
   private static final int MOST_FENCE_BYTES = 256;
   private static final int SAMPLED_TERMS = 1 << 16;
-
-  
 
   private static final int PAGE_BITS = 16;
 
@@ -122,7 +119,9 @@ private static final int SEARCHERS_PER_THREAD = 4;
     ThreadLocal<Slice> spare = ThreadLocal.withInitial(Slice::new);
     SortedRun run =
         write(
-            term -> before.find(term.array(), term.offset(), term.length(), spare.get()), termCount() < SAMPLED_TERMS ? dictionary.symbols() : Symbols.train(sample()), allocator);
+            term -> before.find(term.array(), term.offset(), term.length(), spare.get()),
+            termCount() < SAMPLED_TERMS ? dictionary.symbols() : Symbols.train(sample()),
+            allocator);
     spare.remove();
     finish(dictionary.addRun(run), dictionary.addedToo(run, before));
   }
@@ -197,14 +196,16 @@ private static final int SEARCHERS_PER_THREAD = 4;
         tasks.add(new Task(source, from, Math.min(count, from + SEARCHES_PER_TASK)));
       }
     }
-    new Workers(SEARCHERS_PER_THREAD * workers.threads(), workers.checkCancelled()).forEach( tasks.size(),
-        number -> {
-          Task task = tasks.get(number);
-          QuadSource.TermReader terms = sources.get(task.source).terms();
-          for (int index = task.from; index < task.to; index++) {
-            search.run(task.source, terms, index);
-          }
-        });
+    new Workers(SEARCHERS_PER_THREAD * workers.threads(), workers.checkCancelled())
+        .forEach(
+            tasks.size(),
+            number -> {
+              Task task = tasks.get(number);
+              QuadSource.TermReader terms = sources.get(task.source).terms();
+              for (int index = task.from; index < task.to; index++) {
+                search.run(task.source, terms, index);
+              }
+            });
   }
 
   private static byte[] fence(QuadSource.TermReader terms, int ordinal) {
@@ -255,7 +256,8 @@ private static final int SEARCHERS_PER_THREAD = 4;
     return bursts.stream().flatMap(List::stream).flatMap(List::stream).toList();
   }
 
-  private SortedRun write(ToIntFunction<Slice> known, Symbols symbols, Allocator allocator) { Symbols.Matcher matcher = symbols.matcher();
+  private SortedRun write(ToIntFunction<Slice> known, Symbols symbols, Allocator allocator) {
+    Symbols.Matcher matcher = symbols.matcher();
     List<List<Blob>> pieces =
         Stream.<List<Blob>>generate(ArrayList::new).limit(numbers.length).toList();
     try {
