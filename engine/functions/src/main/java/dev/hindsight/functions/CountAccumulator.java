@@ -52,6 +52,16 @@ final class CountAccumulator implements Accumulator {
 
   @Override
   public void addCounted(Scope scope, int[][] columns, int[] groups, int[] times) {
+    long all = 0;
+    int anyGroup = 0;
+    for (int row = 0; row < groups.length; row++) {
+      all += times[row];
+      anyGroup |= groups[row];
+    }
+    if (anyGroup == 0) {
+      add(0, all);
+      return;
+    }
     for (int row = 0; row < groups.length; row++) {
       add(groups[row], times[row]);
     }

@@ -94,6 +94,24 @@ final class QuickRanks {
     return values == null ? TermValues.UNREAD : values.known(id);
   }
 
+  private long learn(int id) {
+    return values == null ? Scalar.of(read(id)) : values.learn(id, read(id));
+  }
+
+  /** See {@link TermOrder#compareAlike}. */
+  boolean compareAlike() {
+    int types = 0;
+    for (int id : ids) {
+      long known = known(id);
+      long scalar = known == TermValues.UNREAD ? learn(id) : known;
+      if (scalar == Scalar.NONE || Scalar.type(scalar) >= Scalar.STRING) {
+        return false;
+      }
+      types |= 1 << (Scalar.isExact(scalar) ? Scalar.INTEGER : Scalar.type(scalar));
+    }
+    return Integer.bitCount(types) == 1;
+  }
+
   private Slice read(int id) {
     terms.read(id, slice);
     return slice;
@@ -173,8 +191,7 @@ final class QuickRanks {
           announced = Math.min(keys.length, row + Terms.READ_AHEAD);
           terms.willRead(new int[][] {ids}, row, announced);
         }
-        scalar =
-            values == null ? Scalar.of(read(ids[row])) : values.learn(ids[row], read(ids[row]));
+        scalar = learn(ids[row]);
       }
       if (scalar == Scalar.NONE || (family != 0 && family != Scalar.family(scalar))) {
         return null;

@@ -57,6 +57,11 @@ final class SumAccumulator extends ScalarAccumulator {
   /** Mostly a number is exact, and has the scale of its group's sum. */
   @Override
   int takeUsual(long[] scalars, int first, int[] groups, int @Nullable [] times, int from, int to) {
+    if (from == first
+        && groups[from] == groups[to - 1]
+        && takeAll(scalars, groups, times, from, to)) {
+      return to;
+    }
     int row = from;
     for (; row < to; row++) {
       long scalar = scalars[row - first];
@@ -78,6 +83,41 @@ final class SumAccumulator extends ScalarAccumulator {
       }
     }
     return row;
+  }
+
+  /**
+   * Adds with no branch, and keeps the sum only if all rows were exact, of one group, and small
+   * enough.
+   */
+  private boolean takeAll(long[] scalars, int[] groups, int @Nullable [] times, int from, int to) {
+    int group = groups[from];
+    int otherGroups = 0;
+    for (int row = from; row < to; row++) {
+      otherGroups |= groups[row] ^ group;
+    }
+    long otherForms = 0;
+    long size = 0;
+    for (int at = 0; at < to - from; at++) {
+      otherForms |= scalars[at] ^ scalars[0];
+      size |= Math.abs(scalars[at]);
+    }
+    if (otherGroups != 0 || Scalar.form(otherForms) != 0 || !Scalar.isExact(scalars[0])) {
+      return false;
+    }
+    long sum = 0;
+    long count = 0;
+    for (int row = from; row < to; row++) {
+      long each = times == null ? 1 : times[row];
+      sum += Scalar.unscaled(scalars[row - from]) * each;
+      count += each;
+    }
+    if (!isSafeToAdd(Scalar.times(Scalar.unscaled(size) + 1, count))
+        || !addExact(sum, Scalar.scale(scalars[0]), group)) {
+      return false;
+    }
+    counts[group] += count;
+    types[group] = (byte) Math.max(types[group], Scalar.type(scalars[0]));
+    return true;
   }
 
   @Override
@@ -145,6 +185,13 @@ final class SumAccumulator extends ScalarAccumulator {
   int ownResult(Scope scope, int group) {
     if (!average && types[group] <= Scalar.INTEGER) {
       return scope.terms().intern(Term.integer(sums[group]));
+    }
+    Term mean =
+        average && types[group] != Scalar.DOUBLE
+            ? Quotient.of(sums[group], scales[group], counts[group])
+            : null;
+    if (mean != null) {
+      return scope.terms().intern(mean);
     }
     Fold fold = new Fold.Sum(average);
     handOver(scope, group, fold);

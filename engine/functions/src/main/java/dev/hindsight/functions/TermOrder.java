@@ -61,6 +61,14 @@ public final class TermOrder {
     return new QuickRanks(terms, ids, () -> {}).ranks();
   }
 
+  /**
+   * Whether some ids are values of one type, so that any bound cuts their order in two. Beside a
+   * float, a decimal is rounded and a double is not.
+   */
+  public static boolean compareAlike(Terms terms, int[] ids) {
+    return new QuickRanks(terms, ids, () -> {}).compareAlike();
+  }
+
   /** Like {@link #ranks} but mostly quicker, and a rank may be any number that is not negative. */
   public static int[] looseRanks(Terms terms, int[] ids, LongConsumer check) {
     Runnable holding = () -> check.accept((long) BYTES_PER_ROW * ids.length);

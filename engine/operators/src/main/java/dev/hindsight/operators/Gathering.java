@@ -45,7 +45,8 @@ final class Gathering {
     return true;
   }
 
-  private static boolean isShareable(ShardRun run, Batch input) {
+  /** Whether the input is one row, of terms that the view has. */
+  static boolean isShareable(ShardRun run, Batch input) {
     boolean isOneRow = input.size() == 1 && run.firstMatches(input) == null;
     for (int slot = 0; isOneRow && slot < input.columns().length; slot++) {
       isOneRow = input.value(slot, 0) >= 0;

@@ -12,6 +12,7 @@ import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class OrderOperator implements Operator {
   private static final int MIN_ROWS_BETWEEN_CUTS = 16_384;
+
+  /** The first cut comes early, since it spares most later rows the sort. */
+  private static final int MIN_ROWS_TO_CUT = 1000;
 
   /** Ranking a row costs about as much as hashing this many. */
   private static final int EFFORT_TO_RANK = 8;
@@ -34,6 +38,7 @@ final class OrderOperator implements Operator {
   private final long computedKeys;
   private final boolean spills;
   private final Gathering gathering;
+  private final @Nullable BestFirst bestFirst;
 
   OrderOperator(Plan.Order order, boolean spills) {
     this.spills = spills;
@@ -42,20 +47,28 @@ final class OrderOperator implements Operator {
     evaluators = keys.stream().map(key -> Evaluator.compile(key.value())).toList();
     needed = order.needed();
     gathering = new Gathering(order.input(), source, needed <= MIN_ROWS_BETWEEN_CUTS);
+    bestFirst = needed <= MIN_ROWS_BETWEEN_CUTS ? BestFirst.of(order) : null;
     computedKeys = keys.stream().filter(key -> key.value() instanceof Expression.Call).count();
     firstKeySlots = keys.stream().limit(1).flatMapToInt(key -> key.value().slots()).toArray();
   }
 
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
-    try (Rows rows = new Rows(run, input)) {
-      if (spills) {
-        run.holding(rows, () -> gathering.run(run, input, rows, helper -> new Rows(helper, input)));
-      } else {
-        gathering.run(run, input, rows, helper -> new Rows(helper, input));
+    if (bestFirst != null && run instanceof ShardRun local) {
+      try (Rows rows = new Rows(run, input)) {
+        if (gather(run, rows, () -> bestFirst.gather(local, input, rows))) {
+          return rows.pushTo(sink);
+        }
       }
+    }
+    try (Rows rows = new Rows(run, input)) {
+      gather(run, rows, () -> gathering.run(run, input, rows, helper -> new Rows(helper, input)));
       return rows.pushTo(sink);
     }
+  }
+
+  private boolean gather(Run run, Rows rows, BooleanSupplier work) {
+    return spills ? run.holding(rows, work) : work.getAsBoolean();
   }
 
   @Override
@@ -97,7 +110,7 @@ final class OrderOperator implements Operator {
       held.add(batch);
       count += batch.size();
       run.reserve(rowBytes * batch.size());
-      if ((count - MIN_ROWS_BETWEEN_CUTS) / 2 > needed) {
+      if ((count - (lastKept.size() == 0 ? MIN_ROWS_TO_CUT : MIN_ROWS_BETWEEN_CUTS)) / 2 > needed) {
         cut();
       }
       if (!gathers() || (spills && run.shouldSpill(rowBytes * count))) {

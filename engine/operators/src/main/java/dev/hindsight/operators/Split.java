@@ -110,6 +110,12 @@ final class Split {
     }
   }
 
+  /** Like {@link #narrow} for a scan that is cut at its blocks: which of those are this part's. */
+  long[] among(ShardView.Cursor cursor) {
+    parts = part == 0 ? cursor.split(Integer.MAX_VALUE) : parts;
+    return parts.length > 1 ? new long[] {parts[part]} : parts;
+  }
+
   /** After the first run, how many parts are left. */
   int others() {
     return Math.max(0, parts.length - 1);

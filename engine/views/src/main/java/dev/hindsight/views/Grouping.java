@@ -3,6 +3,7 @@ package dev.hindsight.views;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Limit;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
@@ -60,13 +61,13 @@ final class Grouping implements Form {
     this.shortlist = shortlist;
     int ranged =
         residual.stream()
-            .map(Residual.Limit::of)
+            .map(Limit::of)
             .filter(Objects::nonNull)
-            .mapToInt(Residual.Limit::slot)
+            .mapToInt(Limit::slot)
             .findFirst()
             .orElse(-1);
     Predicate<Expression> isLimit =
-        it -> Stream.ofNullable(Residual.Limit.of(it)).anyMatch(limit -> limit.slot() == ranged);
+        it -> Stream.ofNullable(Limit.of(it)).anyMatch(limit -> limit.slot() == ranged);
     limits = ranged < 0 ? null : Range.Limits.of(residual.stream().filter(isLimit).toList());
     List<Expression> others = residual.stream().filter(isLimit.negate()).toList();
     conditions = others.stream().map(Evaluator::compile).toList();

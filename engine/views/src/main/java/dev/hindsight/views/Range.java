@@ -3,6 +3,7 @@ package dev.hindsight.views;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Limit;
 import dev.hindsight.functions.Evaluator;
 import dev.hindsight.functions.Magnitude;
 import java.util.HashMap;
@@ -15,13 +16,12 @@ final class Range {
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   record Limits(
       int slot,
-      List<Residual.Limit> limits,
+      List<Limit> limits,
       List<Evaluator> bounds,
       List<Evaluator> conditions,
       int[] parameters) {
     static Limits of(List<Expression> conditions) {
-      List<Residual.Limit> limits =
-          conditions.stream().map(it -> requireNonNull(Residual.Limit.of(it))).toList();
+      List<Limit> limits = conditions.stream().map(it -> requireNonNull(Limit.of(it))).toList();
       return new Limits(
           limits.getFirst().slot(),
           limits,

@@ -8,8 +8,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The filters that are left until a view is read, since their constants vary and match no triple: a
@@ -21,25 +19,6 @@ final class Residual {
   private final BitSet lifted;
   private final Map<Expression, Operand.Variable> dimensionsHere = new HashMap<>();
   private final List<Expression> conditions = new ArrayList<>();
-
-  /** A comparison of a variable with what is the same in all rows. */
-  record Limit(int slot, Expression bound, boolean lower) {
-    static @Nullable Limit of(Expression condition) {
-      if (!(condition instanceof Expression.Call(String operator, List<Expression> sides))
-          || !Set.of("<", "<=", ">", ">=").contains(operator)
-          || condition.hasExists()) {
-        return null;
-      }
-      for (int side = 0; side < 2; side++) {
-        Expression other = sides.get(1 - side);
-        if (sides.get(side) instanceof Operand.Variable(int slot)
-            && other.slots().findAny().isEmpty()) {
-          return new Limit(slot, other, operator.startsWith(">") == (side == 0));
-        }
-      }
-      return null;
-    }
-  }
 
   /** Of the varying parameters, the lifted ones are no reason to leave a filter. */
   Residual(Numbering numbering, BitSet varying, BitSet lifted) {

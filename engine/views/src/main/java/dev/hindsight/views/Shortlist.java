@@ -2,6 +2,7 @@ package dev.hindsight.views;
 
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Limit;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.functions.Evaluator;
 import dev.hindsight.functions.Magnitude;
@@ -42,7 +43,7 @@ final class Shortlist {
         }
       } else if (above.get(at) instanceof Algebra.Filter(_, var conditions)) {
         for (Expression condition : conditions) {
-          Residual.Limit limit = Residual.Limit.of(condition);
+          Limit limit = Limit.of(condition);
           if (limit != null && columns.containsKey(limit.slot())) {
             having.add(
                 new Having(

@@ -107,6 +107,11 @@ public interface ShardView extends AutoCloseable {
       throw new UnsupportedOperationException("this cursor does not split");
     }
 
+    /** Right after {@link #restrict}: the part as a block, if it is one. */
+    default @Nullable Block block() {
+      return null;
+    }
+
     /**
      * In place of {@link #next}: some more objects, each with a count of its matches. An object may
      * come again, with more.
@@ -187,5 +192,26 @@ public interface ShardView extends AutoCloseable {
 
     /** Passes over all further matches and says how many they were, mostly without reading them. */
     long skipAll();
+  }
+
+  /**
+   * Triples of one predicate that never change, by their objects, and how a view differs from them.
+   */
+  interface Block {
+    /** The same object in all views that have these triples. */
+    Object identity();
+
+    int mostObjects();
+
+    /**
+     * Writes its objects, ascending, with the counts of their triples, and says how many there are.
+     */
+    int read(int[] objects, int[] counts);
+
+    /**
+     * The object of each triple that the view has besides, and negated that of each that it lacks.
+     * This takes the place of reading its cursor.
+     */
+    int[] changes();
   }
 }

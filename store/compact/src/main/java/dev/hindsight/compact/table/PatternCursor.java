@@ -92,6 +92,11 @@ public final class PatternCursor implements ShardView.Cursor {
     pause = task;
   }
 
+  @Override
+  public ShardView.@Nullable Block block() {
+    return backward && object == ANY && !quads ? scan.block() : null;
+  }
+
   private int numberOf(int predicate) {
     if (predicate != knownPredicate) {
       knownPredicate = predicate;

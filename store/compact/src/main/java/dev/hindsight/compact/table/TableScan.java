@@ -2,6 +2,7 @@ package dev.hindsight.compact.table;
 
 import dev.hindsight.storage.ShardView;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -333,6 +334,25 @@ public final class TableScan {
     index = lastIndex = (int) (part >>> Integer.SIZE);
     share = (int) part >>> Short.SIZE;
     shares = (short) part;
+  }
+
+  /** The chunk that a scan of all keys was restricted to, if all of it is to be read. */
+  ShardView.@Nullable Block block() {
+    Chunk whole = table.chunks[index];
+    return shares == 1 && sight.seesAll(whole, graphs) ? new ChunkBlock(whole, this) : null;
+  }
+
+  /** See {@link ShardView.Block#changes}. */
+  int[] changedKeys() {
+    enter();
+    IntStream.Builder changes = IntStream.builder();
+    while (nextResolved < named.size) {
+      boolean had = resolveNamed();
+      if (had != (graphEnd > 0)) {
+        changes.add(had ? -Pairs.key(pair) : Pairs.key(pair));
+      }
+    }
+    return changes.build().toArray();
   }
 
   /**

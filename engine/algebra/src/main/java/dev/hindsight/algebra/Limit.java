@@ -1,0 +1,24 @@
+package dev.hindsight.algebra;
+
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A comparison of a variable with what is the same in all rows. */
+public record Limit(int slot, Expression bound, boolean lower) {
+  public static @Nullable Limit of(Expression condition) {
+    if (!(condition instanceof Expression.Call(String operator, List<Expression> sides))
+        || !Set.of("<", "<=", ">", ">=").contains(operator)
+        || condition.hasExists()) {
+      return null;
+    }
+    for (int side = 0; side < 2; side++) {
+      Expression other = sides.get(1 - side);
+      if (sides.get(side) instanceof Operand.Variable(int slot)
+          && other.slots().findAny().isEmpty()) {
+        return new Limit(slot, other, operator.startsWith(">") == (side == 0));
+      }
+    }
+    return null;
+  }
+}
