@@ -161,6 +161,7 @@ final class BulkChanges {
       LOG.info("All of the shard before version {} is kept: {}", version, failure.getMessage());
     } finally {
       SharedDisk.children(folder.resolve(DRAFTS.getLast())).forEach(file -> file.toFile().delete());
+      folder.resolve(DRAFTS.getLast()).toFile().delete();
     }
   }
 
