@@ -12,6 +12,8 @@ public final class EndMark {
     return "# End of " + quads + " quads.\n";
   }
 
-/** The line that closes an answer of the feed of changes. */
-public static String ofChanges(long through) { return "# End of changes through version " + through + ".\n"; }
+  /** The line that closes an answer of the feed of changes. */
+  public static String ofChanges(long through) {
+    return "# End of changes through version " + through + ".\n";
+  }
 }
