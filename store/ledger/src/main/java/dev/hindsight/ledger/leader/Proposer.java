@@ -96,7 +96,8 @@ final class Proposer {
       List<Waiting> batch = nextBatch();
       int writes =
           (int) batch.stream().filter(one -> one.command instanceof Command.Commit).count();
-      tick.made(queue.isEmpty() ? batch.size() : 0, writes, keepers, nowMicros);
+      tick.made(
+          queue.isEmpty() ? batch.size() : 0, writes, keepers, setup.home().coreUse(), nowMicros);
       commit(batch, view.layout(), settled);
     } else if (nextEntry != null || settled >= view.firstDue()) {
       commit(List.of(), view.layout(), settled);

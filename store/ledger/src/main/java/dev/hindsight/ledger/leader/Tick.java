@@ -3,17 +3,22 @@ package dev.hindsight.ledger.leader;
 /**
  * The pace of entries. An entry costs each member and keeper that takes it a wake-up and a sync,
  * which is hundreds of times what a command costs. So the more commands the last one held, the
- * longer the next one waits. A lone writer never waits, and no query ever does.
+ * longer the next one waits, and the more so if cores are short. A lone writer never waits, and no
+ * query ever does.
  */
 final class Tick {
   /** Under load, so long at most a node goes without what nobody waits for it to have. */
   static final long SLACK_MICROS = 200_000;
 
   private static final long MICROS_PER_COMMAND = 3_000;
-  private static final long NARROWEST_CAP_MICROS = 16_000;
+  private static final long NARROWEST_CAP_MICROS = 8_000;
   private static final long WIDEST_CAP_MICROS = 40_000;
   private static final long CAP_MICROS_PER_KEEPER = 500;
   private static final long LOADED_MICROS = 100_000;
+
+  // Between these shares of the cores in use, the cap rises to the widest.
+  private static final double SPARE_USE = 0.4;
+  private static final double FULL_USE = 0.7;
 
   private long dueMicros = Long.MIN_VALUE;
   private long loadedUntilMicros = Long.MIN_VALUE;
@@ -33,8 +38,12 @@ final class Tick {
    *
    * @param commands how many it holds, or 0 if it is full and more are waiting
    */
-  void made(int commands, int writes, int keepers, long nowMicros) {
+  void made(int commands, int writes, int keepers, double coreUse, long nowMicros) {
     long cap = Math.clamp(keepers * CAP_MICROS_PER_KEEPER, NARROWEST_CAP_MICROS, WIDEST_CAP_MICROS);
+    cap +=
+        (long)
+            ((WIDEST_CAP_MICROS - cap)
+                * Math.clamp((coreUse - SPARE_USE) / (FULL_USE - SPARE_USE), 0, 1));
     dueMicros = nowMicros + Math.clamp((commands - 1) * MICROS_PER_COMMAND, 0, cap);
     if (writes > 1) {
       loadedUntilMicros = nowMicros + LOADED_MICROS;

@@ -1,5 +1,6 @@
 package dev.hindsight.ledger.protocol;
 
+import dev.hindsight.wire.CoreUse;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -10,6 +11,11 @@ public interface Scheduler extends Executor {
 
   void after(long micros, Runnable task);
 
+  /** How busy its machine's cores are, from 0 to 1. */
+  default double coreUse() {
+    return 0;
+  }
+
   record Loop(ScheduledExecutorService loop) implements Scheduler {
     @Override
     public void execute(Runnable task) {
@@ -19,6 +25,11 @@ public interface Scheduler extends Executor {
     @Override
     public long nowMicros() {
       return System.nanoTime() / 1_000;
+    }
+
+    @Override
+    public double coreUse() {
+      return CoreUse.MACHINE.share(System.nanoTime());
     }
 
     @Override
