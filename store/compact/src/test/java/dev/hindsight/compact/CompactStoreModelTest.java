@@ -1,5 +1,6 @@
 package dev.hindsight.compact;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -18,8 +19,10 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -323,7 +326,46 @@ class CompactStoreModelTest {
         all.stream().collect(Collectors.groupingBy(Quad::object, Collectors.counting())), counted);
   }
 
+  /** Many rows against one subject or object, whose list may be read in place of theirs. */
+  private void checkConstant(Reads reads, ShardView.Cursor cursor, Set<Quad> quads) {
+    if (quads.isEmpty()) {
+      return;
+    }
+    Quad given = quads.iterator().next();
+    for (boolean bySubject : new boolean[] {true, false}) {
+      Function<Quad, Term> fixed = bySubject ? Quad::subject : Quad::object;
+      Function<Quad, Term> varying = bySubject ? Quad::object : Quad::subject;
+      int[] column =
+          Stream.generate(() -> quads)
+              .limit(ShardView.Cursor.PREPARED)
+              .flatMap(Set::stream)
+              .limit(ShardView.Cursor.PREPARED)
+              .map(varying)
+              .mapToInt(reads::id)
+              .toArray();
+      Set<Integer> matching =
+          quads.stream()
+              .filter(
+                  quad ->
+                      quad.predicate().equals(given.predicate())
+                          && fixed.apply(quad).equals(fixed.apply(given)))
+              .map(varying)
+              .map(reads::id)
+              .collect(Collectors.toSet());
+      int[] pattern = {0, reads.id(given.predicate()), 0, 0};
+      pattern[bySubject ? 0 : 2] = reads.id(fixed.apply(given));
+      cursor.prepare(
+          pattern, bySubject ? null : column, bySubject ? column : null, 0, column.length);
+      ShardView.Stretch stretch = Objects.requireNonNull(cursor.stretch(0, false, 1 << 20));
+      int[] rows = new int[stretch.mostMatches()];
+      assertArrayEquals(
+          IntStream.range(0, column.length).filter(row -> matching.contains(column[row])).toArray(),
+          Arrays.copyOf(rows, stretch.read(null, rows, 0)));
+    }
+  }
+
   private void checkProbes(Reads reads, ShardView.Cursor cursor, Set<Quad> quads) {
+    checkConstant(reads, cursor, quads);
     Term predicate = predicate();
     List<Quad> rows = new ArrayList<>(known(50));
     rows.add(1, rows.getFirst());

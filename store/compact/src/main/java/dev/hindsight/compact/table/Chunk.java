@@ -144,20 +144,52 @@ public final class Chunk {
     return (int) list + (slot < keys.slots ? 0 : (int) (list >>> Integer.SIZE));
   }
 
-  /** Finds the list, the first value and the length of each of some keys. */
-  void lookUp(int[] someKeys, int size, long[] lists, int[] firsts, int[] counts) {
+  /**
+   * Finds the list, the first value and the length of each of some keys.
+   *
+   * @param warmed so many keys' reads are first made together at each step, so that misses overlap
+   * @return a sum of those reads
+   */
+  long lookUp(
+      int[] someKeys,
+      int size,
+      long[] lists,
+      int[] firsts,
+      int[] counts,
+      long[] addresses,
+      int warmed) {
+    long sum = 0;
+    for (int step = 0; step < keys.steps(); step++) {
+      for (int i = 0; i < warmed; i++) {
+        addresses[i] = keys.addressOf(someKeys[i], step);
+      }
+      sum += Memory.touch(addresses, warmed);
+    }
     for (int i = 0; i < size; i++) {
       counts[i] = keys.slotOf(someKeys[i]);
     }
-    if (starts != null) {
-      for (int i = 0; i < size; i++) {
-        long list = list(counts[i]);
-        lists[i] = list;
-        firsts[i] = list == 0 ? 0 : first(list);
-        counts[i] = count(list);
-      }
-      return;
+    for (int i = 0; i < warmed; i++) {
+      addresses[i] = addressOfSlot(counts[i]);
     }
+    sum += Memory.touch(addresses, warmed);
+    if (starts == null) {
+      readSingles(size, lists, firsts, counts);
+      return sum;
+    }
+    for (int i = 0; i < size; i++) {
+      lists[i] = list(counts[i]);
+      addresses[i] = addressOfList(lists[i]);
+    }
+    sum += Memory.touch(addresses, warmed);
+    for (int i = 0; i < size; i++) {
+      firsts[i] = lists[i] == 0 ? 0 : first(lists[i]);
+      counts[i] = count(lists[i]);
+    }
+    return sum;
+  }
+
+  /** The counts hold the slots until then. */
+  private void readSingles(int size, long[] lists, int[] firsts, int[] counts) {
     for (int i = 0; i < size; i++) {
       int slot = counts[i];
       int code = (int) (field(Math.max(0, slot)) >>> memberWidth) - bias;
@@ -258,6 +290,10 @@ public final class Chunk {
 
   private long field(int index) {
     return Memory.bits(fields, (long) index * width, width);
+  }
+
+  boolean hasLoudChanges() {
+    return marks != null;
   }
 
   /** False only if no loud change has the key. */

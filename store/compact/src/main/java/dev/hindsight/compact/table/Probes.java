@@ -21,8 +21,6 @@ public final class Probes implements ShardView.Stretch {
   /** In place of a count: the list needs a scan. */
   private static final int IRREGULAR = -1;
 
-  private static final int LEAST_TOGETHER = 16;
-
   private static final int MOST_NEAR_GAP = 64;
 
   /** So many look-ups in one chunk bring most of it into the cache. */
@@ -30,6 +28,7 @@ public final class Probes implements ShardView.Stretch {
 
   private final Sight sight;
   private final Supplier<TableScan> scans;
+  private final HashedList constant = new HashedList();
   private @Nullable Table table;
 
   // By entry, which is a key and perhaps the one value that is wanted. Equal neighbours share one.
@@ -74,6 +73,22 @@ public final class Probes implements ShardView.Stretch {
     firstRow = endRow = 0;
   }
 
+  /** Checks rows from one on against one key's list, unless looking each up would be quicker. */
+  boolean checkAgainst(Table in, int key, int[] column, int from, int size) {
+    if (!constant.take(in, key, size - from, scans.get())) {
+      return false;
+    }
+    firstRow = from;
+    endRow = Math.min(size, from + MOST);
+    makeRoom(endRow - from);
+    for (int entry = 0; entry < endRow - from; entry++) {
+      int value = column[from + entry];
+      entries[entry] = value > 0 ? entry : -1;
+      counts[entry] = constant.count(value);
+    }
+    return true;
+  }
+
   /** Looks up rows from one on. Where there is no column, a constant stands in. */
   public void lookUp(
       Table in,
@@ -99,7 +114,7 @@ public final class Probes implements ShardView.Stretch {
       }
       entries[row - from] = known ? count - 1 : -1;
     }
-    if (count < LEAST_TOGETHER || !lookUpTogether(in, count, valued, size >= MANY_ROWS)) {
+    if (count == 0 || !lookUpTogether(in, count, valued, size >= MANY_ROWS)) {
       lookUpApart(in, count, valued);
     }
   }
@@ -114,17 +129,17 @@ public final class Probes implements ShardView.Stretch {
     }
     int index = in.indexOf(Pairs.of(least, 0));
     Chunk chunk = in.chunks[index];
-    if (!(isCached || most - least <= MOST_NEAR_GAP * count)
-        || !in.reaches(index, most)
-        || !sight.seesAll(chunk)) {
+    if (!in.reaches(index, most) || !sight.seesAll(chunk)) {
       return false;
     }
+    touched += chunk.touch();
     Arrays.fill(chunks, 0, count, chunk);
-    chunk.lookUp(keys, count, lists, firstValues, counts);
+    boolean isCold = !isCached && count >= LEAST_WARMED && most - least > MOST_NEAR_GAP * count;
+    touched += chunk.lookUp(keys, count, lists, firstValues, counts, addresses, isCold ? count : 0);
     for (int entry = 0; valued && entry < count; entry++) {
       counts[entry] = holds(entry);
     }
-    for (int entry = chunk.loud.size() > 0 ? 0 : count; entry < count; entry++) {
+    for (int entry = chunk.hasLoudChanges() ? 0 : count; entry < count; entry++) {
       counts[entry] |= chunk.mayBeChanged(keys[entry]) ? IRREGULAR : 0;
     }
     return true;
@@ -159,12 +174,7 @@ public final class Probes implements ShardView.Stretch {
   }
 
   private void findChunks(Table in, int count, boolean valued) {
-    if (in.chunks.length == 1) {
-      touched += in.chunks[0].touch();
-      Arrays.fill(chunks, 0, count, in.chunks[0]);
-      Arrays.fill(counts, 0, count, sight.seesAll(in.chunks[0]) ? 0 : IRREGULAR);
-      return;
-    }
+
     // Of the first 64 chunks, those that are known to be seen whole.
     long seen = 0;
     for (int entry = 0; entry < count; entry++) {
