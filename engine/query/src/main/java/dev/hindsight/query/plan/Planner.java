@@ -31,8 +31,11 @@ public final class Planner {
   /** When unfinished plans are compared, each row in flight is charged for a further probe. */
   private static final double PENDING_ROW_MICROS = Work.KEY_MICROS + Work.PROBE_MICROS;
 
-  /** About what the search that follows the greedy one takes. */
-  private static final double WIDE_SEARCH_MICROS = 100;
+  /**
+   * A cheaper plan would not repay the search that follows the greedy one: a copy's probes take a
+   * quarter of what they count for.
+   */
+  private static final double WIDE_SEARCH_MICROS = 600;
 
   private static final List<Choices.Method> ALL_METHODS = List.of(Choices.Method.values());
 

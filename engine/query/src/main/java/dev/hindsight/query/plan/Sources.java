@@ -10,7 +10,6 @@ import dev.hindsight.query.plan.NamespaceProof.End;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +30,9 @@ public final class Sources {
 
   /** That a variable's term must be in some namespaces for a row to survive. */
   private record Bound(int slot, Namespaces namespaces) {}
+
+  /** A subject or an object that is a variable. */
+  private record VariableEnd(int item, int slot, NamespaceProof proof) {}
 
   /** The stores of each item. They take long to prove, and each step of planning needs them. */
   record Proven(Summary summary, long allowed, long[] masks) {}
@@ -117,13 +119,14 @@ public final class Sources {
     List<Bound> bounds = outer;
     for (boolean changed = acrossPatterns && known == null; changed; ) {
       bounds = new ArrayList<>(outer);
-      for (Item item : patterns) {
-        addBounds(item, bounds);
+      List<VariableEnd> ends = variableEnds(patterns);
+      for (VariableEnd end : ends) {
+        bounds.add(new Bound(end.slot, end.proof.all()));
       }
       addBoundsOfWalks(block, bounds);
       changed = false;
-      for (Item item : patterns) {
-        changed |= narrow(item, bounds);
+      for (VariableEnd end : ends) {
+        changed |= narrow(end, bounds);
       }
     }
     for (Item item : patterns) {
@@ -161,10 +164,6 @@ public final class Sources {
     return all;
   }
 
-  private void addBounds(Item item, List<Bound> bounds) {
-    forVariableEnds(item, (slot, proof) -> bounds.add(new Bound(slot, proof.all())));
-  }
-
   private void addBoundsOfWalks(Block block, List<Bound> bounds) {
     for (Item item : block.items()) {
       if (item.operation() instanceof Operation.Walk walk) {
@@ -179,28 +178,31 @@ public final class Sources {
     }
   }
 
-  private boolean narrow(Item item, List<Bound> bounds) {
-    long before = masks[item.id()];
-    forVariableEnds(
-        item,
-        (slot, proof) -> {
-          for (Bound bound : bounds) {
-            masks[item.id()] &= bound.slot == slot ? proof.stores(bound.namespaces) : -1L;
-          }
-        });
-    return masks[item.id()] != before;
+  private boolean narrow(VariableEnd end, List<Bound> bounds) {
+    long before = masks[end.item];
+    for (Bound bound : bounds) {
+      masks[end.item] &= bound.slot == end.slot ? end.proof.stores(bound.namespaces) : -1L;
+    }
+    return masks[end.item] != before;
   }
 
-  /** Passes the slot of each end of a pattern that is a variable, if its predicate is fixed. */
-  private void forVariableEnds(Item item, BiConsumer<Integer, NamespaceProof> action) {
-    if (item.operation()
-        instanceof Pattern(var subject, Operand.Constant(Term predicate), var object, _)) {
-      for (End end : End.values()) {
-        if ((end == End.SUBJECT ? subject : object) instanceof Operand.Variable(int slot)) {
-          action.accept(
-              slot, new NamespaceProof(catalog.summary(), masks[item.id()], predicate, end));
+  /** Those of the patterns whose predicates are fixed. */
+  private List<VariableEnd> variableEnds(List<Item> patterns) {
+    List<VariableEnd> ends = new ArrayList<>(2 * patterns.size());
+    for (Item item : patterns) {
+      if (item.operation()
+          instanceof Pattern(var subject, Operand.Constant(Term predicate), var object, _)) {
+        for (End end : End.values()) {
+          if ((end == End.SUBJECT ? subject : object) instanceof Operand.Variable(int slot)) {
+            ends.add(
+                new VariableEnd(
+                    item.id(),
+                    slot,
+                    new NamespaceProof(catalog.summary(), masks[item.id()], predicate, end)));
+          }
         }
       }
     }
+    return ends;
   }
 }

@@ -29,12 +29,16 @@ record ValueJoins(PlanBuilder builder, Block block, int blindRows) {
   static boolean follows(Partial plan, Item pattern) {
     Slots before = plan.flow().possible();
     Slots own = pattern.variables().mentioned();
-    return !plan.block().isHuge()
-        && !before.isEmpty()
-        && !own.meets(before)
-        && plan.block().items().stream()
-            .flatMap(item -> Stream.ofNullable(Equality.of(item, before)))
-            .anyMatch(key -> own.containsAll(key.rightVariables()));
+    if (plan.block().isHuge() || before.isEmpty() || own.meets(before)) {
+      return false;
+    }
+    for (Item item : plan.block().items()) {
+      Equality key = Equality.of(item, before);
+      if (key != null && own.containsAll(key.rightVariables())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   List<Part> gather(List<Part> parts) {
@@ -43,11 +47,11 @@ record ValueJoins(PlanBuilder builder, Block block, int blindRows) {
     }
     List<Part> gathered = new ArrayList<>();
     for (int at = 0; at < parts.size(); ) {
-      List<Part> filters =
-          parts.subList(at, parts.size()).stream()
-              .takeWhile(this::isFilter)
-              .limit(FILTERS_SEARCHED)
-              .toList();
+      int end = at;
+      while (end < Math.min(parts.size(), at + FILTERS_SEARCHED) && isFilter(parts.get(end))) {
+        end++;
+      }
+      List<Part> filters = parts.subList(at, end);
       if (!filters.isEmpty() && joinLast(gathered, filters)) {
         at += filters.size();
       } else {
