@@ -57,6 +57,10 @@ public final class Sight {
     return sources;
   }
 
+  boolean seesStoresOf(Table table) {
+    return (table.stores & ~stores) == 0;
+  }
+
   /** Whether every row of a chunk counts, but for its changes. */
   boolean seesAll(Chunk chunk) {
     return (chunk.stores & ~stores) == 0

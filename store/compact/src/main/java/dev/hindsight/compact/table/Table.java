@@ -3,6 +3,7 @@ package dev.hindsight.compact.table;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntConsumer;
 
@@ -31,17 +32,54 @@ public final class Table {
 
   public final int predicate;
 
-  /** Whoever replaces chunks holds it. All forms of a table share it. */
+  /** What all forms of a table share. */
+  private static final class Shared {
+    final ReentrantLock rewriting = new ReentrantLock();
+    final AtomicLong changesTaken = new AtomicLong();
+  }
+
+  /** Whoever replaces chunks holds it. */
   final ReentrantLock rewriting;
 
   final long[] fences;
   final Chunk[] chunks;
 
-  Table(int predicate, Span all, ReentrantLock rewriting) {
+  /** The mask of the stores that its chunks' rows are in. */
+  final long stores;
+
+  private final Shared shared;
+  private final long changesFolded;
+  private final long[] rowsBefore;
+
+  Table(int predicate, Span all) {
+    this(predicate, all, new Shared(), 0);
+  }
+
+  private Table(int predicate, Span all, Shared shared, long changesFolded) {
     this.predicate = predicate;
-    this.rewriting = rewriting;
+    this.shared = shared;
+    this.changesFolded = changesFolded;
+    rewriting = shared.rewriting;
     fences = all.fences;
     chunks = all.chunks;
+    rowsBefore = new long[chunks.length + 1];
+    long mask = 0;
+    for (int i = 0; i < chunks.length; i++) {
+      rowsBefore[i + 1] = rowsBefore[i] + chunks[i].rows;
+      mask |= chunks[i].members.stores();
+    }
+    stores = mask;
+  }
+
+  /** Takes a change. For one thread at a time, and only for the newest form. */
+  void change(long pair, long time, int source, Sources sources) {
+    shared.changesTaken.incrementAndGet();
+    chunks[indexOf(pair)].change(pair, time, source, sources);
+  }
+
+  /** No fewer than the rows and the changes of the chunks from one and before another. */
+  long mostRows(int from, int to) {
+    return rowsBefore[to] - rowsBefore[from] + shared.changesTaken.get() - changesFolded;
   }
 
   int indexOf(long pair) {
@@ -73,7 +111,10 @@ public final class Table {
     System.arraycopy(fences, index + 1, newFences, index + count, fences.length - index - 1);
     System.arraycopy(chunks, index + 1, newChunks, index + count, fences.length - index - 1);
     newFences[0] = 0;
-    return new Table(predicate, new Span(newFences, newChunks), rewriting);
+    long folded =
+        chunks[index].changeCount()
+            - Arrays.stream(span.chunks).mapToLong(Chunk::changeCount).sum();
+    return new Table(predicate, new Span(newFences, newChunks), shared, changesFolded + folded);
   }
 
   public long bytes() {
@@ -103,6 +144,6 @@ public final class Table {
   }
 
   public long rows() {
-    return Arrays.stream(chunks).mapToLong(chunk -> chunk.rows).sum();
+    return rowsBefore[chunks.length];
   }
 }

@@ -16,6 +16,9 @@ public final class TableScan {
 
   private static final int BATCH = 256;
 
+  /** An estimate looks at no more chunks one by one, though a large table has thousands. */
+  private static final int MOST_CHUNKS_COUNTED = 8;
+
   private final Sight sight;
   private final Runnable pause;
   private final Entries named = new Entries(0);
@@ -401,6 +404,14 @@ public final class TableScan {
     long count = 0;
     int mostEach = !quads ? 1 : graphs == null ? Integer.MAX_VALUE : graphs.length;
     for (int at = index; at <= lastIndex; at++) {
+      if (at > index
+          && lastIndex - at > MOST_CHUNKS_COUNTED
+          && !quads
+          && graphs == null
+          && sight.seesStoresOf(table)) {
+        count += table.mostRows(at, lastIndex);
+        at = lastIndex;
+      }
       Chunk each = table.chunks[at];
       if (low == high) {
         int memberCode = each.find(low);

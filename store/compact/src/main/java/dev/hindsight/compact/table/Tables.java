@@ -115,10 +115,7 @@ public final class Tables {
     chunkCount = chunkCount + 2;
     publish(
         root.with(
-            root.count(),
-            0,
-            new Table(predicate, emptySpan(), new ReentrantLock()),
-            new Table(predicate, emptySpan(), new ReentrantLock())));
+            root.count(), 0, new Table(predicate, emptySpan()), new Table(predicate, emptySpan())));
     return root.count() - 2;
   }
 
@@ -128,8 +125,7 @@ public final class Tables {
 
   /** Takes an insert or a delete of the next version. */
   public synchronized void change(int number, long pair, long time, int source) {
-    Table table = root.table(number);
-    table.chunks[table.indexOf(pair)].change(pair, time, source, sources);
+    root.table(number).change(pair, time, source, sources);
     root.keyFilters.add(number, Pairs.key(pair));
     changeCount = changeCount + 1;
     ObjectWatcher watcher = watchers.isEmpty() ? null : watchers.get(number);
@@ -236,10 +232,8 @@ public final class Tables {
       out.abandon();
       throw failure;
     }
-    Table fresh = new Table(table.predicate, span, table.rewriting);
-    Changes.Visitor carry =
-        (pair, time, source) ->
-            fresh.chunks[fresh.indexOf(pair)].change(pair, time, source, sources);
+    Table fresh = new Table(table.predicate, span);
+    Changes.Visitor carry = (pair, time, source) -> fresh.change(pair, time, source, sources);
     long carried = Times.after(applied);
     old.forEachChange(Times.after(floor), carried, carry);
     synchronized (this) {
