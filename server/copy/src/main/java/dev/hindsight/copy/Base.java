@@ -43,6 +43,12 @@ final class Base {
   /** Besides those that keep the cores busy, since a thread waits for what it reads. */
   private static final int WAITING_THREADS = 2;
 
+  /**
+   * A copy is what ends an overload, so a build that is crowded out may take so many times its
+   * threads.
+   */
+  private static final int MOST_REINFORCEMENT = 4;
+
   /** Work beside a copy in service leaves most of the cores to queries. */
   private static final int CORES_PER_BACKGROUND_THREAD = 3;
 
@@ -88,7 +94,7 @@ final class Base {
     Position borrowed = peers.borrow(holders, expectedBytes, this::makeRoom);
     if (borrowed == null) {
       room.makeFor(copy, (long) (BUILDING_OVERHEAD * expectedBytes));
-      merge(threadCount(urgent), expectedBytes);
+      merge(urgent, expectedBytes);
     } else {
       resumeFrom(borrowed);
     }
@@ -129,10 +135,11 @@ final class Base {
 
   private static int threadCount(boolean urgent) {
     int cores = Runtime.getRuntime().availableProcessors();
-    return Math.clamp(
-        Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD,
-        1,
-        urgent ? cores + WAITING_THREADS : 1 + cores / CORES_PER_BACKGROUND_THREAD);
+    return affordable(urgent ? cores + WAITING_THREADS : 1 + cores / CORES_PER_BACKGROUND_THREAD);
+  }
+
+  private static int affordable(int threadCount) {
+    return Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD, 1, threadCount);
   }
 
   private BorrowedSegments borrowing(int threadCount, long copyBytes) {
@@ -143,7 +150,9 @@ final class Base {
   }
 
   /** Builds the tables from all stores that answer. The others are left lagging. */
-  private void merge(int threadCount, long expectedBytes) {
+  private void merge(boolean urgent, long expectedBytes) {
+    int threadCount = threadCount(urgent);
+    int spare = urgent ? affordable(MOST_REINFORCEMENT * threadCount) - threadCount : 0;
     try (BorrowedSegments segments = borrowing(threadCount, expectedBytes)) {
       List<Lent> answered =
           all(lagging(), store -> insist(segments, store)).stream()
@@ -151,7 +160,8 @@ final class Base {
               .toList();
       List<Part> parts = answered.stream().flatMap(store -> store.parts.stream()).toList();
       copy.open(
-          CompactStore.build(parts, new Workers(threadCount, copy::checkOpen), this::requireRoom));
+          CompactStore.build(
+              parts, new Workers(threadCount, spare, copy::checkOpen), this::requireRoom));
       requireRoom(copy.bytes());
       LOG.info("{} MiB were read of {} segments", segments.fetchedBytes() >> 20, parts.size());
       answered.forEach(each -> copy.reached(each.store, each.position));
