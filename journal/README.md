@@ -33,6 +33,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | Entry | Decided |
 |---|---|
 | [Shapes](shapes.md) | Text that differs from earlier queries only in its constants skips the parser. |
+| [Text search](text-search.md) | A search is a pattern, a filter and a sort. A copy's Lucene index only names candidates, in the order in which they rank. |
 | [Execution](execution.md) | Terms travel as their bytes, and a query stays on its connection's event loop. |
 | [A lean engine](lean-engine.md) | Values and signatures are kept by id, the far side of a product is hashed, and repeated cells of JSON are copied. |
 | [Round trips](round-trips.md) | Snapshots get a loop of their own; shared connections and cached replies lost. |

@@ -1,55 +1,101 @@
 package dev.hindsight.text;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
 /**
  * Counts the characters to add, drop, change or swap with a neighbour to get from one word to
- * others, as Lucene's Levenshtein automata do. Unlike those it costs nothing to set up. For one
- * thread.
+ * others, as Lucene's Levenshtein automata do. Unlike those it costs nothing to set up. The other
+ * word is given a character at a time, so words that begin alike share the work. For one thread.
  */
 public final class EditDistance {
   private final int[] word;
   private final int most;
-  private final int[][] rows;
+  private final int[] other;
+
+  /** Between the starts of the two words, by their lengths. Only those near the diagonal matter. */
+  private final int[][] edits;
 
   public EditDistance(String word, int most) {
     this.word = word.codePoints().toArray();
     this.most = most;
-    rows = new int[3][this.word.length + 1];
+    other = new int[this.word.length + most];
+    edits = new int[other.length + 1][this.word.length + 1];
+    for (int row = 0; row < edits.length; row++) {
+      for (int column = 0; column <= this.word.length; column++) {
+        edits[row][column] = Math.abs(row - column);
+      }
+    }
   }
 
   /** The distance, or any larger number if it is over the most. */
-  public int to(char[] other, int length) {
-    int count = Character.codePointCount(other, 0, length);
-    if (Math.abs(count - word.length) > most) {
+  public int to(char[] text, int end) {
+    if (end < word.length - most) {
       return most + 1;
     }
-    int[] older = rows[0];
-    int[] last = rows[1];
-    int[] row = rows[2];
-    for (int column = 0; column <= word.length; column++) {
-      last[column] = column;
-    }
-    for (int at = 0, previous = -1; at < length; at += Character.charCount(previous)) {
-      int next = Character.codePointAt(other, at, length);
-      row[0] = last[0] + 1;
-      int least = row[0];
-      for (int column = 1; column <= word.length; column++) {
-        int edits = last[column - 1] + (word[column - 1] == next ? 0 : 1);
-        edits = Math.min(edits, Math.min(last[column], row[column - 1]) + 1);
-        if (column > 1 && word[column - 1] == previous && word[column - 2] == next) {
-          edits = Math.min(edits, older[column - 2] + 1);
-        }
-        row[column] = edits;
-        least = Math.min(least, edits);
+    int length = 0;
+    for (int at = 0; at < end; at += Character.charCount(other[length++])) {
+      if (!extend(length, Character.codePointAt(text, at, end))) {
+        return most + 1;
       }
-      if (least > most) {
-        return least;
-      }
-      int[] spare = older;
-      older = last;
-      last = row;
-      row = spare;
-      previous = next;
     }
-    return last[word.length];
+    return at(length);
+  }
+
+  /**
+   * Puts a character after the other word's first so many. False if no such word is near enough.
+   */
+  public boolean extend(int length, int next) {
+    if (length == other.length) {
+      return false;
+    }
+    other[length] = next;
+    int[] last = edits[length];
+    int[] row = edits[length + 1];
+    int least = row[0];
+    for (int at = firstInReach(length); at < endOfReach(length); at++) {
+      int count =
+          Math.min(last[at] + (word[at] == next ? 0 : 1), Math.min(last[at + 1], row[at]) + 1);
+      if (at > 0 && length > 0 && word[at - 1] == next && word[at] == other[length - 1]) {
+        count = Math.min(count, edits[length - 1][at - 1] + 1);
+      }
+      row[at + 1] = count;
+      least = Math.min(least, count);
+    }
+    return least <= most;
+  }
+
+  /** As {@link #to}, for the other word's first so many characters. */
+  public int at(int length) {
+    return edits[length][word.length];
+  }
+
+  /**
+   * Whether any character may follow so many. If not, only those {@linkplain #inReach in reach}.
+   */
+  public boolean hasEditLeft(int length) {
+    for (int at = firstInReach(length); at <= endOfReach(length); at++) {
+      if (edits[length][at] < most) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** For each length of the other word, the word's own distinct characters near that place. */
+  public int[][] inReach() {
+    return IntStream.rangeClosed(0, other.length)
+        .mapToObj(
+            length ->
+                Arrays.stream(word, firstInReach(length), endOfReach(length)).distinct().toArray())
+        .toArray(int[][]::new);
+  }
+
+  private int firstInReach(int length) {
+    return Math.max(0, length - most);
+  }
+
+  private int endOfReach(int length) {
+    return Math.min(word.length, length + most + 1);
   }
 }

@@ -16,8 +16,6 @@ public final class Scorer {
   /** Longer literals count as this long. */
   public static final int MOST_LENGTH = 4095;
 
-  private static final int CHARS_BETWEEN_PAUSES = 16 << 10;
-
   /** Weighs the next word of a text. */
   private interface WordTest {
     float weigh(CharTermAttribute word, boolean isFirst);
@@ -59,14 +57,7 @@ public final class Scorer {
     String text = term.text();
     Arrays.fill(weights, 0);
     atStart = true;
-    for (int from = 0, to; from < text.length(); from = to) {
-      if (from > 0) {
-        pause.run();
-      }
-      to = text.indexOf(' ', from + CHARS_BETWEEN_PAUSES);
-      to = to < 0 ? text.length() : to;
-      Words.split(Folding.fold(text.substring(from, to)), this::weigh);
-    }
+    Words.split(text, pause, this::weigh);
     return (float) total.getAsDouble() / length;
   }
 

@@ -44,7 +44,7 @@ public final class Substrings {
   public static String marked(String folded) {
     boolean[] isCut = {false};
     if (folded.length() >= LEAST_CUT_CHARS) {
-      Words.split(folded, word -> isCut[0] |= word.length() >= LEAST_CUT_CHARS);
+      Words.split(folded, () -> {}, word -> isCut[0] |= word.length() >= LEAST_CUT_CHARS);
     }
     return isCut[0] ? folded + " " + CUT : folded;
   }

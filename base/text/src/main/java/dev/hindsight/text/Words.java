@@ -1,12 +1,14 @@
 package dev.hindsight.text;
 
 import java.io.IOException;
+import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 
@@ -15,28 +17,38 @@ public final class Words {
   /** A longer word is cut into several. */
   public static final int MOST_CHARS = 255;
 
+  private static final int PIECE_CHARS = 4 << 10;
+
   /** For text that is folded already. It keeps one tokenizer for each thread. */
   public static final Analyzer SPLITTER =
       new Analyzer() {
         @Override
         protected TokenStreamComponents createComponents(String field) {
-          StandardTokenizer tokenizer = new StandardTokenizer();
-          tokenizer.setMaxTokenLength(MOST_CHARS);
-          return new TokenStreamComponents(tokenizer);
+          return new TokenStreamComponents(tokenizer());
         }
       };
 
   private Words() {}
 
+  private static Tokenizer tokenizer() {
+    StandardTokenizer tokenizer = new StandardTokenizer();
+    tokenizer.setMaxTokenLength(MOST_CHARS);
+    return tokenizer;
+  }
+
   public static List<String> of(String text) {
     List<String> words = new ArrayList<>();
-    split(Folding.fold(text), word -> words.add(word.toString()));
+    split(text, () -> {}, word -> words.add(word.toString()));
     return words;
   }
 
-  /** The action must not keep a word, give way to other work, or split another text. */
-  static void split(String folded, Consumer<CharTermAttribute> action) {
-    try (TokenStream words = SPLITTER.tokenStream("", folded)) {
+  /**
+   * Folds a text and passes its words. The action must not keep one, or split another text.
+   *
+   * @param pause called now and then within a long text. Other work may use the thread meanwhile.
+   */
+  static void split(String text, Runnable pause, Consumer<CharTermAttribute> action) {
+    try (TokenStream words = open(text, pause)) {
       CharTermAttribute word = words.getAttribute(CharTermAttribute.class);
       words.reset();
       while (words.incrementToken()) {
@@ -45,5 +57,43 @@ public final class Words {
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
     }
+  }
+
+  private static TokenStream open(String text, Runnable pause) {
+    if (text.length() <= PIECE_CHARS) {
+      return SPLITTER.tokenStream("", Folding.fold(text));
+    }
+    Tokenizer own = tokenizer();
+    own.setReader(new FoldingReader(text, pause));
+    return own;
+  }
+
+  private static final class FoldingReader extends Reader {
+    private final String text;
+    private final Runnable pause;
+    private Reader piece = Reader.of("");
+    private int end;
+
+    FoldingReader(String text, Runnable pause) {
+      this.text = text;
+      this.pause = pause;
+    }
+
+    @Override
+    public int read(char[] into, int offset, int length) throws IOException {
+      int count = piece.read(into, offset, length);
+      while (count < 0 && end < text.length()) {
+        pause.run();
+        int start = end;
+        end = Math.min(text.length(), start + PIECE_CHARS);
+        end += end < text.length() && Character.isLowSurrogate(text.charAt(end)) ? 1 : 0;
+        piece = Reader.of(Folding.fold(text.substring(start, end)));
+        count = piece.read(into, offset, length);
+      }
+      return count;
+    }
+
+    @Override
+    public void close() {}
   }
 }

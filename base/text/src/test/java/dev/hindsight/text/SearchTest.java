@@ -10,6 +10,12 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import java.util.List;
 import java.util.Locale;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.lucene.util.automaton.CharacterRunAutomaton;
+import org.apache.lucene.util.automaton.LevenshteinAutomata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -76,7 +82,7 @@ class SearchTest {
 
   @Test
   void phraseIsFoundAcrossThePausesOfALongText() {
-    for (int before = 8188; before < 8196; before++) {
+    for (int before = 2044; before < 2052; before++) {
       assertTrue(score("\"a b c\"", "x ".repeat(before) + "a b c") > 0);
     }
   }
@@ -108,6 +114,30 @@ class SearchTest {
         List.of("*a" + "?".repeat(40), "(".repeat(900), "a~ ".repeat(65), "a".repeat(3000))) {
       var refusal = assertThrows(HindsightException.class, () -> Search.of(Term.string(words)));
       assertEquals(ErrorCode.LIMIT_EXCEEDED, refusal.code());
+    }
+  }
+
+  @Test
+  void editDistanceIsThatOfLucenesAutomata() {
+    Random random = new Random(1);
+    Supplier<String> words =
+        () ->
+            random
+                .ints(1 + random.nextInt(6), 0, 3)
+                .mapToObj(List.of("a", "b", "😀")::get)
+                .collect(Collectors.joining());
+    for (int round = 0; round < 300; round++) {
+      String word = words.get();
+      int most = round % 3;
+      var automaton =
+          new CharacterRunAutomaton(new LevenshteinAutomata(word, true).toAutomaton(most));
+      EditDistance distance = new EditDistance(word, most);
+      for (String other : Stream.generate(words).limit(100).toList()) {
+        assertEquals(
+            automaton.run(other),
+            distance.to(other.toCharArray(), other.length()) <= most,
+            word + " " + other);
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import dev.hindsight.core.TermKind;
 import dev.hindsight.core.Terms;
 import dev.hindsight.text.Scorer;
 import dev.hindsight.text.Search;
+import java.util.HashMap;
 
 /** A literal's score for the words of a {@code text:query}. It is true if the literal matches. */
 record TextScore(Formula literal, Formula words) implements Formula {
@@ -23,8 +24,11 @@ record TextScore(Formula literal, Formula words) implements Formula {
   private float score(Row row) {
     Scope scope = row.scope();
     Scorer scorer =
-        scope.local(
-            this, () -> new Scorer(Search.of(requireNonNull(words.term(row))), scope::checkpoint));
+        scope
+            .local(this, HashMap<Term, Scorer>::new)
+            .computeIfAbsent(
+                requireNonNull(words.term(row)),
+                it -> new Scorer(Search.of(it), scope::checkpoint));
     int id = literal.id(row);
     return id == Terms.UNBOUND ? 0 : scorer.score(row.read(id));
   }

@@ -54,7 +54,8 @@ record Subquery(Algebra top, List<Algebra> above) {
   /** Of an order: the selected variables, in the order in which they break its ties. */
   List<Integer> selected(List<Integer> outputs) {
     List<Integer> slots = ((Algebra.Project) above.getFirst()).slots();
-    return Set.copyOf(slots).equals(Set.copyOf(outputs))
+    boolean isOutermost = above.stream().skip(1).noneMatch(Algebra.Project.class::isInstance);
+    return isOutermost && Set.copyOf(slots).equals(Set.copyOf(outputs))
         ? outputs.stream().distinct().toList()
         : slots;
   }

@@ -27,6 +27,7 @@ final class Segment {
 
   final LeafReader texts;
   final LeafReader words;
+  final WordGraph graph;
   final long bytes;
 
   /** By length, the first document that is longer. */
@@ -35,9 +36,16 @@ final class Segment {
   private final AtomicInteger holders = new AtomicInteger(1);
   private final List<Closeable> resources;
 
-  Segment(LeafReader texts, LeafReader words, int[] ends, long bytes, List<Closeable> resources) {
+  Segment(
+      LeafReader texts,
+      LeafReader words,
+      WordGraph graph,
+      int[] ends,
+      long bytes,
+      List<Closeable> resources) {
     this.texts = texts;
     this.words = words;
+    this.graph = graph;
     this.ends = ends;
     this.bytes = bytes;
     this.resources = resources;

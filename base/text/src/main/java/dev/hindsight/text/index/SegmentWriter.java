@@ -36,6 +36,7 @@ import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.store.NoLockFactory;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOUtils;
 
 /**
@@ -106,7 +107,11 @@ final class SegmentWriter {
               }
             });
     LeafReader words = index(writer -> addWords(texts, writer));
-    return new Segment(texts, words, usedEnds, bytes, resources);
+    TermsEnum all = Terms.getTerms(texts, Segment.TOKENS).iterator();
+    WordGraph graph =
+        inNewDirectory(
+            directory -> WordGraph.write(all, directory, BUFFER_MIB, resources::addFirst));
+    return new Segment(texts, words, graph, usedEnds, bytes + graph.bytes(), resources);
   }
 
   private void addWords(LeafReader texts, IndexWriter writer) throws IOException {
@@ -124,21 +129,28 @@ final class SegmentWriter {
     }
   }
 
-  private LeafReader index(Filling filling) throws IOException {
+  private <T> T inNewDirectory(IOFunction<Directory, T> writing) throws IOException {
     if (textBytes <= MOST_TEXT_BYTES_IN_HEAP) {
-      return index(filling, new ByteBuffersDirectory());
+      return writing.apply(kept(new ByteBuffersDirectory()));
     }
     Path folder = workshop.newFolder(textBytes);
     try {
-      MMapDirectory files = new MMapDirectory(folder, NoLockFactory.INSTANCE);
-      return index(filling, files);
+      return writing.apply(kept(new MMapDirectory(folder, NoLockFactory.INSTANCE)));
     } finally {
       Folders.delete(folder);
     }
   }
 
-  private LeafReader index(Filling filling, Directory directory) throws IOException {
+  private Directory kept(Directory directory) {
     resources.add(directory);
+    return directory;
+  }
+
+  private LeafReader index(Filling filling) throws IOException {
+    return inNewDirectory(directory -> index(filling, directory));
+  }
+
+  private LeafReader index(Filling filling, Directory directory) throws IOException {
     // This policy merges only neighbours, and so keeps the documents in order.
     LogDocMergePolicy merges = new LogDocMergePolicy();
     merges.setMergeFactor(128);

@@ -1,13 +1,10 @@
 package dev.hindsight.text.index;
 
 import dev.hindsight.text.Clause;
-import dev.hindsight.text.EditDistance;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.lucene.index.BinaryDocValues;
@@ -17,10 +14,8 @@ import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.ConjunctionUtils;
 import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
-import org.apache.lucene.util.automaton.CompiledAutomaton;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the words of a segment that a clause stands for. For one search. */
@@ -33,7 +28,6 @@ final class WordFinder {
   private static final int MOST_WORDS_TRIED_NEAR = 1024;
 
   private final Effort effort;
-  private final Map<Clause.Fuzzy, CompiledAutomaton> automata = new HashMap<>();
   private long tried;
 
   WordFinder(Effort effort) {
@@ -124,19 +118,14 @@ final class WordFinder {
   }
 
   void near(Segment segment, Clause.Fuzzy fuzzy, WordUnion[] byEdits) throws IOException {
-    CompiledAutomaton automaton =
-        automata.computeIfAbsent(
-            fuzzy, _ -> FuzzyQuery.getFuzzyAutomaton(fuzzy.word(), fuzzy.mostEdits(), 0, true));
-    TermsEnum words = automaton.getTermsEnum(Terms.getTerms(segment.texts, Segment.TOKENS));
-    EditDistance distance = new EditDistance(fuzzy.word(), fuzzy.mostEdits());
-    for (BytesRef word; (word = words.next()) != null; ) {
-      pauseAtTimes();
-      char[] characters = word.utf8ToString().toCharArray();
-      int edits = distance.to(characters, characters.length);
-      if (edits < byEdits.length) {
-        byEdits[edits].add(words);
-      }
-    }
+    TermsEnum words = tokensOf(segment.texts);
+    segment.graph.findNear(
+        fuzzy,
+        effort,
+        (word, edits) -> {
+          words.seekExact(word);
+          byEdits[edits].add(words);
+        });
   }
 
   private void pauseAtTimes() {

@@ -76,6 +76,22 @@ class TextQueryTest extends OnSmallCluster {
     expect("b,2", "SELECT ?s ?c { ?s :code ?c ; text:query ('warfarin' 2) }");
   }
 
+  /** A variable predicate has no index, so the search stays heavy, and comes to be kept. */
+  @Test
+  void viewOfASearchFollowsWritesAndKeepsItsTies() {
+    load("a", numbered(20_000));
+    String query = PREFIXES + "SELECT ?s ?n ?l ?p { (?s ?n ?l) text:query (?p 'warfarin' 2) }";
+    SmallCluster.await(
+        () -> {
+          update("INSERT DATA { [] :p 'other' }");
+          return "view".equals(client.query(query).ok().header("Hindsight-Served"));
+        });
+    update("INSERT DATA { :y :alias 'Warfarin 1' } ; DELETE DATA { :w rdfs:label 'Warfarin' }");
+    assertEquals(
+        List.of("urn:y", "urn:z"),
+        client.rows(query).stream().map(row -> row.substring(0, 5)).toList());
+  }
+
   @Test
   void takesItsArgumentsAsParameters() {
     String query = Client.encode(PREFIXES + "SELECT ?s { ?s text:query ($words 1) }");
