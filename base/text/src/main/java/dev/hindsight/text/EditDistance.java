@@ -35,7 +35,7 @@ public final class EditDistance {
     }
     int length = 0;
     for (int at = 0; at < end; at += Character.charCount(other[length++])) {
-      if (!extend(length, Character.codePointAt(text, at, end))) {
+      if (extend(length, Character.codePointAt(text, at, end)) > most) {
         return most + 1;
       }
     }
@@ -43,11 +43,13 @@ public final class EditDistance {
   }
 
   /**
-   * Puts a character after the other word's first so many. False if no such word is near enough.
+   * Puts a character after the other word's first so many.
+   *
+   * @return as {@link #to}, for the nearest of all words that begin so
    */
-  public boolean extend(int length, int next) {
+  public int extend(int length, int next) {
     if (length == other.length) {
-      return false;
+      return most + 1;
     }
     other[length] = next;
     int[] last = edits[length];
@@ -62,7 +64,7 @@ public final class EditDistance {
       row[at + 1] = count;
       least = Math.min(least, count);
     }
-    return least <= most;
+    return least;
   }
 
   /** As {@link #to}, for the other word's first so many characters. */
@@ -70,19 +72,7 @@ public final class EditDistance {
     return edits[length][word.length];
   }
 
-  /**
-   * Whether any character may follow so many. If not, only those {@linkplain #inReach in reach}.
-   */
-  public boolean hasEditLeft(int length) {
-    for (int at = firstInReach(length); at <= endOfReach(length); at++) {
-      if (edits[length][at] < most) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** For each length of the other word, the word's own distinct characters near that place. */
+  /** For each length of the other word, the only characters that may follow at no cost. */
   public int[][] inReach() {
     return IntStream.rangeClosed(0, other.length)
         .mapToObj(

@@ -27,7 +27,7 @@ final class Segment {
 
   final LeafReader texts;
   final LeafReader words;
-  final WordGraph graph;
+  final WordGraphs graphs;
   final long bytes;
 
   /** By length, the first document that is longer. */
@@ -39,13 +39,13 @@ final class Segment {
   Segment(
       LeafReader texts,
       LeafReader words,
-      WordGraph graph,
+      WordGraphs graphs,
       int[] ends,
       long bytes,
       List<Closeable> resources) {
     this.texts = texts;
     this.words = words;
-    this.graph = graph;
+    this.graphs = graphs;
     this.ends = ends;
     this.bytes = bytes;
     this.resources = resources;

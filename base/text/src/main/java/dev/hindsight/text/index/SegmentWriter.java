@@ -107,11 +107,11 @@ final class SegmentWriter {
               }
             });
     LeafReader words = index(writer -> addWords(texts, writer));
-    TermsEnum all = Terms.getTerms(texts, Segment.TOKENS).iterator();
-    WordGraph graph =
+    Terms all = Terms.getTerms(texts, Segment.TOKENS);
+    WordGraphs graphs =
         inNewDirectory(
-            directory -> WordGraph.write(all, directory, BUFFER_MIB, resources::addFirst));
-    return new Segment(texts, words, graph, usedEnds, bytes + graph.bytes(), resources);
+            directory -> new WordGraphs(all, directory, BUFFER_MIB, resources::addFirst));
+    return new Segment(texts, words, graphs, usedEnds, bytes + graphs.bytes(), resources);
   }
 
   private void addWords(LeafReader texts, IndexWriter writer) throws IOException {

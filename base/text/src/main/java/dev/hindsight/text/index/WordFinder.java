@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.lucene.index.BinaryDocValues;
@@ -119,13 +120,11 @@ final class WordFinder {
 
   void near(Segment segment, Clause.Fuzzy fuzzy, WordUnion[] byEdits) throws IOException {
     TermsEnum words = tokensOf(segment.texts);
-    segment.graph.findNear(
-        fuzzy,
-        effort,
-        (word, edits) -> {
-          words.seekExact(word);
-          byEdits[edits].add(words);
-        });
+    for (Map.Entry<BytesRef, Integer> found : segment.graphs.near(fuzzy, effort).entrySet()) {
+      pauseAtTimes();
+      words.seekExact(found.getKey());
+      byEdits[found.getValue()].add(words);
+    }
   }
 
   private void pauseAtTimes() {

@@ -139,6 +139,26 @@ class TextIndexesTest {
   }
 
   @Test
+  void findsEveryWordWithinTheEditsWhereverTheyFall() {
+    IntStream.range(0, 6_561)
+        .forEach(number -> labels.intern(Term.string(Integer.toString(number, 3).substring(1))));
+    build(0);
+    try (IndexSnapshot index = indexes.snapshot(LABEL, 7)) {
+      for (int round = 0; round < 300; round++) {
+        String words = Integer.toString(random.nextInt(2 << (round % 13)), 3) + "~" + round % 3;
+        Search search = Search.of(Term.string(words));
+        Scorer scorer = new Scorer(search, () -> {});
+        assertEquals(
+            labels.ids.keySet().stream()
+                .filter(term -> scorer.score(new Slice().set(term)) > 0)
+                .collect(Collectors.toSet()),
+            read(index.best(search, labels.ids.size(), _ -> 1, FREE)),
+            words);
+      }
+    }
+  }
+
+  @Test
   void largeIndexHasTiersAndLeavesNoFiles() throws IOException {
     IntStream.range(0, 530_000).forEach(number -> labels.intern(Term.string("ab " + number)));
     build(2_000);
