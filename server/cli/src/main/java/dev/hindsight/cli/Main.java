@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.bench.BenchCommand;
 import dev.hindsight.cli.admin.ClusterCommand;
 import dev.hindsight.cli.admin.NodeCommand;
-import dev.hindsight.cli.client.BackupCommand;
+import dev.hindsight.cli.backup.BackupCommand;
+import dev.hindsight.cli.backup.PromoteCommand;
+import dev.hindsight.cli.backup.RestoreCommand;
+import dev.hindsight.cli.backup.StandbyCommand;
 import dev.hindsight.cli.client.ChangesCommand;
 import dev.hindsight.cli.client.CopiesCommand;
 import dev.hindsight.cli.client.ExplainCommand;
@@ -13,7 +16,6 @@ import dev.hindsight.cli.client.ExportCommand;
 import dev.hindsight.cli.client.LoadCommand;
 import dev.hindsight.cli.client.QueriesCommand;
 import dev.hindsight.cli.client.QueryCommand;
-import dev.hindsight.cli.client.RestoreCommand;
 import dev.hindsight.cli.client.RollbackCommand;
 import dev.hindsight.cli.client.ShapesCommand;
 import dev.hindsight.cli.client.StoresCommand;
@@ -84,6 +86,8 @@ public final class Main {
             ChangesCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            StandbyCommand.class,
+            PromoteCommand.class,
             RollbackCommand.class,
             StoresCommand.class,
             CopiesCommand.class,

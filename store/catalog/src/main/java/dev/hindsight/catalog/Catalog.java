@@ -178,7 +178,10 @@ public final class Catalog {
                   case StoreOperation.RelyOnDrop(int store) ->
                       layout.shards().stream()
                           .anyMatch(shard -> shard.store() == store && !shard.retired());
-                  case StoreOperation.Empty _, StoreOperation.Tidy _, StoreOperation.Survey _ ->
+                  case StoreOperation.Empty _,
+                      StoreOperation.Tidy _,
+                      StoreOperation.Survey _,
+                      Standby.Step _ ->
                       false;
                 });
   }
@@ -329,6 +332,8 @@ public final class Catalog {
         next.emptyings = next.emptyings.emptied(store, next.version);
       } else if (operation instanceof StoreOperation.Tidy(int store)) {
         next.emptyings = next.emptyings.tidied(store).releasing(homes, next.homes, next.version);
+      } else if (operation instanceof Standby.Step step) {
+        next.settings = settings.plus(Standby.SETTING, Standby.text(step.to()));
       }
     }
     for (CommitRecord.Effect effect : record.effects()) {

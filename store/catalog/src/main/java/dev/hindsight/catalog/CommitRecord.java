@@ -138,6 +138,16 @@ public record CommitRecord(
     return stores;
   }
 
+  /** Null unless it is the write of a standby's follower. */
+  public Standby.@Nullable Step step() {
+    for (StoreOperation operation : operations) {
+      if (operation instanceof Standby.Step step) {
+        return step;
+      }
+    }
+    return null;
+  }
+
   /** Whether it clears every graph of a store. */
   public boolean empties(int store) {
     return operations.contains(new StoreOperation.Empty(store));

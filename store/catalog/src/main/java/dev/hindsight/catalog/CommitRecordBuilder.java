@@ -120,6 +120,11 @@ public final class CommitRecordBuilder {
     return this;
   }
 
+  public CommitRecordBuilder step(Standby.Step step) {
+    operations.add(step);
+    return this;
+  }
+
   /** Has the record refused unless the store is still dropped. */
   public CommitRecordBuilder relyOnDrop(int store) {
     operations.add(new StoreOperation.RelyOnDrop(store));

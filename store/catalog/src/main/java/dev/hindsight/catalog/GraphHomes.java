@@ -229,7 +229,10 @@ public final class GraphHomes {
         }
         case StoreOperation.Survey(int store) -> yielding |= 1L << store;
         case Claim claim -> more.add(claim);
-        case StoreOperation.Tidy _, StoreOperation.RelyOnHomes _, StoreOperation.RelyOnDrop _ -> {}
+        case StoreOperation.Tidy _,
+            StoreOperation.RelyOnHomes _,
+            StoreOperation.RelyOnDrop _,
+            Standby.Step _ -> {}
       }
     }
     homes = more.isEmpty() ? homes : homes.claiming(more, yielding);

@@ -1,11 +1,14 @@
 package dev.hindsight.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 
 /** What a write does to a store as a whole, or takes for granted of it. */
 public sealed interface StoreOperation
     permits GraphHomes.Claim,
+        Standby.Step,
         StoreOperation.Empty,
         StoreOperation.Tidy,
         StoreOperation.Survey,
@@ -38,6 +41,8 @@ public sealed interface StoreOperation
       case RelyOnHomes _ -> out.number(3);
       case RelyOnDrop _ -> out.number(4);
       case GraphHomes.Claim claim -> out.number(5).term(claim.prefix().start());
+      case Standby.Step step ->
+          out.number(6).string(Standby.text(step.from())).string(Standby.text(step.to()));
     };
   }
 
@@ -50,6 +55,8 @@ public sealed interface StoreOperation
       case 3 -> new RelyOnHomes(store);
       case 4 -> new RelyOnDrop(store);
       case 5 -> new GraphHomes.Claim(new GraphPrefix(in.term()), store);
+      case 6 ->
+          new Standby.Step(Standby.parse(in.string()), requireNonNull(Standby.parse(in.string())));
       default -> throw Decoder.malformed("unknown operation on a store");
     };
   }

@@ -86,6 +86,9 @@ final class SplitWrite {
     homes = new Homes(catalog, write);
     stores = write.stores();
     homes.assigned().forEach((graph, store) -> record.graph(graph, relyOn(graph, allowed(store))));
+    if (write.step() != null) {
+      record.step(write.step());
+    }
     repair(stores.repair());
     storesIn(stores.emptied() | stores.repair().tidied()).forEach(record::tidy);
     Set<Term> cleared = new LinkedHashSet<>(write.clearedGraphs());

@@ -1,6 +1,7 @@
 package dev.hindsight.writer;
 
 import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.catalog.Standby;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param idempotencyKey the client's, or the empty string
  * @param cancelled asked, on any thread, until the ledger may have the write; a yes ends it as
  *     {@code CANCELLED}
+ * @param step null unless it is the write of a standby's follower
  */
 public record Write(
     List<Term> clearedGraphs,
@@ -26,7 +28,8 @@ public record Write(
     Stores stores,
     @Nullable ReadSet reads,
     String idempotencyKey,
-    BooleanSupplier cancelled) {
+    BooleanSupplier cancelled,
+    Standby.@Nullable Step step) {
   public static final Write EMPTY = of(List.of(), List.of(), List.of());
 
   /** A write that adds, deletes and clears so many quads of a store is a bulk write. */
@@ -74,7 +77,8 @@ public record Write(
         new Stores(null, 0, 0, Map.of(), -1, Repair.NONE),
         null,
         "",
-        () -> false);
+        () -> false,
+        null);
   }
 
   public long emptiedStores() {
@@ -117,26 +121,31 @@ public record Write(
 
   private Write with(Stores other) {
     return new Write(
-        clearedGraphs, deletes, inserts, homes, other, reads, idempotencyKey, cancelled);
+        clearedGraphs, deletes, inserts, homes, other, reads, idempotencyKey, cancelled, step);
   }
 
   public Write withHomes(Map<Term, String> assigned) {
     return new Write(
-        clearedGraphs, deletes, inserts, assigned, stores, reads, idempotencyKey, cancelled);
+        clearedGraphs, deletes, inserts, assigned, stores, reads, idempotencyKey, cancelled, step);
   }
 
   public Write withReads(@Nullable ReadSet read) {
     return new Write(
-        clearedGraphs, deletes, inserts, homes, stores, read, idempotencyKey, cancelled);
+        clearedGraphs, deletes, inserts, homes, stores, read, idempotencyKey, cancelled, step);
   }
 
   public Write withIdempotencyKey(String key) {
-    return new Write(clearedGraphs, deletes, inserts, homes, stores, reads, key, cancelled);
+    return new Write(clearedGraphs, deletes, inserts, homes, stores, reads, key, cancelled, step);
   }
 
   public Write unless(BooleanSupplier stopped) {
     return new Write(
-        clearedGraphs, deletes, inserts, homes, stores, reads, idempotencyKey, stopped);
+        clearedGraphs, deletes, inserts, homes, stores, reads, idempotencyKey, stopped, step);
+  }
+
+  public Write asStep(Standby.@Nullable Step given) {
+    return new Write(
+        clearedGraphs, deletes, inserts, homes, stores, reads, idempotencyKey, cancelled, given);
   }
 
   public Write withoutQuads() {
@@ -145,7 +154,7 @@ public record Write(
 
   public Write withQuads(List<Quad> deleted, List<Quad> inserted) {
     return new Write(
-        clearedGraphs, deleted, inserted, homes, stores, reads, idempotencyKey, cancelled);
+        clearedGraphs, deleted, inserted, homes, stores, reads, idempotencyKey, cancelled, step);
   }
 
   /** The size of the terms of all quads. */

@@ -78,7 +78,7 @@ class BackupTest {
       }
       saved = quads(url);
       failsWith("not empty", "restore", url, backup);
-      failsWith("not empty", "backup", url, backup);
+      failsWith("not empty", "backup", url, folder);
     }
     try (TestCluster fresh =
         TestCluster.up("--stores=a,b", "--nodes=1", "--replicas=1", "--shards=3")) {

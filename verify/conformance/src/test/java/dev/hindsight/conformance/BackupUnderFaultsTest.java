@@ -136,11 +136,11 @@ class BackupUnderFaultsTest {
     Shell backup =
         backUpUnderWrites(
             () -> {
-              Stream.of(folder.toFile().list()).map(Path::of).forEach(midway::add);
+              Stream.of(folder.toFile().list()).sorted().map(Path::of).forEach(midway::add);
               return false;
             });
 
-    assertEquals(List.of(Path.of("data.nq.gz")), midway);
+    assertEquals(List.of(Path.of("data.nq.gz"), Path.of("lock")), midway);
     assertTrue(backup.error().contains("Starting again"), backup.error());
     assertHoldsExactlyItsVersion(saved());
     Files.delete(folder.resolve("SHA256SUMS"));

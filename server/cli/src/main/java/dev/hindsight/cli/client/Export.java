@@ -10,7 +10,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The quads of one version. Reading fails unless they end with their {@link EndMark}. */
-final class Export extends InputStream {
+public final class Export extends InputStream {
   private static final int MAX_MARK_BYTES = 64;
 
   private final HttpResponse<InputStream> response;
@@ -19,7 +19,7 @@ final class Export extends InputStream {
   private boolean ended;
 
   /** Of one store, or for null of all. */
-  Export(GatewayClient client, @Nullable String store) throws IOException {
+  public Export(GatewayClient client, @Nullable String store) throws IOException {
     response =
         client.send(
             client
@@ -27,7 +27,7 @@ final class Export extends InputStream {
                 .header("Accept", "application/n-quads"));
   }
 
-  long version() {
+  public long version() {
     return response.headers().firstValueAsLong("Hindsight-Version").orElseThrow();
   }
 

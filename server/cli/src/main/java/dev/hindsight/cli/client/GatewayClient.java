@@ -23,6 +23,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
@@ -36,6 +37,7 @@ public final class GatewayClient implements AutoCloseable {
   private final String base;
   private final String token;
   private final HttpClient http;
+  private final Map<String, String> headers;
 
   public GatewayClient(String url, @Nullable String token, @Nullable Path authority)
       throws IOException {
@@ -57,6 +59,19 @@ public final class GatewayClient implements AutoCloseable {
       builder.sslContext(((JdkSslContext) trusting.build()).context());
     }
     this.http = builder.build();
+    headers = Map.of();
+  }
+
+  private GatewayClient(GatewayClient other, Map<String, String> headers) {
+    base = other.base;
+    token = other.token;
+    http = other.http;
+    this.headers = headers;
+  }
+
+  /** One whose requests have these headers. It shares this one's connections, and its end. */
+  public GatewayClient with(Map<String, String> given) {
+    return new GatewayClient(this, given);
   }
 
   /** Starts a request. Parameters whose value is null are left out. */
@@ -69,6 +84,7 @@ public final class GatewayClient implements AutoCloseable {
       }
     }
     HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(base + path + query));
+    headers.forEach(request::header);
     return token.isEmpty() ? request : request.header("Authorization", "Bearer " + token);
   }
 

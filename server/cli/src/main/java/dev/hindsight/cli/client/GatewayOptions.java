@@ -40,7 +40,7 @@ public final class GatewayOptions {
     }
   }
 
-  GatewayClient connect() throws IOException {
+  public GatewayClient connect() throws IOException {
     String token = tokenFile == null ? System.getenv("HINDSIGHT_TOKEN") : TextFiles.read(tokenFile);
     return new GatewayClient(url, token, authority);
   }

@@ -17,20 +17,20 @@ import java.util.List;
 import java.util.UUID;
 
 /** Files as one {@code multipart/form-data} body, streamed as they are on disk. */
-final class Upload {
+public final class Upload {
   static final Path STANDARD_INPUT = Path.of("-");
 
   private final String boundary = "hindsight-" + UUID.randomUUID();
   private final List<Path> files;
   private final java.util.function.LongConsumer progress;
 
-  Upload(List<Path> files, java.util.function.LongConsumer progress) {
+  public Upload(List<Path> files, java.util.function.LongConsumer progress) {
     this.files = files;
     this.progress = progress;
   }
 
   /** If a file cannot be read to its end, the request breaks off and so nothing is loaded. */
-  HttpRequest.Builder into(HttpRequest.Builder request) {
+  public HttpRequest.Builder into(HttpRequest.Builder request) {
     return request
         .header("Content-Type", "multipart/form-data; boundary=" + boundary)
         .POST(HttpRequest.BodyPublishers.ofInputStream(this::open));

@@ -128,7 +128,8 @@ public final class ChangeFeed {
   }
 
   private PatchAnswer answer(Exchange exchange, Range range) {
-    PatchAnswer answer = new PatchAnswer(exchange, range.through());
+    PatchAnswer answer =
+        new PatchAnswer(exchange, range.through(), range.catalog().history().era());
     try (MemoryAccount.Holding pages = exchange.memory().open()) {
       Map<Integer, List<LoggedChange>> atHand = recent.of(range);
       List<ShardCursor> cursors = new ArrayList<>();

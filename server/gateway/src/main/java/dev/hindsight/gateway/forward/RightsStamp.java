@@ -2,6 +2,7 @@ package dev.hindsight.gateway.forward;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Standby;
 import dev.hindsight.core.Encoder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -30,7 +31,9 @@ final class RightsStamp {
   private static byte[] digest(Catalog catalog) {
     Encoder out = new Encoder();
     catalog.layout().encode(out);
-    new TreeMap<>(catalog.settings()).forEach((key, value) -> out.string(key).string(value));
+    Map<String, String> settings = new TreeMap<>(catalog.settings());
+    settings.remove(Standby.SETTING); // It changes with each of a standby's writes.
+    settings.forEach((key, value) -> out.string(key).string(value));
     try {
       return MessageDigest.getInstance("SHA-256").digest(out.toBytes());
     } catch (NoSuchAlgorithmException impossible) {

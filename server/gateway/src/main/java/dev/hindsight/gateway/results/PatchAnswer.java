@@ -14,11 +14,13 @@ public final class PatchAnswer extends Answer {
   private static final byte[] COMMIT = Output.encode("TC .\n");
 
   private final long through;
+  private final long era;
   private final String endMark;
 
-  public PatchAnswer(Exchange exchange, long through) {
+  public PatchAnswer(Exchange exchange, long through, long era) {
     super(exchange, "application/rdf-patch");
     this.through = through;
+    this.era = era;
     endMark = exchange.parameters().flag("end-mark") ? EndMark.ofChanges(through) : "";
   }
 
@@ -67,7 +69,7 @@ public final class PatchAnswer extends Answer {
   /** An error has no version, since a client that went on from it would skip writes. */
   @Override
   Response response() {
-    return super.response().header("Hindsight-Version", through);
+    return super.response().header("Hindsight-Version", through).header("Hindsight-Era", era);
   }
 
   @Override

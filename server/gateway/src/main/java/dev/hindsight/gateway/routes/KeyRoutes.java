@@ -9,6 +9,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.KeySalts;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.write.StandbyGate;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Outcome;
@@ -97,6 +98,7 @@ final class KeyRoutes {
   private static Map<String, Long> remember(Call call) {
     call.rights().requireAdmin();
     WriteKind.KEYS.check(call.exchange());
+    StandbyGate.pass(call);
     String store = call.parameters().one("store");
     long stores =
         store == null ? 0 : call.rights().writableStore(call.catalog().layout(), store).mask();

@@ -3,6 +3,7 @@ package dev.hindsight.gateway.routes;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
@@ -254,6 +255,9 @@ public final class Readiness {
                 catalog.version(),
                 "all",
                 rights.read() == Rights.ALL,
+                "eras",
+                catalog.history().eras().stream()
+                    .collect(Collectors.toMap(History.Era::number, History.Era::after)),
                 "lastDrop",
                 catalog.layout().shards().stream()
                     .filter(shard -> shard.isDropped() && rights.canRead(shard.store()))

@@ -19,6 +19,7 @@ enum Route {
   CLAIM,
   KEYS,
   CHANGES,
+  STANDBY,
   EXPLAIN,
   SHAPES,
   QUERIES,
@@ -68,7 +69,7 @@ enum Route {
   boolean writes(Exchange exchange) {
     return !onlyReads(exchange)
         && switch (this) {
-          case UPDATE, DATA, LOAD, ROLLBACK, CLAIM, KEYS, TOKENS -> true;
+          case UPDATE, DATA, LOAD, ROLLBACK, CLAIM, KEYS, STANDBY, TOKENS -> true;
           case SPARQL -> exchange.mediaType().equals(SparqlRoutes.UPDATE_TYPE);
           default -> false;
         };

@@ -12,6 +12,7 @@ import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.changes.ChangeFeed;
 import dev.hindsight.gateway.forward.Forwarder;
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.write.StandbyGate;
 import dev.hindsight.gateway.write.StrayGraphs;
 import dev.hindsight.learning.Learner;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -157,6 +158,10 @@ public final class Router implements Consumer<Exchange> {
       case CHANGES -> {
         Route.segments(call.exchange(), 0);
         changes.serve(call);
+      }
+      case STANDBY -> {
+        Route.segments(call.exchange(), 0);
+        StandbyGate.serve(call);
       }
       case SHAPES -> admin.shapes(call);
       case QUERIES -> running.serve(call);

@@ -15,7 +15,8 @@ enum WriteKind {
       "update using-graph-uri using-named-graph-uri store format output results default-graph-uri"
           + " named-graph-uri"),
   ADD_FILES("graph store default format name base skip-bad keep-labels delete"),
-  LOAD_FILES("graph store default format name base skip-bad keep-labels delete replace restore"),
+  LOAD_FILES(
+      "graph store default format name base skip-bad keep-labels delete replace restore empty"),
   REPLACE_BY_FILES("graph store default format name base skip-bad keep-labels replace restore"),
   ROLLBACK("store to"),
   CLAIM("store prefix"),

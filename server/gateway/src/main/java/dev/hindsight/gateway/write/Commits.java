@@ -252,7 +252,7 @@ public final class Commits {
   }
 
   Write prepare(Write write) {
-    return write.withNewGraphStore(named).withIdempotencyKey(key());
+    return write.withNewGraphStore(named).withIdempotencyKey(key()).asStep(StandbyGate.pass(call));
   }
 
   /** Refuses by name a graph that the caller may not write. The writer checks once more. */
@@ -413,6 +413,7 @@ public final class Commits {
   /** Makes the store the home of all new graphs under a prefix, and returns the version. */
   public long claim(GraphPrefix prefix) {
     call.rights().requireAdmin();
+    StandbyGate.pass(call);
     call.exchange().notes().putAll(Map.of("store", store.name(), "prefix", prefix.toString()));
     GraphHomes.Claim claim = new GraphHomes.Claim(prefix, store.id());
     return unlessRepeated(() -> decide(() -> call.backend().writer().claim(claim, key())));

@@ -153,7 +153,9 @@ public final class UploadedFiles {
     Exchange exchange = call.exchange();
     boolean deleting = call.parameters().flag("delete");
     boolean adding = mode == Mode.ADD || mode == Mode.ADD_FORM;
-    Write rest = Write.of(adding ? List.of() : List.of(graph), List.of(), List.of());
+    Write rest =
+        Write.of(adding ? List.of() : List.of(graph), List.of(), List.of())
+            .emptying(StandbyGate.emptied(call));
     if (call.parameters().one("store") != null && !deleting) {
       rest = rest.withHomes(Map.of(graph, commits.store().name()));
     }

@@ -9,6 +9,7 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Outages;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.HindsightException;
@@ -59,6 +60,12 @@ final class WriteRules {
     Outcome earlier = recall(commit.idempotencyKey());
     if (earlier != null) {
       return earlier;
+    }
+    Standby.Step step = record.step();
+    String objection =
+        step == null && record.shards().length == 0 ? null : Standby.objection(books.catalog, step);
+    if (objection != null) {
+      return Refused.invalid(objection);
     }
     if (commit.homeless().stream().anyMatch(graph -> books.catalog.home(graph) >= 0)) {
       return new Refused(Reason.GRAPH_HOME, "a graph that the write names has just been made");

@@ -1,6 +1,7 @@
-package dev.hindsight.cli.client;
+package dev.hindsight.cli.backup;
 
-import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.hindsight.cli.client.GatewayClient;
+import dev.hindsight.cli.client.Progress;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.config.Usage;
@@ -49,8 +50,7 @@ final class RestoredHomes {
   }
 
   private static Backup listHomes(GatewayClient client) throws IOException {
-    return Backup.of(
-        0, 0, Backup.readable(client.json(client.request("/stores"))), MissingNode.getInstance());
+    return Backup.ofHomes(Backup.readable(client.json(client.request("/stores"))));
   }
 
   /** Whether a graph of the data is restored. It refuses one that would get another home. */

@@ -1,10 +1,11 @@
-package dev.hindsight.cli.client;
+package dev.hindsight.cli.backup;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.Release;
 import dev.hindsight.ledger.KeyTable;
@@ -16,7 +17,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,13 +28,17 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A backup's folder: the data, this manifest, and the SHA-256 of both as {@code sha256sum} writes
- * them. The sums are written last, so a folder without them is no backup.
+ * The base of a {@link Chain}: the data, this manifest, and the SHA-256 of both as {@code
+ * sha256sum} writes them. The sums are written last, so a folder without them is no backup.
  *
+ * @param time when its version was the newest. Formats before 7 have none
+ * @param store the only one that is saved, if not all are. Formats before 7 do not say
+ * @param eras see {@link Head}. Formats before 7 have none
  * @param graphs for each store, in order, the listed graphs whose home it is
  * @param prefixes for the stores that have any, those of their other graphs. Format 1 has none
  * @param keys the idempotency keys of its writes. Formats 1 and 2 have none
@@ -44,7 +51,10 @@ import org.jspecify.annotations.Nullable;
 record Backup(
     int format,
     long version,
+    @Nullable String time,
     long bytes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String store,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Long, Long> eras,
     Map<String, List<String>> graphs,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<String, List<String>> prefixes,
@@ -56,39 +66,41 @@ record Backup(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<String> salts) {
 
-  private static final int FORMAT = 6;
+  private static final int FORMAT = 7;
   static final String DATA = "data.nq.gz";
   private static final String MANIFEST = "backup.json";
-  private static final String SUMS = "SHA256SUMS";
+  static final String SUMS = "SHA256SUMS";
 
-  /** Reads the whole backup, and refuses one that is unfinished or damaged. */
+  /** Reads the manifest, and refuses one that is unfinished or damaged. */
   static Backup read(Path folder) throws IOException {
-    Usage.require(Files.isDirectory(folder), folder + " is not a folder");
-    for (String name : List.of(SUMS, MANIFEST, DATA)) {
-      Usage.require(
-          Files.exists(folder.resolve(name)),
-          folder + " is not a finished backup: it has no " + name);
-    }
-    List<String> sums = TextFiles.read(folder.resolve(SUMS)).lines().toList();
-    Path file = folder.resolve(MANIFEST);
-    requireIntact(folder, MANIFEST, sums);
+    Path file = checked(folder, MANIFEST);
     try {
       JsonNode tree = ConfigJson.MAPPER.readTree(TextFiles.read(file));
       int format = tree.path("format").asInt();
       Release.requireKnownFormat(file, format, FORMAT);
       Usage.require(format >= 1, file + " is not of format 1 to " + FORMAT);
-      requireIntact(folder, DATA, sums);
       return ConfigJson.MAPPER.treeToValue(tree, Backup.class);
     } catch (JsonProcessingException failure) {
       throw Usage.error(file + " is malformed: " + failure.getOriginalMessage());
     }
   }
 
-  private static void requireIntact(Path folder, String name, List<String> sums)
-      throws IOException {
-    Usage.require(
-        sums.contains(sumLine(folder, name)),
-        folder.resolve(name) + " is cut short or damaged: it does not match " + SUMS);
+  /** Reads all the data, and refuses it likewise. */
+  static Path checkedData(Path folder) throws IOException {
+    return checked(folder, DATA);
+  }
+
+  private static Path checked(Path folder, String name) throws IOException {
+    for (String needed : List.of(SUMS, name)) {
+      if (!Files.exists(folder.resolve(needed))) {
+        throw new Damaged(folder + " is not a finished backup: it has no " + needed, -1);
+      }
+    }
+    if (!TextFiles.read(folder.resolve(SUMS)).lines().toList().contains(sumLine(folder, name))) {
+      throw new Damaged(
+          folder.resolve(name) + " is cut short or damaged: it does not match " + SUMS, -1);
+    }
+    return folder.resolve(name);
   }
 
   private static String sumLine(Path folder, String name) throws IOException {
@@ -136,16 +148,29 @@ record Backup(
     return array.valueStream().map(JsonNode::asText).toList();
   }
 
-  /** It has the first format that will do, so that earlier releases can restore it. */
-  static Backup of(long version, long bytes, Map<String, JsonNode> stores, JsonNode keyList)
-      throws IOException {
-    byte[] keys = keyList.has("keys") ? keyList.get("keys").binaryValue() : new byte[0];
-    Map<String, byte[]> keysOf = new LinkedHashMap<>();
-    for (Map.Entry<String, JsonNode> store : keyList.path("stores").properties()) {
-      keysOf.put(store.getKey(), store.getValue().binaryValue());
-    }
-    keysOf.values().removeIf(places -> places.length == 0);
-    keysOf.keySet().retainAll(stores.keySet());
+  /** A graph's name in a manifest, from its term in N-Quads. */
+  static String nameOf(String term) {
+    return term.startsWith("<") ? term.substring(1, term.length() - 1) : term;
+  }
+
+  static Map<Long, Long> eras(JsonNode listing) {
+    Usage.require(
+        listing.has("eras"),
+        "the gateway is of a release before 0.4.0; back it up with its own command");
+    return listing
+        .get("eras")
+        .propertyStream()
+        .collect(
+            Collectors.toMap(era -> Long.parseLong(era.getKey()), era -> era.getValue().asLong()));
+  }
+
+  /** An era's number is partly random. */
+  static boolean areOfOneCluster(Map<Long, Long> eras, Map<Long, Long> others) {
+    return !Collections.disjoint(eras.keySet(), others.keySet());
+  }
+
+  /** One that has only the homes of some stores of a listing. */
+  static Backup ofHomes(Map<String, JsonNode> stores) {
     Map<String, List<String>> graphs = new LinkedHashMap<>();
     Map<String, List<String>> prefixes = new LinkedHashMap<>();
     stores.forEach(
@@ -154,38 +179,94 @@ record Backup(
           prefixes.put(name, texts(store.path("prefixes")));
         });
     prefixes.values().removeIf(List::isEmpty);
-    List<String> salts = keys.length == 0 ? List.of() : texts(keyList.path("salts"));
     return new Backup(
-        !salts.isEmpty()
-            ? FORMAT
-            : !keysOf.isEmpty() ? 4 : keys.length > 0 ? 3 : prefixes.isEmpty() ? 1 : 2,
-        version,
-        bytes,
+        FORMAT,
+        0,
+        null,
+        0,
+        null,
+        Map.of(),
         graphs,
         prefixes,
-        keys,
-        keysOf,
+        new byte[0],
         Map.of(),
-        salts);
+        Map.of(),
+        List.of());
   }
 
-  /** With the names that its prefixes must leave to the other stores of a listing. */
-  Backup among(JsonNode listing) {
+  /** From the answers of {@code /stores} and {@code /keys}. */
+  static Backup of(
+      long version,
+      long millis,
+      long bytes,
+      @Nullable String only,
+      JsonNode listing,
+      JsonNode keyList)
+      throws IOException {
+    Backup own = ofHomes(stores(listing, only));
+    byte[] keys = keyList.required("keys").binaryValue();
+    Map<String, byte[]> keysOf = new LinkedHashMap<>();
+    for (Map.Entry<String, JsonNode> store : keyList.path("stores").properties()) {
+      keysOf.put(store.getKey(), store.getValue().binaryValue());
+    }
+    keysOf.values().removeIf(places -> places.length == 0);
+    keysOf.keySet().retainAll(own.graphs.keySet());
+    return new Backup(
+        FORMAT,
+        version,
+        Instant.ofEpochMilli(millis).toString(),
+        bytes,
+        only,
+        eras(listing),
+        own.graphs,
+        own.prefixes,
+        keys,
+        keysOf,
+        own.othersIn(listing),
+        keys.length == 0 ? List.of() : texts(keyList.path("salts")));
+  }
+
+  /** The names that its prefixes must leave to the other stores of a listing. */
+  private Map<String, List<String>> othersIn(JsonNode listing) {
     Function<String, @Nullable String> homes = homes();
     Map<String, List<String>> others = new LinkedHashMap<>();
     readable(listing)
         .forEach(
-            (name, store) ->
+            (name, other) ->
                 others.put(
                     name,
-                    texts(store.required("graphs")).stream()
+                    texts(other.required("graphs")).stream()
                         .filter(graph -> !graphs.containsKey(name) && homes.apply(graph) != null)
                         .toList()));
     others.values().removeIf(List::isEmpty);
-    return others.isEmpty()
-        ? this
-        : new Backup(
-            Math.max(format, 5), version, bytes, graphs, prefixes, keys, keysOf, others, salts);
+    return others;
+  }
+
+  /** The same for a later version. */
+  Backup at(
+      long later,
+      Map<String, List<String>> laterGraphs,
+      Map<String, List<String>> laterPrefixes,
+      byte[] laterKeys,
+      Map<String, byte[]> laterKeysOf) {
+    return new Backup(
+        format,
+        later,
+        time,
+        bytes,
+        store,
+        eras,
+        laterGraphs,
+        laterPrefixes,
+        laterKeys,
+        laterKeysOf,
+        othersUnder,
+        salts);
+  }
+
+  /** Its time of day, or 0. */
+  long millis() {
+    return time == null ? 0 : Instant.parse(time).toEpochMilli();
   }
 
   /** The keys of one store's writes. */

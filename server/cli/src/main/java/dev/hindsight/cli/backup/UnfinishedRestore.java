@@ -1,20 +1,17 @@
-package dev.hindsight.cli.client;
+package dev.hindsight.cli.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.cli.client.Export;
+import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.ledger.KeyTable;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.zip.GZIPInputStream;
 import org.apache.commons.codec.digest.DigestUtils;
 
 /** Recognises a restore that was cut off between its data and its idempotency keys. */
@@ -24,22 +21,36 @@ final class UnfinishedRestore {
   private static final int NAME_BYTES = 16;
 
   /** Of lines, in any order. */
-  private record Sum(long lines, BigInteger digests) {}
+  private record Sum(long lines, BigInteger digests) {
+    static final Sum NONE = new Sum(0, BigInteger.ZERO);
+
+    static Sum of(String line) {
+      return new Sum(1, new BigInteger(DigestUtils.sha256(line)));
+    }
+
+    Sum plus(Sum other) {
+      return new Sum(lines + other.lines, digests.add(other.digests));
+    }
+  }
 
   private UnfinishedRestore() {}
 
   /** Whether the cluster has exactly the backup's quads, and lacks some of its keys. */
-  static boolean isIn(GatewayClient client, Backup backup, Path folder) throws IOException {
+  static boolean isIn(GatewayClient client, SavedVersion saved) throws IOException {
+    Backup backup = saved.manifest();
     if (backup.keys().length == 0) {
       return false;
     }
-    Sum wanted;
-    try (InputStream saved =
-        new GZIPInputStream(Files.newInputStream(folder.resolve(Backup.DATA)))) {
-      wanted = sum(saved, Long.MAX_VALUE);
-    }
+    AtomicReference<Sum> sum = new AtomicReference<>(Sum.NONE);
+    saved.quads(line -> sum.accumulateAndGet(Sum.of(line), Sum::plus));
+    Sum wanted = requireNonNull(sum.get());
     try (Export present = new Export(client, null)) {
-      return wanted.equals(sum(present, wanted.lines + 1))
+      return wanted.equals(
+              Gzip.reader(present)
+                  .lines()
+                  .limit(wanted.lines + 1)
+                  .map(Sum::of)
+                  .reduce(Sum.NONE, Sum::plus))
           && !names(
                   client
                       .json(client.request("/keys", "version", present.version()))
@@ -53,15 +64,5 @@ final class UnfinishedRestore {
     return IntStream.range(0, keys.length / KeyTable.BARE_KEY_BYTES)
         .mapToObj(key -> ByteBuffer.wrap(keys, key * KeyTable.BARE_KEY_BYTES, NAME_BYTES))
         .collect(Collectors.toSet());
-  }
-
-  private static Sum sum(InputStream quads, long mostLines) {
-    return new BufferedReader(new InputStreamReader(quads, UTF_8))
-        .lines()
-        .limit(mostLines)
-        .map(line -> new Sum(1, new BigInteger(DigestUtils.sha256(line))))
-        .reduce(
-            new Sum(0, BigInteger.ZERO),
-            (a, b) -> new Sum(a.lines + b.lines, a.digests.add(b.digests)));
   }
 }

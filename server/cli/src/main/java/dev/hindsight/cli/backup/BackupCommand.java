@@ -1,0 +1,55 @@
+package dev.hindsight.cli.backup;
+
+import dev.hindsight.cli.client.GatewayClient;
+import dev.hindsight.cli.client.GatewayOptions;
+import dev.hindsight.core.HindsightException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code hindsight backup}. */
+@Command(
+    name = "backup",
+    description =
+        "Save all stores, while the cluster serves, or add to a backup what has changed since.")
+public final class BackupCommand implements Callable<Integer> {
+  @Mixin GatewayOptions gateway = new GatewayOptions();
+
+  @Parameters(
+      paramLabel = "DIR",
+      description = "A new or empty folder, or a backup of this cluster.")
+  Path path = Path.of("");
+
+  @Option(names = "--store", paramLabel = "S", description = "Only this store.")
+  @Nullable String store;
+
+  @Option(names = "--follow", description = "Go on adding the changes, every second.")
+  boolean follow;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    BackupFolder folder = new BackupFolder(path);
+    try (GatewayClient client = gateway.connect();
+        Closeable _ = folder.lock()) {
+      Saver saver = new Saver(client, folder, store);
+      if (follow) {
+        System.out.println("Saving every write in " + folder + ", until stopped.");
+        Following.run(
+            () -> {
+              saver.save();
+              return true;
+            },
+            failure -> failure instanceof HindsightException known && Transfers.mayPass(known));
+      } else if (Transfers.withRetries("Starting again", saver::save)) {
+        System.out.printf("Added the changes: %s has %s.%n", folder, folder.newest().span());
+      }
+    }
+    return 0;
+  }
+}

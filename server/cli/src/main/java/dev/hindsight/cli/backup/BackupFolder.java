@@ -1,0 +1,132 @@
+package dev.hindsight.cli.backup;
+
+import dev.hindsight.core.Folders;
+import dev.hindsight.node.config.Usage;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.commons.io.function.Uncheck;
+
+/**
+ * The {@link Chain}s of one cluster. The first is the folder itself, and each gap begins another in
+ * {@code base-2}, {@code base-3} and so on.
+ */
+final class BackupFolder {
+  private static final String LOCK = "lock";
+  private static final String BASE = "base-";
+
+  private final Path folder;
+  private final Map<Path, Chain> known = new HashMap<>();
+
+  BackupFolder(Path folder) {
+    this.folder = folder;
+  }
+
+  /** By number, finished or not. */
+  private NavigableMap<Integer, Path> places() throws IOException {
+    Usage.require(Files.isDirectory(folder), folder + " is not a folder");
+    NavigableMap<Integer, Path> places = new TreeMap<>(Map.of(1, folder));
+    for (Path child : Folders.list(folder)) {
+      String name = String.valueOf(child.getFileName());
+      if (name.matches(BASE + "[1-9]\\d{0,8}")) {
+        places.put(Integer.parseInt(name.substring(BASE.length())), child);
+      }
+    }
+    return places;
+  }
+
+  /** One that has changes was finished once, whatever it has lost since. */
+  private static boolean wasFinished(Path place) {
+    return Files.exists(place.resolve(Backup.SUMS)) || Files.exists(Chain.changesIn(place));
+  }
+
+  boolean isNew() throws IOException {
+    return places().values().stream().noneMatch(BackupFolder::wasFinished);
+  }
+
+  /** The newest first, each read only when it is reached. It refuses a folder that has none. */
+  Iterable<Chain> chains() throws IOException {
+    List<Path> finished =
+        places().descendingMap().values().stream().filter(BackupFolder::wasFinished).toList();
+    if (finished.isEmpty()) {
+      throw new Damaged(folder + " is not a finished backup: it has no " + Backup.SUMS, -1);
+    }
+    return () -> finished.stream().map(this::chainIn).iterator();
+  }
+
+  private Chain chainIn(Path place) {
+    return known.computeIfAbsent(
+        place, _ -> new Chain(place, Uncheck.get(() -> Backup.read(place))));
+  }
+
+  Chain newest() throws IOException {
+    return chains().iterator().next();
+  }
+
+  /** What each chain spans, the oldest first. */
+  List<String> spans() throws IOException {
+    List<String> spans = new ArrayList<>();
+    for (Chain chain : chains()) {
+      spans.add(chain.span());
+    }
+    return spans.reversed();
+  }
+
+  /** Where the next base goes. An unfinished one may be there. */
+  Path nextPlace() throws IOException {
+    Map.Entry<Integer, Path> last = places().lastEntry();
+    return wasFinished(last.getValue())
+        ? folder.resolve(BASE + (last.getKey() + 1))
+        : last.getValue();
+  }
+
+  /** Makes the caller its one writer, until that closes the result or dies. */
+  Closeable lock() throws IOException {
+    Path file = Folders.create(folder).resolve(LOCK);
+    if (isNew()) {
+      Usage.require(
+          Folders.list(folder).isEmpty() || Files.exists(file),
+          folder + " is not empty, and is no backup");
+    } else {
+      Usage.require(
+          !newest().base().eras().isEmpty(),
+          folder + " is a backup of an earlier release, which cannot grow; give a new folder");
+    }
+    FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (channel.tryLock() != null) {
+        return channel;
+      }
+    } catch (OverlappingFileLockException _) {
+      // The other is in this process.
+    }
+    channel.close();
+    throw Usage.error("another backup is writing to " + folder);
+  }
+
+  /** Opens a file for writing. If it is new, only its owner can read it. */
+  static FileChannel openPrivate(Path file) throws IOException {
+    return FileChannel.open(
+        file,
+        Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  }
+
+  @Override
+  public String toString() {
+    return folder.toString();
+  }
+}

@@ -1,0 +1,99 @@
+package dev.hindsight.cli.backup;
+
+import dev.hindsight.core.Folders;
+import dev.hindsight.node.config.Usage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+
+/**
+ * One whole version, its base, and every write after it.
+ *
+ * <pre>
+ * backup.json, data.nq.gz, SHA256SUMS   the base: see {@link Backup}
+ * changes/VERSION.rdfp.gz               batches of the writes after that version
+ * changes/head                          the {@link Head}
+ * </pre>
+ *
+ * A batch is a gzip member, so it has a checksum. It holds the feed's text between two comments,
+ * which name the versions that it spans.
+ */
+record Chain(Path folder, Backup base) {
+  static final String AFTER = "# After version ";
+  static final String THROUGH = "# Through version ";
+  static final String VERSION = "H version ";
+
+  private static final int DIGITS = 20;
+  private static final String SUFFIX = ".rdfp.gz";
+
+  static Path changesIn(Path folder) {
+    return folder.resolve("changes");
+  }
+
+  /** The number in a line that begins with {@link #VERSION}. */
+  static long versionIn(String line) {
+    return Long.parseLong(line, VERSION.length(), line.length() - " .".length(), 10);
+  }
+
+  Path headFile() {
+    return changesIn(folder).resolve("head");
+  }
+
+  Path file(long after) {
+    return changesIn(folder)
+        .resolve(String.format(Locale.ROOT, "%0" + DIGITS + "d%s", after, SUFFIX));
+  }
+
+  /** By the versions that they follow. */
+  NavigableSet<Long> files() throws IOException {
+    NavigableSet<Long> files = new TreeSet<>();
+    if (Files.exists(changesIn(folder))) {
+      Folders.list(changesIn(folder)).stream()
+          .map(file -> String.valueOf(file.getFileName()))
+          .filter(name -> name.matches("0\\d{" + (DIGITS - 1) + "}" + Pattern.quote(SUFFIX)))
+          .forEach(name -> files.add(Long.parseLong(name, 0, DIGITS, 10)));
+    }
+    return files;
+  }
+
+  /** As it is now. */
+  Head head() throws IOException {
+    // A head is written before the first file.
+    if (!Files.exists(headFile()) && files().isEmpty()) {
+      return new Head(base.version(), base.millis(), base.version(), 0, base.eras());
+    }
+    try {
+      return Head.read(headFile());
+    } catch (IOException failure) {
+      throw new Damaged(
+          Usage.describe(failure) + "; only a restore with --to VERSION can do without it", -1);
+    }
+  }
+
+  /** With a damaged head, only reading the changes can tell. */
+  boolean mayHave(long version) throws IOException {
+    try {
+      return version >= base.version() && version <= head().through();
+    } catch (Damaged _) {
+      return true;
+    }
+  }
+
+  /** What it spans, in words. */
+  String span() throws IOException {
+    Head head = head();
+    return base.millis() == 0
+        ? "version " + base.version()
+        : "versions %d to %d (%s to %s)"
+            .formatted(
+                base.version(),
+                head.through(),
+                Instant.ofEpochMilli(base.millis()),
+                Instant.ofEpochMilli(head.millis()));
+  }
+}

@@ -1,0 +1,98 @@
+package dev.hindsight.cli.backup;
+
+import dev.hindsight.core.Folders;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.apache.commons.io.output.CloseShieldOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Adds answers of the feed to a {@link Chain}. A batch counts once the head names it. */
+final class ChainWriter {
+  private static final long FILE_BYTES = 16 << 20;
+
+  /** A long answer is saved in parts, so that one which breaks off has not been in vain. */
+  private static final long BATCH_CHARACTERS = 32 << 20;
+
+  private final Chain chain;
+  private Head head;
+
+  /** It throws {@link Damaged} if the chain's files are shorter than they were. */
+  ChainWriter(Chain chain) throws IOException {
+    this.chain = chain;
+    head = chain.head();
+    requireLength(chain.folder().resolve(Backup.DATA), chain.base().bytes());
+    requireLength(chain.file(head.file()), head.bytes());
+    Folders.create(Chain.changesIn(chain.folder()));
+    head.write(chain.headFile());
+  }
+
+  private static void requireLength(Path file, long bytes) {
+    if (file.toFile().length() < bytes) {
+      throw new Damaged(file + " is missing or cut short", -1);
+    }
+  }
+
+  Head head() {
+    return head;
+  }
+
+  void move(Head next) throws IOException {
+    next.write(chain.headFile());
+    head = next;
+  }
+
+  /** Saves an answer to its end. */
+  void append(FeedAnswer feed) throws IOException {
+    String line = feed.nextLine();
+    while (line != null || head.through() < feed.through()) {
+      appendBatch(line, feed);
+      line = feed.nextLine();
+    }
+    if (head.millis() < feed.askedMillis()) {
+      move(new Head(head.through(), feed.askedMillis(), head.file(), head.bytes(), head.eras()));
+    }
+  }
+
+  private void appendBatch(@Nullable String first, FeedAnswer feed) throws IOException {
+    boolean full = head.bytes() >= FILE_BYTES;
+    long file = full ? head.through() : head.file();
+    long start = full ? 0 : head.bytes();
+    requireLength(chain.file(file), start);
+    try (FileChannel channel = BackupFolder.openPrivate(chain.file(file))) {
+      channel.truncate(start).position(start);
+      long through;
+      try (BufferedWriter out =
+          Gzip.writer(CloseShieldOutputStream.wrap(Channels.newOutputStream(channel)))) {
+        out.write(Chain.AFTER + head.through() + "\n");
+        through = copy(first, feed, out);
+        out.write(Chain.THROUGH + through + "\n");
+      }
+      channel.force(false);
+      if (start == 0) {
+        Folders.sync(Chain.changesIn(chain.folder()));
+      }
+      long millis = Math.max(head.millis(), through == feed.through() ? feed.askedMillis() : 0);
+      move(new Head(through, millis, file, channel.position(), head.eras()));
+    }
+  }
+
+  /** Copies whole writes, and gives the version that they reach. */
+  private static long copy(@Nullable String first, FeedAnswer feed, BufferedWriter out)
+      throws IOException {
+    long version = 0;
+    long characters = 0;
+    for (String line = first; line != null; line = feed.nextLine()) {
+      out.append(line).append('\n');
+      characters += line.length();
+      if (line.startsWith(Chain.VERSION)) {
+        version = Chain.versionIn(line);
+      } else if (characters >= BATCH_CHARACTERS && line.equals("TC .")) {
+        return version;
+      }
+    }
+    return feed.through();
+  }
+}

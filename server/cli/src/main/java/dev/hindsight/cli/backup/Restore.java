@@ -1,0 +1,126 @@
+package dev.hindsight.cli.backup;
+
+import dev.hindsight.cli.client.GatewayClient;
+import dev.hindsight.cli.client.Progress;
+import dev.hindsight.cli.client.Upload;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.KeyTable;
+import dev.hindsight.node.config.Usage;
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The steps of a restore.
+ *
+ * @param store the one that is replaced, or null for all
+ */
+record Restore(GatewayClient client, @Nullable String store, Progress progress) {
+  private static final int KEY_BYTES_AT_ONCE = 16_384 * KeyTable.BARE_KEY_BYTES;
+
+  /** Gives the names of the cluster's stores. */
+  Set<String> requireStores(Backup backup) throws IOException {
+    Set<String> present = Backup.stores(client, store).keySet();
+    Set<String> saved = backup.graphs().keySet();
+    Usage.require(
+        store != null || present.containsAll(saved),
+        "the cluster needs the backup's stores: " + String.join(",", saved));
+    Usage.require(store == null || saved.contains(store), "the backup has no store " + store);
+    return present;
+  }
+
+  boolean findsData() throws IOException {
+    return client
+        .json(client.request("/sparql", "query", "ASK { ?s ?p ?o }"))
+        .required("boolean")
+        .asBoolean();
+  }
+
+  /** Checks every quad's graph, gives the graphs their homes, and returns the file to load. */
+  Path prepare(SavedVersion saved, Spool spool) throws IOException {
+    RestoredHomes homes = new RestoredHomes(saved.manifest(), client, store, progress);
+    Path whole = store != null && saved.manifest().graphs().size() > 1 ? null : saved.file();
+    saved.quads(
+        line -> {
+          // A backup's lines end in their graph, and no graph's name holds a space.
+          int end = line.length() - " .".length();
+          if (homes.takes(Backup.nameOf(line.substring(line.lastIndexOf(' ', end - 1) + 1, end)))
+              && whole == null) {
+            spool.add(line);
+          }
+        });
+    homes.give();
+    return whole == null ? spool.finish() : whole;
+  }
+
+  /** Loads a file with these further parameters, and gives the number of its quads. */
+  long load(Path data, List<?> namesAndValues) throws IOException {
+    long bytes = Files.size(data);
+    AtomicLong sent = new AtomicLong();
+    Upload upload =
+        new Upload(
+            List.of(data),
+            more -> {
+              long all = sent.addAndGet(more);
+              progress.show(() -> "Sent %,.1f of %,.1f MB".formatted(all / 1e6, bytes / 1e6));
+            });
+    progress.repeat(
+        () -> sent.get() < bytes ? null : "Sent everything; the stores are taking it in");
+    Object[] parameters =
+        Stream.concat(Stream.of("keep-labels", true), namesAndValues.stream()).toArray();
+    return client.json(upload.into(client.request("/load", parameters))).path("triples").asLong();
+  }
+
+  /**
+   * After the data, since a key without its write would have a repeat acknowledged and not applied.
+   */
+  void keys(Backup backup) throws IOException {
+    if (store == null) {
+      postSalts(backup.salts());
+      post(backup.keys(), null);
+      for (String each : backup.keysOf().keySet()) {
+        post(backup.keys(each), each);
+      }
+      return;
+    }
+    try {
+      postSalts(backup.salts());
+      post(backup.keys(store), store);
+      post(backup.unplacedKeys(), store);
+    } catch (HindsightException failure) {
+      if (failure.code() != ErrorCode.FORBIDDEN) {
+        throw failure;
+      }
+      System.err.println("The backup's idempotency keys are left out: they take admin on '*'.");
+    }
+  }
+
+  private void postSalts(List<String> salts) throws IOException {
+    if (!salts.isEmpty()) {
+      client.json(
+          client
+              .request("/keys/salts")
+              .header("Content-Type", "text/plain")
+              .POST(HttpRequest.BodyPublishers.ofString(String.join("\n", salts))));
+    }
+  }
+
+  private void post(byte[] keys, @Nullable String of) throws IOException {
+    for (int from = 0; from < keys.length; from += KEY_BYTES_AT_ONCE) {
+      client.json(
+          client
+              .request("/keys", "store", of)
+              .header("Content-Type", "application/octet-stream")
+              .POST(
+                  HttpRequest.BodyPublishers.ofByteArray(
+                      keys, from, Math.min(KEY_BYTES_AT_ONCE, keys.length - from))));
+    }
+  }
+}

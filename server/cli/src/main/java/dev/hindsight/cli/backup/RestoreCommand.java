@@ -1,0 +1,129 @@
+package dev.hindsight.cli.backup;
+
+import dev.hindsight.cli.client.GatewayClient;
+import dev.hindsight.cli.client.GatewayOptions;
+import dev.hindsight.cli.client.Progress;
+import dev.hindsight.node.config.Usage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code hindsight restore}. */
+@Command(
+    name = "restore",
+    description =
+        "Load a backup, whole or not at all, into an empty cluster that has its stores, or in place of one store.")
+public final class RestoreCommand implements Callable<Integer> {
+  @Mixin GatewayOptions gateway = new GatewayOptions();
+
+  @Parameters(paramLabel = "DIR", description = "The backup's folder.")
+  Path path = Path.of("");
+
+  @Option(
+      names = "--store",
+      paramLabel = "S",
+      description = "Only this store. What it holds now is replaced.")
+  @Nullable String store;
+
+  @Option(
+      names = "--to",
+      paramLabel = "VERSION|TIME",
+      description = "A version, or a time such as 2027-01-06T10:12:00Z. Default: the newest.")
+  @Nullable String to;
+
+  @Option(
+      names = "--follow",
+      description = "Make the cluster a standby, and keep it up with the backup as that grows.")
+  boolean follow;
+
+  @Option(
+      names = "--list",
+      description = "Only print the versions and times that the backup spans.")
+  boolean list;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Usage.require(
+        !follow || (store == null && to == null), "--follow goes with neither --store nor --to");
+    BackupFolder folder = new BackupFolder(path);
+    if (list) {
+      folder.spans().forEach(System.out::println);
+      return 0;
+    }
+    try (GatewayClient client = gateway.connect()) {
+      if (follow) {
+        new Follower(client, folder).follow();
+      } else {
+        try (SavedVersion saved = chosen(folder);
+            Progress progress = new Progress()) {
+          restore(new Restore(client, store, progress), saved);
+        }
+      }
+    }
+    return 0;
+  }
+
+  private SavedVersion chosen(BackupFolder folder) throws IOException {
+    if (to == null) {
+      Chain newest = folder.newest();
+      return new SavedVersion(newest, newest.head().through(), Instant.MAX);
+    }
+    Instant time = to.matches("\\d{1,18}") ? null : timeOf(to);
+    for (Chain chain : folder.chains()) {
+      if (time == null && chain.mayHave(Long.parseLong(to))) {
+        return new SavedVersion(chain, Long.parseLong(to), Instant.MAX);
+      }
+      if (time != null
+          && !time.isBefore(Instant.ofEpochMilli(chain.base().millis()))
+          && !time.isAfter(Instant.ofEpochMilli(chain.head().millis()))) {
+        return new SavedVersion(chain, chain.head().through(), time);
+      }
+    }
+    throw Usage.error(
+        "the backup does not span %s; it has %s"
+            .formatted(to, String.join(", and ", folder.spans())));
+  }
+
+  private static Instant timeOf(String text) {
+    try {
+      return OffsetDateTime.parse(text.replace(' ', 'T')).toInstant();
+    } catch (DateTimeParseException _) {
+      throw Usage.error(
+          "--to takes a version, or a time with its zone, such as 2027-01-06T10:12:00Z");
+    }
+  }
+
+  private void restore(Restore restore, SavedVersion saved) throws IOException {
+    Backup backup = saved.manifest();
+    restore.requireStores(backup);
+    if (store == null && restore.findsData()) {
+      Usage.require(
+          UnfinishedRestore.isIn(restore.client(), saved),
+          "the cluster is not empty; --store replaces one store");
+      restore.keys(backup);
+      System.out.printf(
+          "The quads of version %d were in place. Restored their keys.%n", backup.version());
+      return;
+    }
+    try (Spool spool = new Spool("nq")) {
+      long quads =
+          restore.load(
+              restore.prepare(saved, spool),
+              store == null
+                  ? List.of("restore", true)
+                  : List.of("restore", true, "store", store, "replace", true));
+      restore.keys(backup);
+      restore.progress().close();
+      System.out.printf("Restored the %,d quads of version %d.%n", quads, backup.version());
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package dev.hindsight.cli.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hindsight.cli.client.GatewayClient;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.node.config.Usage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Brings a locked {@link BackupFolder} up to its cluster's present. */
+final class Saver {
+  /** A cluster that keeps no changes would otherwise have the disk filled with bases. */
+  private static final int MOST_BASES_AN_HOUR = 3;
+
+  private final GatewayClient client;
+  private final BackupFolder folder;
+  private final @Nullable String store;
+  private final List<Long> basesNanos = new ArrayList<>();
+  private @Nullable ChainWriter writer;
+
+  /** Of one store, or for null of all. */
+  Saver(GatewayClient client, BackupFolder folder, @Nullable String store) {
+    this.client = client;
+    this.folder = folder;
+    this.store = store;
+  }
+
+  /** Saves what is new. It says whether that was changes, and not a base. */
+  boolean save() throws IOException {
+    if (writer == null && folder.isNew()) {
+      takeBase(presentEras());
+      return false;
+    }
+    try {
+      if (writer == null) {
+        String saved = folder.newest().base().store();
+        Usage.require(
+            Objects.equals(saved, store),
+            folder
+                + (saved == null
+                    ? " is a backup of all stores; leave out --store"
+                    : " is a backup of one store; give --store " + saved));
+        erasOfOwnCluster();
+        writer = new ChainWriter(folder.newest());
+      }
+      addChanges(writer);
+      return true;
+    } catch (HindsightException gap) {
+      if (gap.code() != ErrorCode.VERSION_GONE && !(gap instanceof Damaged)) {
+        throw gap;
+      }
+      Map<Long, Long> eras = erasOfOwnCluster();
+      basesNanos.removeIf(nanos -> System.nanoTime() - nanos > TimeUnit.HOURS.toNanos(1));
+      Usage.require(
+          basesNanos.size() < MOST_BASES_AN_HOUR,
+          "gave up after %d bases in an hour: %s".formatted(MOST_BASES_AN_HOUR, gap.getMessage()));
+      System.err.println(
+          "The backup has a gap, and gets a new base beside what it has: " + gap.getMessage());
+      takeBase(eras);
+      return false;
+    }
+  }
+
+  private void addChanges(ChainWriter chain) throws IOException {
+    while (true) {
+      try (FeedAnswer feed = new FeedAnswer(client, store, chain.head().through())) {
+        if (feed.era() == chain.head().era()) {
+
+          chain.append(feed);
+          return;
+        }
+      } catch (HindsightException refusal) {
+        // Another cluster may not have reached the version.
+        if (refusal.code() == ErrorCode.BAD_REQUEST) {
+          enterPresentEra(chain);
+        }
+        throw refusal;
+      }
+      enterPresentEra(chain);
+    }
+  }
+
+  /** After a restart, the cluster at this address may be another, or may have lost writes. */
+  private void enterPresentEra(ChainWriter chain) throws IOException {
+    Head head = chain.head();
+    Head next = head.in(erasOfOwnCluster());
+    if (!next.includes(head.era(), head.through())) {
+      throw new HindsightException(
+          ErrorCode.VERSION_GONE,
+          "the cluster's history no longer leads through version " + head.through());
+    }
+    chain.move(next);
+  }
+
+  /** It refuses too weak a token. */
+  private Map<Long, Long> presentEras() {
+    JsonNode listing = BaseBackup.listing(client);
+    Backup.stores(listing, store);
+    return Backup.eras(listing);
+  }
+
+  private Map<Long, Long> erasOfOwnCluster() throws IOException {
+    Map<Long, Long> eras = presentEras();
+    Chain chain = folder.newest();
+    Usage.require(
+        Backup.areOfOneCluster(eras, chain.base().eras())
+            || Backup.areOfOneCluster(eras, chain.head().eras()),
+        folder + " is a backup of another cluster; give a new folder");
+    return eras;
+  }
+
+  private void takeBase(Map<Long, Long> eras) throws IOException {
+    Path place = folder.nextPlace();
+    Backup base = new BaseBackup(client, store, eras).takeInto(place);
+    writer = null;
+    basesNanos.add(System.nanoTime());
+    System.out.printf(
+        "Saved version %d of %s in %s (%,.1f MB).%n",
+        base.version(), String.join(", ", base.graphs().keySet()), place, base.bytes() / 1e6);
+  }
+}

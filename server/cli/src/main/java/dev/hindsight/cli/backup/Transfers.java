@@ -1,0 +1,51 @@
+package dev.hindsight.cli.backup;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.node.config.Usage;
+import dev.hindsight.wire.Fiber;
+import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.function.IOSupplier;
+
+/** Tells the faults of a cluster or a network, which may pass, from those of the backup's disk. */
+final class Transfers {
+  private static final int ATTEMPTS = 5;
+  private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private Transfers() {}
+
+  /** Runs a step that only talks to a gateway. */
+  static <T> T remote(IOSupplier<T> step) {
+    try {
+      return step.get();
+    } catch (IOException failure) {
+      throw brokeOff(failure);
+    }
+  }
+
+  static HindsightException brokeOff(IOException cause) {
+    return new HindsightException(
+        ErrorCode.STORE_UNREACHABLE, "the backup broke off: " + Usage.describe(cause), cause);
+  }
+
+  static boolean mayPass(HindsightException failure) {
+    return Set.of(429, 502, 503, 504).contains(failure.code().httpStatus());
+  }
+
+  /** Repeats a step a few times while its fault may pass. */
+  static <T> T withRetries(String notice, IOSupplier<T> step) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return step.get();
+      } catch (HindsightException failure) {
+        if (attempt == ATTEMPTS || !mayPass(failure)) {
+          throw failure;
+        }
+        System.err.println(notice + ": " + failure.getMessage());
+        Fiber.sleepNanos(FIRST_PAUSE_NANOS << attempt);
+      }
+    }
+  }
+}

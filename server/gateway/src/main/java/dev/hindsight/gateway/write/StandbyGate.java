@@ -1,0 +1,98 @@
+package dev.hindsight.gateway.write;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Standby;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.http.Json;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.writer.Write;
+import io.netty.util.AsciiString;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets only its follower write to a standby. This refuses early and in plain words; the ledger has
+ * the last word on every write of quads.
+ */
+public final class StandbyGate {
+  /**
+   * The headers of the follower's requests: the state that it expects, and the one that it leaves.
+   */
+  public static final AsciiString FROM = AsciiString.cached("Hindsight-Standby-From");
+
+  public static final AsciiString TO = AsciiString.cached("Hindsight-Standby-To");
+
+  private StandbyGate() {}
+
+  /** Refuses a change of the data or lets it pass, and gives its step if it is the follower's. */
+  public static Standby.@Nullable Step pass(Call call) {
+    Standby to = state(call, TO);
+    Catalog known = call.backend().ledger().latest();
+    // Most writes take no snapshot.
+    if (to == null && known != null && Standby.objection(known, null) == null) {
+      return null;
+    }
+    Standby.Step step = to == null ? null : new Standby.Step(state(call, FROM), to);
+    if (step != null) {
+      call.rights().requireAdmin();
+    }
+    String objection = Standby.objection(call.catalog(), step);
+    if (objection != null) {
+      throw new HindsightException(ErrorCode.STANDBY, objection);
+    }
+    return step;
+  }
+
+  private static @Nullable Standby state(Call call, AsciiString header) {
+    String text = call.exchange().header(header);
+    return text == null ? null : Standby.parse(text);
+  }
+
+  /** The mask of the stores that a follower's load empties first. */
+  static long emptied(Call call) {
+    List<String> names = call.parameters().all("empty");
+    if (!names.isEmpty() && pass(call) == null) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, "'empty' is only for a standby's follower; use replace=true");
+    }
+    return Store.maskOf(
+        names.stream()
+            .map(name -> call.rights().writableStore(call.catalog().layout(), name).id())
+            .toList());
+  }
+
+  /** Answers {@code /standby}: a GET with the state, and a POST by a step that has no data. */
+  public static void serve(Call call) {
+    Exchange exchange = call.exchange();
+    exchange.allow("GET", "POST");
+    if (exchange.method().equals("GET")) {
+      exchange.response().json(200, describe(Standby.of(call.catalog())));
+      return;
+    }
+    Standby.Step step = state(call, TO) == null ? null : pass(call);
+    if (step == null) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, "use 'hindsight restore --follow' or 'hindsight promote'");
+    }
+    exchange.notes().put("standby", Standby.text(step.to()));
+    exchange.outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
+    Fiber.await(call.backend().writer().write(Write.EMPTY.asStep(step)));
+    exchange.response().json(200, describe(step.to()));
+  }
+
+  private static Map<String, Object> describe(@Nullable Standby state) {
+    Map<String, Object> answer =
+        Json.object("standby", state != null && state.following(), "state", Standby.text(state));
+    if (state != null && state.version() != Standby.NOTHING) {
+      answer.put("through", state.version());
+      answer.put("time", Instant.ofEpochMilli(state.millis()).toString());
+    }
+    return answer;
+  }
+}

@@ -1,0 +1,83 @@
+package dev.hindsight.catalog;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a cluster that follows a backup stands in the history of the backup's cluster, its primary.
+ * It changes only by a {@link Step}, in the same commit as the data.
+ *
+ * @param following false once it has been promoted
+ * @param era one of the primary's, whose history includes the version
+ * @param version the primary's version whose quads it holds, or {@link #NOTHING}
+ * @param keysThrough it has the idempotency keys of the primary's writes up to this version
+ * @param millis it holds all that the primary had acknowledged at this time of day
+ */
+public record Standby(boolean following, long era, long version, long keysThrough, long millis) {
+  public static final long NOTHING = -1;
+  public static final String SETTING = "standby/v1";
+  public static final String REFUSAL =
+      "this cluster is a standby, and takes no writes until 'hindsight promote'";
+
+  /**
+   * Marks a write as the follower's. It commits only in the state that it expects, so at most once,
+   * and never after a promotion.
+   *
+   * @param from null for a cluster that has never been a standby
+   */
+  public record Step(@Nullable Standby from, Standby to) implements StoreOperation {
+    /** It is of no store, and the first is never dropped. */
+    @Override
+    public int store() {
+      return 0;
+    }
+  }
+
+  /** Null for a cluster that has never been one. */
+  public static @Nullable Standby of(Catalog catalog) {
+    return parse(catalog.settings().getOrDefault(SETTING, ""));
+  }
+
+  /** Why a change of the data, with this step or none, is refused; or null. */
+  public static @Nullable String objection(Catalog catalog, @Nullable Step step) {
+    Standby now = of(catalog);
+    if (step == null) {
+      return now != null && now.following ? REFUSAL : null;
+    }
+    if (now != null && !now.following) {
+      return "this cluster has been promoted, and follows no backup any more";
+    }
+    return Objects.equals(now, step.from) ? null : "the standby is not where this step begins";
+  }
+
+  /** The stored form, which is empty for null. */
+  public static String text(@Nullable Standby state) {
+    return state == null
+        ? ""
+        : (state.following ? "following " : "promoted ")
+            + state.era
+            + " "
+            + state.version
+            + " "
+            + state.keysThrough
+            + " "
+            + state.millis;
+  }
+
+  /** Reads what {@link #text} gives. */
+  public static @Nullable Standby parse(String text) {
+    if (text.isEmpty()) {
+      return null;
+    }
+    if (!text.matches("(following|promoted)( -?\\d{1,18}){4}")) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, "'%.100s' is not a standby's state".formatted(text));
+    }
+    long[] numbers = Stream.of(text.split(" ")).skip(1).mapToLong(Long::parseLong).toArray();
+    return new Standby(
+        text.startsWith("following"), numbers[0], numbers[1], numbers[2], numbers[3]);
+  }
+}
