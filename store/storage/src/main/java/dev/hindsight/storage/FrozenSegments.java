@@ -49,11 +49,10 @@ public final class FrozenSegments {
     }
   }
 
-  /** Checks a segment or a manifest. */
+  /** Checks a segment, or a manifest and that its segments lie beside it. */
   public static void check(Path file) throws IOException {
     if (file.endsWith(MANIFEST)) {
-      Manifest.read(file);
-    } else {
+      for (Manifest.Entry entry : Manifest.read(file).segments()) { if (Files.notExists(file.resolveSibling(entry.name()))) { throw StoredFile.damaged(file, "it names a segment that is missing"); } } } else {
       StoredFile.check(file, Segment.MARKER);
     }
   }
