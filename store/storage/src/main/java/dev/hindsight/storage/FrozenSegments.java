@@ -52,7 +52,12 @@ public final class FrozenSegments {
   /** Checks a segment, or a manifest and that its segments lie beside it. */
   public static void check(Path file) throws IOException {
     if (file.endsWith(MANIFEST)) {
-      for (Manifest.Entry entry : Manifest.read(file).segments()) { if (Files.notExists(file.resolveSibling(entry.name()))) { throw StoredFile.damaged(file, "it names a segment that is missing"); } } } else {
+      for (Manifest.Entry entry : Manifest.read(file).segments()) {
+        if (Files.notExists(file.resolveSibling(entry.name()))) {
+          throw StoredFile.damaged(file, "it names a segment that is missing");
+        }
+      }
+    } else {
       StoredFile.check(file, Segment.MARKER);
     }
   }

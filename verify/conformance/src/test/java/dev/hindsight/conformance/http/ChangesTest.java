@@ -11,6 +11,8 @@ import dev.hindsight.wire.Fiber;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -144,7 +146,11 @@ class ChangesTest extends OnSmallCluster {
                 .update("INSERT DATA { GRAPH <urn:home> { <urn:s> <urn:p> 'o' } }"));
     Instant after = Instant.now();
     long claimed = versionOf(client.send("POST", "/claim?store=b&prefix=urn:doc:"));
-    String key = client.get("/keys?version=" + written).json().path("keys").asText();
+    byte[] keys =
+        Base64.getDecoder()
+            .decode(client.get("/keys?version=" + written).json().path("keys").asText());
+    String key =
+        Base64.getEncoder().encodeToString(Arrays.copyOfRange(keys, keys.length - 32, keys.length));
     assertEquals(
         List.of(
             "H version " + written + " .",
