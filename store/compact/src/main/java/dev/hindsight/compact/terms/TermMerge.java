@@ -13,13 +13,13 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.util.PriorityQueue;
 
 /**
  * Gives the terms of some sources their ids in a dictionary. The terms are cut into ranges, which
@@ -276,7 +276,7 @@ public final class TermMerge implements AutoCloseable {
   }
 
   /** One source's place in a range. */
-  private final class Head implements Comparable<Head> {
+  private final class Head {
     final Slice term = new Slice();
 
     private final Blob[] blobs;
@@ -313,22 +313,18 @@ public final class TermMerge implements AutoCloseable {
       }
       return at < count;
     }
-
-    @Override
-    public int compareTo(Head other) {
-      return Arrays.compareUnsigned(
-          term.array(),
-          term.offset(),
-          term.end(),
-          other.term.array(),
-          other.term.offset(),
-          other.term.end());
-    }
   }
 
   private void merge(int range, ToIntFunction<Slice> known, Consumer<Slice> fresh) {
     BitBuffer out = new BitBuffer();
-    PriorityQueue<Head> heads = new PriorityQueue<>();
+    // Unlike the JDK's, this one moves its top in place.
+    PriorityQueue<Head> heads =
+        new PriorityQueue<>(sources.size()) {
+          @Override
+          protected boolean lessThan(Head one, Head other) {
+            return compare(one.term, other.term) < 0;
+          }
+        };
     for (int source = 0; source < sources.size(); source++) {
       if (starts[range][source] < starts[range + 1][source]) {
         heads.add(new Head(range, source, out));
@@ -336,23 +332,32 @@ public final class TermMerge implements AutoCloseable {
     }
 
     int count = 0;
-    for (Head least; (least = heads.poll()) != null; ) {
-      int number = known.applyAsInt(least.term);
-      if (number == 0) {
-        fresh.accept(least.term);
-        number = Integer.MIN_VALUE + count++;
-      }
-      while (!heads.isEmpty() && heads.element().compareTo(least) == 0) {
-        Head equal = heads.remove();
-        if (equal.advance(number)) {
-          heads.add(equal);
+    int number = 0;
+    Slice last = new Slice();
+    while (heads.size() > 0) {
+      Head least = heads.top();
+      Slice term = least.term;
+      if (number == 0 || compare(term, last) != 0) {
+        System.arraycopy(
+            term.array(), term.offset(), last.reserve(term.length()), 0, term.length());
+        number = known.applyAsInt(term);
+        if (number == 0) {
+          fresh.accept(term);
+          number = Integer.MIN_VALUE + count++;
         }
       }
       if (least.advance(number)) {
-        heads.add(least);
+        heads.updateTop();
+      } else {
+        heads.pop();
       }
     }
     newTerms[range] = count;
+  }
+
+  private static int compare(Slice one, Slice other) {
+    return Arrays.compareUnsigned(
+        one.array(), one.offset(), one.end(), other.array(), other.offset(), other.end());
   }
 
   /** Turns the numbers of each range into ids, in pages by ordinal. */
