@@ -72,7 +72,7 @@ touched_heap() {
   cores=$(nproc)
   mebibytes=$(($(getconf _PHYS_PAGES) * $(getconf PAGESIZE) >> 20))
   percent=$((100 * 1024 * (cores < 3 ? cores : 3) / mebibytes))
-  echo "-XX:InitialRAMPercentage=$((percent < 25 ? percent : 25)) -XX:MaxHeapFreeRatio=100" \
+  echo "-XX:InitialRAMPercentage=$((percent < 18 ? percent : 18)) -XX:MaxHeapFreeRatio=100" \
     -XX:+AlwaysPreTouch
 }
 
@@ -91,7 +91,7 @@ run_hindsight() {
         collector="-XX:+UseG1GC -XX:MaxGCPauseMillis=10 -XX:MaxTenuringThreshold=1"
         collector+=" -XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=40"
         collector+=" -XX:G1HeapRegionSize=8m -XX:-ClassUnloadingWithConcurrentMark"
-        tuning=${tuning/Percentage=50/Percentage=25} # Its serving copy lies outside the heap.
+        tuning=${tuning/Percentage=50/Percentage=18} # Its serving copy lies outside the heap.
         if [[ $OSTYPE == linux* ]]; then tuning+=" -XX:+UseTransparentHugePages $(touched_heap)"; fi
       fi
       ;;
