@@ -61,7 +61,7 @@ final class TopologyOptions {
       names = "--relays",
       paramLabel = "N",
       description =
-          "Nodes that read the ledger for gateways. Default: from 32 gateways, one for every 16 and at least 3; past 256, the square root of their number.")
+          "Nodes that read the ledger for gateways. Default: from 32 gateways, one for every 7; past 56, the square root of their number.")
   @Nullable Integer relays;
 
   @Option(

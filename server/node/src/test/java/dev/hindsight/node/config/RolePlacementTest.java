@@ -127,14 +127,14 @@ class RolePlacementTest {
     ClusterConfig config = place(topology, 90, 3);
     assertEquals(
         List.of(4, 1, 1, 1), config.stores().stream().map(store -> store.shards().size()).toList());
-    assertEquals(3, config.nodesWith(Role.RELAY).size());
+    assertEquals(6, config.nodesWith(Role.RELAY).size());
     config.nodesWith(Role.RELAY).forEach(node -> assertEquals(List.of(Role.RELAY), node.roles()));
   }
 
   @Test
   void theThreeRelaysThatANodeUsesAreSharedOutAndNotAllInItsZone() {
     ClusterConfig config =
-        place(new Topology(STORES, 1, Map.of(), 3, 240, null, null, null, 0, List.of()), 300, 3);
+        place(new Topology(STORES, 1, Map.of(), 3, 240, null, null, 15, 0, List.of()), 300, 3);
     Map<String, Integer> users = new HashMap<>();
     for (NodeConfig gateway : config.nodesWith(Role.GATEWAY)) {
       List<String> used = config.relaysOf(gateway).subList(0, 3);

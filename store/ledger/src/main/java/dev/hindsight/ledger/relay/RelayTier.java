@@ -5,8 +5,11 @@ package dev.hindsight.ledger.relay;
  * trip and a pace to every query.
  */
 public final class RelayTier {
-  private static final int READERS_EACH = 16;
-  private static final int LEAST = 3;
+  /** So many busy gateways leave a one-core relay half idle. See journal/small-machines.md. */
+  private static final int READERS_EACH = 7;
+
+  /** The members bear the rounds of fewer. */
+  private static final int LEAST_GATEWAYS = 32;
 
   private RelayTier() {}
 
@@ -16,8 +19,6 @@ public final class RelayTier {
    */
   public static int sizeFor(int gateways) {
     int balanced = (int) Math.ceil(Math.sqrt(gateways));
-    return gateways < 2 * READERS_EACH
-        ? 0
-        : Math.max(LEAST, Math.min(gateways / READERS_EACH, balanced));
+    return gateways < LEAST_GATEWAYS ? 0 : Math.min(gateways / READERS_EACH, balanced);
   }
 }
