@@ -44,7 +44,7 @@ public sealed interface Clause {
     }
   }
 
-  /** A word with {@code *} or {@code ?} in it, and the parts between those. */
+  /** A word with {@code *} or {@code ?} in it, and the parts before, between and after those. */
   record Wildcard(List<String> parts, Predicate<String> test) implements Clause {
     @Override
     public float weight() {

@@ -80,7 +80,8 @@ public final class Substrings {
       return ends ? new Clause.Phrase(List.of(part)) : new Clause.Prefix(part);
     }
     return new Clause.Wildcard(
-        List.of("", part), word -> ends ? word.endsWith(part) : word.contains(part));
+        ends ? List.of("", part) : List.of("", part, ""),
+        word -> ends ? word.endsWith(part) : word.contains(part));
   }
 
   /** It asks the tokenizer, whose tables of characters need not be Java's. */

@@ -87,7 +87,7 @@ public final class TextConditions {
                       arguments.size() > 2 ? term(run, arguments.get(2)).text() : "")
               : null;
       case Search.MATCHES -> {
-        if (!text.equals(object)) {
+        if (!text.equals(object) || !isFixed(arguments.get(1))) {
           yield null;
         }
         search = call;

@@ -3,6 +3,7 @@ package dev.hindsight.views;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.operators.TextConditions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -52,6 +53,13 @@ final class Residual {
   }
 
   private boolean isLeft(Expression condition) {
+    // Without a search, a view would hold every label. A text index does better.
+    if (condition
+        .slots()
+        .limit(1)
+        .anyMatch(slot -> TextConditions.include(condition, new Operand.Variable(slot)))) {
+      return false;
+    }
     BitSet unlifted = Rewriting.parameters(condition);
     unlifted.andNot(lifted);
     return unlifted.intersects(varying)

@@ -86,6 +86,17 @@ final class ViewsTest {
   }
 
   @Test
+  void aViewOfASearchHoldsOnlyTheMatchesOfItsOwnWords() {
+    String text = "SELECT (COUNT(*) AS ?n) { ?r :name ?l FILTER CONTAINS(LCASE(?l), '%s') }";
+    insert(quad(0, "r", "name", Term.string("Warfarin")));
+    keep(text.formatted("war"));
+    keep(text.formatted("far"));
+    var fills = federation.metric("view_fills_total");
+    keep(text.formatted("rin"));
+    assertEquals(fills + 1, federation.metric("view_fills_total"));
+  }
+
+  @Test
   void aSumForgetsADoubleThatIsDeleted() {
     String text = "SELECT (SUM(?v) AS ?sum) { ?r :value ?v }";
     Quad huge = quad(0, "b", "value", Term.of(TermKind.DOUBLE, "1e100"));

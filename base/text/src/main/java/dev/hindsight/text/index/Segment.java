@@ -25,6 +25,9 @@ final class Segment {
 
   static final int GRAM = 3;
 
+  /** It follows each word in its trigrams, so that an ending of two letters has one too. */
+  static final String WORD_END = " ";
+
   final LeafReader texts;
   final LeafReader words;
   final WordGraphs graphs;

@@ -123,7 +123,7 @@ final class SegmentWriter {
     TermsEnum words = Terms.getTerms(texts, Segment.TOKENS).iterator();
     for (BytesRef word; (word = words.next()) != null; ) {
       workshop.checkWanted().run();
-      grams.setReader(new StringReader(word.utf8ToString()));
+      grams.setReader(new StringReader(word.utf8ToString() + Segment.WORD_END));
       value.setBytesValue(word);
       writer.addDocument(document);
     }

@@ -80,7 +80,9 @@ final class WordFinder {
       throws IOException {
     String start = wildcard.parts().getFirst();
     Set<String> grams = new HashSet<>();
-    for (String part : wildcard.parts()) {
+    List<String> parts = new ArrayList<>(wildcard.parts());
+    parts.add(parts.removeLast() + Segment.WORD_END);
+    for (String part : parts) {
       int[] characters = part.codePoints().toArray();
       for (int at = 0; at + Segment.GRAM <= characters.length; at++) {
         grams.add(new String(characters, at, Segment.GRAM));

@@ -12,6 +12,9 @@ final class CostModel {
   private static final double WALK_LEVELS = 4;
   private static final double UNKNOWN_ROWS = 100;
 
+  /** What a text index is expected to give. A search that finds none soon has one built. */
+  private static final double SEARCH_ROWS = 2_000;
+
   private final Sources sources;
   private final Cardinalities cardinalities;
   private final Estimates estimates;
@@ -50,8 +53,14 @@ final class CostModel {
         joins ? plan.sharing() : local ? 1 : keyCount / Math.max(flow.rows(), Double.MIN_NORMAL);
     double micros = joins ? plan.settledMicros() : plan.micros();
 
-    Step step = new Step(item.id(), plan.placed().fingerprint(), entry, signature(item, flow));
+    // History must not take what a text index gives for the rows of a plain scan.
+    boolean searches = local && TextSearches.startsAt(item, plan.block(), flow.possible());
+    long signature = signature(item, flow) + (searches ? 1 : 0);
+    Step step = new Step(item.id(), plan.placed().fingerprint(), entry, signature);
     Effect effect = effect(item, method, flow);
+    if (searches && effect.fanOut > SEARCH_ROWS) {
+      effect = new Effect(SEARCH_ROWS, 0, true, List.of());
+    }
     double fanOut = effect.learnable ? estimates.fanOut(step, effect.fanOut) : effect.fanOut;
     int cells = item.variables().possible().minus(keys).size();
     Flow next;

@@ -1,5 +1,6 @@
 package dev.hindsight.query.plan;
 
+import dev.hindsight.algebra.Operand;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Term;
@@ -13,7 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Tells a user which patterns of a query search text, and whether they have an index. */
+/** Which patterns of a query search text, and whether they have an index. */
 public final class TextSearches {
   private TextSearches() {}
 
@@ -43,13 +44,24 @@ public final class TextSearches {
                     : item.operation().blocks().stream().flatMap(TextSearches::searching));
   }
 
+  /** Whether an item is a searched pattern with no end among the bound variables. */
+  static boolean startsAt(Item item, Block block, Slots bound) {
+    return item.operation()
+            instanceof Pattern(Operand.Variable subject, _, Operand.Variable object, _)
+        && !bound.has(subject)
+        && !bound.has(object)
+        && !block.isHuge()
+        && isSearched((Pattern) item.operation(), block);
+  }
+
   private static boolean isSearched(Pattern pattern, Block block) {
-    return pattern.fixedPredicate() != null
-        && block.items().stream()
-            .anyMatch(
-                item ->
-                    item.operation() instanceof Operation.Test(var filter)
-                        && TextConditions.include(filter, pattern.object()));
+    for (Item item : block.items()) {
+      if (item.operation() instanceof Operation.Test(var filter)
+          && TextConditions.include(filter, pattern.object())) {
+        return pattern.fixedPredicate() != null;
+      }
+    }
+    return false;
   }
 
   private static boolean isIndexed(Term predicate, Query query) {
