@@ -86,6 +86,13 @@ public interface Accumulator {
    */
   int result(Scope scope, int group);
 
+  /**
+   * A result that is a number, to within a few roundings of a double, or NaN if that takes thought.
+   */
+  default double estimate(int group) {
+    return Double.NaN;
+  }
+
   long bytesUsed();
 
   /** Gives the state of the first groups in parts that hold no ids, for a {@link Merger}. */

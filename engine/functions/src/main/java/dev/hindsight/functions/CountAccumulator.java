@@ -105,4 +105,9 @@ final class CountAccumulator implements Accumulator {
   public long bytesUsed() {
     return (long) Long.BYTES * counts.length;
   }
+
+  @Override
+  public double estimate(int group) {
+    return group < counts.length ? (double) counts[group] : 0;
+  }
 }

@@ -144,6 +144,11 @@ abstract class ScalarAccumulator implements Accumulator {
     }
   }
 
+  /** Whether it has taken all of a group's values. */
+  final boolean hasAll(int group) {
+    return group < capacity && !rest.has(group);
+  }
+
   private Fold whole(Scope scope, int group) {
     Fold fold = rest.copyOf(group);
     handOver(scope, group, fold);

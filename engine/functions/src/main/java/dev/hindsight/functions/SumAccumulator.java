@@ -202,4 +202,13 @@ final class SumAccumulator extends ScalarAccumulator {
   int bytesPerGroup() {
     return BYTES_PER_GROUP;
   }
+
+  @Override
+  public double estimate(int group) {
+    return hasAll(group) && types[group] != Scalar.DOUBLE
+        ? (double) sums[group]
+            / (double) Scalar.shifted(1, scales[group])
+            / (double) (average ? counts[group] : 1)
+        : Double.NaN;
+  }
 }

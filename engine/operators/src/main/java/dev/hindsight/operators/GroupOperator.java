@@ -4,6 +4,7 @@ import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.functions.Accumulator;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -43,6 +44,38 @@ final class GroupOperator implements Operator {
 
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
+    return run(run, input, sink, null);
+  }
+
+  /** The same for a reader that needs only some groups. */
+  Operator giving(TopGroups top) {
+    return new Operator() {
+      @Override
+      public boolean run(Run run, Batch input, Sink sink) {
+        return GroupOperator.this.run(run, input, sink, top);
+      }
+
+      @Override
+      public void prefetch(Run run, Batch input) {
+        source.prefetch(run, input);
+      }
+    };
+  }
+
+  /** Those that its rows bind. */
+  BitSet slots() {
+    BitSet slots = new BitSet();
+    Arrays.stream(keys).forEach(slots::set);
+    aggregates.forEach(each -> slots.set(each.slot()));
+    return slots;
+  }
+
+  /** The place of the aggregate that binds a slot, or -1. */
+  int aggregateIn(int slot) {
+    return aggregates.stream().map(Aggregate::slot).toList().indexOf(slot);
+  }
+
+  private boolean run(Run run, Batch input, Sink sink, @Nullable TopGroups top) {
     int width = input.columns().length;
     try (Groups groups = new Groups(run, width)) {
       if (spills) {
@@ -51,7 +84,7 @@ final class GroupOperator implements Operator {
       } else {
         gathering.run(run, input, groups, helper -> new Groups(helper, width));
       }
-      return groups.pushTo(sink);
+      return groups.pushTo(sink, top);
     }
   }
 
@@ -151,25 +184,32 @@ final class GroupOperator implements Operator {
       }
     }
 
-    boolean pushTo(Sink sink) {
+    boolean pushTo(Sink sink, @Nullable TopGroups top) {
       SpilledGroups onDisk = spilled;
       if (onDisk != null) {
         giveUpIds();
         return onDisk.pushTo(new TermRows(run, width, sink));
       }
       // With no keys there is one group, even of nothing.
-      int count = keys.length == 0 ? 1 : groups.size();
+      int all = keys.length == 0 ? 1 : groups.size();
+      int[] chosen =
+          (top == null || all <= top.needed()) ? null : top.among(run, accumulators, all);
+      int count = chosen == null ? all : chosen.length;
       boolean wanted = true;
       for (int first = 0; wanted && first < count; first += run.batchRows()) {
         int size = Math.min(run.batchRows(), count - first);
+        int[] numbers = new int[size];
+        for (int row = 0; row < size; row++) {
+          numbers[row] = chosen == null ? first + row : chosen[first + row];
+        }
         int[][] columns = new int[width][];
         for (int i = 0; i < keys.length; i++) {
-          columns[keys[i]] = Arrays.copyOfRange(groups.column(i), first, first + size);
+          columns[keys[i]] = Batch.gather(groups.column(i), numbers, size);
         }
         for (int i = 0; i < accumulators.length; i++) {
           int[] results = new int[size];
           for (int row = 0; row < size; row++) {
-            results[row] = accumulators[i].result(run, first + row);
+            results[row] = accumulators[i].result(run, numbers[row]);
           }
           columns[aggregates.get(i).slot()] = results;
         }

@@ -42,7 +42,9 @@ final class OrderOperator implements Operator {
 
   OrderOperator(Plan.Order order, boolean spills) {
     this.spills = spills;
-    source = Operators.compile(order.input());
+    source =
+        Operators.compile(
+            order.needed() <= MIN_ROWS_BETWEEN_CUTS ? TopGroups.inputOf(order) : order.input());
     keys = order.keys();
     evaluators = keys.stream().map(key -> Evaluator.compile(key.value())).toList();
     needed = order.needed();

@@ -211,4 +211,29 @@ class ValueOrderTest {
     long entries = check(text, Query.ALL_STORES);
     assertTrue(entries < SUBJECTS / 10, entries + " entries");
   }
+
+  @Test
+  void theFirstGroupsAreTheStartOfAllGroups() {
+    for (int draw = 0; draw < 60; draw++) {
+      String text =
+          "PREFIX : <urn:x:> SELECT ?d (%s(?v) AS ?n) { ?r :day ?d ; :%s ?v } GROUP BY ?d %s ORDER BY %s "
+              .formatted(
+                  pick("COUNT", "SUM", "AVG"),
+                  pick("exact", "exact", "numbers", "mixed"),
+                  pick("", "", "HAVING(DAY(?d) = 1)"),
+                  pick("?n", "DESC(?n)", "DESC(?n) DESC(?d)"));
+      List<List<Term>> all =
+          stores.select(engine, stores.query(Queries.parse(text, null)), new ArrayList<>());
+      int limit = 1 + RANDOM.nextInt(15);
+      assertEquals(
+          all.subList(0, limit),
+          stores.select(
+              engine,
+              stores
+                  .query(Queries.parse(text + "LIMIT " + limit, null))
+                  .on(stores.copy(Coverage.ALL)),
+              new ArrayList<>()),
+          text);
+    }
+  }
 }

@@ -1,5 +1,6 @@
 /**
- * Sends a query that this gateway's copy does not cover to a gateway whose copy does.
+ * Sends a query that this gateway's copy does not cover to a gateway whose copy does, and one that
+ * views answer to their {@link dev.hindsight.gateway.forward.Owners}.
  *
  * <pre>
  * client --HTTP--> Forwarder --text, stores, time left---------> HolderService --snapshot--> ledger
