@@ -5,6 +5,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 ## Open
 
 - [A backup of one store that lacks another's names under its prefix must be restored after that one](blind-store-backup-restores-in-one-order.md)
+- [A standby stops at a gap in which a prefix went to another store](standby-stops-at-moved-prefix.md)
 - [A write that lists no keys drops cached results that it does not touch](cache-dropped-by-writes-without-keys.md)
 - [Conditional updates time out on a cold cluster (J6)](cold-rivals-time-out.md)
 - [Just after a start on a fraction of a core, requests time out (J5)](cold-start-gives-timeouts.md)

@@ -102,6 +102,21 @@ class BackupTest {
   }
 
   @Test
+  void aKeptBackupOfFormatSevenRestoresEachOfItsVersions() throws IOException {
+    Path backup = Path.of("src/test/old-backups/format-7");
+    try (TestCluster fresh = TestCluster.up("--stores=genes,drugs", "--nodes=1", "--replicas=1")) {
+      String url = "--url=" + fresh.gateway();
+      String added = "_:bc50af1369ae637e0fcddd0c80_0 <urn:p> \"new\" <urn:store:genes> .";
+      succeeds("restore", url, backup, "--to=2027-01-08T18:22:20+01:00");
+      assertEquals(List.of("<urn:s> <urn:p> \"old\" <urn:store:drugs> .", added), quads(url));
+      succeeds("restore", url, backup, "--store=drugs");
+      assertEquals(List.of("<urn:s> <urn:p> \"last\" <urn:g> .", added), quads(url));
+      failsWith("it has versions 1 to 3", "restore", url, backup, "--to=4");
+      failsWith("of an earlier release", "backup", url, backup.resolveSibling("format-5"));
+    }
+  }
+
+  @Test
   void aWriteInTheBackupIsNotAppliedAgainAfterARestore() throws IOException {
     Path backup = folder.resolve("backup");
     String insert = "INSERT DATA { [] <urn:p> 1 }";

@@ -102,6 +102,10 @@ final class Follower {
     }
   }
 
+  boolean isInLastFile(Damaged damage) throws IOException {
+    return damage.intactThrough >= 0 && damage.intactThrough >= folder.newest().head().file();
+  }
+
   private Standby state() throws IOException {
     Standby state = standby.state();
     if (state == null) {
@@ -129,8 +133,7 @@ final class Follower {
           addKeys(state, missingKeys(chain, state));
           return true;
         }
-        if (state.version() < head.through()) {
-          applyIntact(chain, head, state);
+        if (state.version() < head.through() && applyIntact(chain, head, state)) {
           return true;
         }
       }
@@ -182,15 +185,20 @@ final class Follower {
     }
   }
 
-  private void applyIntact(Chain chain, Head head, Standby state) throws IOException {
+  /** Says no if the next write is damaged, and a later base leads past it. */
+  private boolean applyIntact(Chain chain, Head head, Standby state) throws IOException {
     try {
       apply(chain, head, state, head.through());
     } catch (Damaged damage) {
       if (damage.intactThrough <= state.version()) {
+        if (folder.newest().base().version() > state.version()) {
+          return false;
+        }
         throw damage;
       }
       apply(chain, head, state, damage.intactThrough);
     }
+    return true;
   }
 
   /** Applies some writes as one patch. */

@@ -75,7 +75,7 @@ public final class PromoteCommand implements Callable<Integer> {
         }
       } catch (Damaged damage) {
         // A lost site leaves a copy with a cut end. Other damage may hide much more.
-        if (damage.intactThrough < 0) {
+        if (follower == null || !follower.isInLastFile(damage)) {
           throw Usage.error(
               damage.getMessage() + "; leave out the folder to promote the standby as it is");
         }

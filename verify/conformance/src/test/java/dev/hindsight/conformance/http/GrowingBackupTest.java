@@ -18,9 +18,11 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backups that grow, restores to their versions, and a standby that follows them. */
 @Timeout(90)
@@ -329,6 +332,67 @@ class GrowingBackupTest {
   private static void assertLedgerRefuses(String words, Writer writer, Write write) {
     String reason = assertThrows(CompletionException.class, writer.write(write)::join).getMessage();
     assertTrue(reason.contains(words), reason);
+  }
+
+  @Test
+  void aLongAnswerIsSavedInSeveralFilesOfWhichNoneMayBeMissing() throws Exception {
+    attach();
+    Random random = new Random(1);
+    byte[] noise = new byte[3 << 20];
+    for (int i = 0; i < 10; i++) {
+      random.nextBytes(noise);
+      primary
+          .send(
+              "POST",
+              "/load",
+              PATCH,
+              "A <urn:s> <urn:p> \"" + Base64.getEncoder().encodeToString(noise) + "\" .")
+          .ok();
+    }
+    save();
+    assertEquals(3, Folders.list(saved.resolve("changes")).size());
+    Path changes = firstChanges();
+    Path aside = Files.move(changes, folder.resolve("aside"));
+    assertEquals(1, run(primary, "restore", "--store=a", saved));
+    assertEquals(1, run(other, "promote", saved));
+    Files.move(aside, changes);
+    assertEquals(0, run(other, "promote", saved));
+    String digests = "SELECT (MD5(?o) AS ?d) { ?s ?p ?o }";
+    assertEquals(primary.rows(digests), other.rows(digests));
+  }
+
+  @Test
+  void aPromotionAddsTheKeysOfAStepWhoseFollowerDiedAfterItsQuads() throws Exception {
+    attach();
+    long version = version(write(primary, 1));
+    save();
+    String from = other.get("/standby").json().get("state").asText();
+    Standby state = Standby.parse(from);
+    other
+        .with("Hindsight-Standby-From", from)
+        .with(
+            "Hindsight-Standby-To",
+            Standby.text(new Standby(true, state.era(), version, state.keysThrough(), 0)))
+        .send("POST", "/load", PATCH, primary.get("/changes?since=" + state.version()).ok().body())
+        .ok();
+    assertEquals(0, run(other, "promote", saved));
+    write(other, 1).ok();
+    assertEquals(export(primary), export(other));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aStandbyFollowsAPrefixThatWentToAnotherStoreDuringAGap() throws Exception {
+    String insert = "INSERT DATA { GRAPH <urn:doc:1> { <urn:s> <urn:p> 1 } }";
+    primary.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
+    primary.update(insert).ok();
+    attach();
+    primary.update("CLEAR ALL").ok();
+    primary.update(insert).ok();
+    saved = folder.resolve("later");
+    save();
+    assertEquals(0, run(other, "promote", saved));
+    assertSameHomes();
   }
 
   @Test

@@ -1,0 +1,52 @@
+# Growing backups, and a standby whose position is in its ledger
+
+## The problem
+
+A backup was always whole, so a lost site lost hours, and a delete of 1,023 triples could not be undone: it was no bulk write, so no state was kept.
+
+## The folder
+
+| Option | Against | Built |
+|---|---|---|
+| A file for each second | 86,400 files a day | No |
+| Append gzip members, and take a torn end for the end | A cut copy would restore an older version, and say nothing | No |
+| Append gzip members, and replace a small head that names their end | Two more syncs a second | Yes |
+
+Each member names the versions that it spans, so a missing file shows. The base stays where 0.3.0 had it, for programs that read `data.nq.gz`.
+
+A cluster has no name. Its eras serve as one, since each has 32 random bits. They also show a cluster that was put back from old disks and has used the same versions again, which a name would not. So the feed says its era, and a backup looks at the history whenever that changes.
+
+A restore must be one write. Sending the base through the gateway's patch reader would parse it on one thread and spool all of it, so the command merges: only base quads whose hash a change has named wait on disk.
+
+## The standby
+
+| Where its position is kept | Against | Built |
+|---|---|---|
+| In a file of the follower | Not atomic with the data, and the cluster cannot refuse anyone | No |
+| In idempotency keys | They expire, and cannot stop a stale follower's next step | No |
+| In a quad | Readers would see it | No |
+| In a setting that the commit itself compares and sets | A new ledger rule | Yes |
+
+That one rule gives exactly-once steps, refusal of other writers and fencing after a promotion, with no lease. Keys follow their quads in a second step, since a key without its write would lose a repeat. The state says whether they are due, and `promote DIR` adds them.
+
+**A wrong guess.** `H released` was first read as "this store was emptied". The feed also says it when a shorter prefix takes a longer one's place, so the standby would have emptied a full store. It now infers no emptying, and replaces everything from the backup if a name has really lost its home.
+
+## Cost
+
+Three cores of a shared machine ran the driver, the backup and one node, with the stand-in at 2 million edges, 5,000 queries and 250 writes a second. Three cores do not reach 15,000.
+
+| | |
+|---|---|
+| The node, in all | 1.55 cores |
+| `backup --follow` | 0.010 cores |
+| The feed, by sending the same 90 requests again to the idle node | 0.007 cores |
+| Both, of the node | 1.1% |
+| The oldest that the head was, in 140 looks | 0.99 s |
+| Changes on disk | 1.5 MB for 13.2 MB of text, in 90 s |
+
+The lag is the period of polling, and was not worth shortening. `promote` took 0.9 s, with its start-up, on a standby that was up to date.
+
+## Not done
+
+- Nothing merges changes into a new base, or removes old ones. A replacement of a store costs the backup twice that store's size.
+- A gateway that hangs with its connection open holds a backup up for two minutes.
