@@ -10,8 +10,8 @@ One file for each key decision: the problem, the options with their numbers, and
 |---|---|
 | [Serving copies](serving-copies.md) | Each gateway holds one merged store, in which a store that falls behind lags alone. |
 | [Compact tables](compact-tables.md) | A copy is one dictionary in byte order, and chunks that are folded and loaded in place. Each row names its sources. |
-| [Analyses](analyses.md) | Groups count objects from the index, and idle cores share a long scan. |
-| [Views](views.md) | A view fills one partition for each constant that is asked for, and follows writes by running its subquery for the changed values of one variable. |
+| [Analyses](analyses.md) | Groups count objects from the index, ranges and first rows go by value, and idle cores share a long scan. |
+| [Views](views.md) | A view fills one partition for each constant that is asked for, and follows writes by running its subquery for the changed values of one variable. Three gateways own each shape. |
 | [Building copies](building-copies.md) | One faster merge shortens every step of a build, and holders pass a copy on while it arrives. |
 | [Swapping tables](swapping-tables.md) | A compact copy is built from the segments that replicas already have, and then changed in place. |
 | [Placement](placement.md) | Where not all data fits, past queries divide the gateways into groups, and a query is forwarded to one that covers it. |

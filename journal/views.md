@@ -82,6 +82,47 @@ The changes were not measured one by one. Each run below starts a cold process w
 
 So the gain is clear with 300 viewers, and within the noise with 100, where other queries may pay for it. The two drops were not traced.
 
+### One hastened fill on each loop
+
+At 100 million edges with 900 viewers and 125 report writes a second, on four cores with the driver, the server used only 2.1 cores in the first 20 s while it refused most panels. All fills take 50 to 60 s of CPU, and there were two places.
+A place now belongs to a loop, which also keeps two fills off one core. One run each, from a cold process, on the shared machine; the second build also has the [index by value](analyses.md#an-index-by-value) and others' work of that hour.
+
+| Places | Last second with a p99 over 1 s | From 40 to 80 s: refused or failed | Their p99 | CPU a panel |
+|---|---|---|---|---|
+| Half the cores | 57 | 1,357 | | 0.76 ms |
+| One on each loop | 37 | 0 | 16.5 ms | 0.49 ms |
+
+I expected fills themselves to be the limit, but their profile is flat: numbering terms is the largest part, at 7% of the server's time.
+
+At an eighth of the whole target (12 million edges, 112 viewers, 1,875 other queries and 94 writes a second, four cores), refusals ended at 6 s. After 20 s the p99 was 17 ms for panels, 9 for queries and 27 for writes.
+After a load of a million triples that touched the reports' predicates, nothing was refused, and the three were 22, 11 and 31. Alone a panel took 0.89 ms, and 11.9 with `planner=baseline`. The whole target has not been run.
+
+## Owners
+
+Every gateway filled every partition: 1.3 GB, where a heap of 1 GB gives views 256 MB. Rendezvous hashing needs no planner and no message, and a lost owner moves only its own shapes. The other options were not built.
+
+| Choice | Against |
+|---|---|
+| Three owners divide a shape's constants | Any of the three for each query, which fills each partition three times. Or hashing constants over all gateways, which has all pay the upkeep, since that does not depend on the partitions held. |
+| A gateway learns of a shape from two heavy runs, or from a holder's reply | A prediction alone, which on the stores calls nearly every aggregate heavy |
+| Spreading goes by the wait for the owner's loop, one verdict in 100 ms | The query's latency, which fills make long, so that a cold start would spread its fills everywhere |
+| An owner gives up on the ledger after 500 ms if the sender covers the query | Waiting as other holders do, which would fail a query that its own gateway can answer |
+
+Six gateways of 1 GB on four shared cores, 3 million edges, 100 viewers, 40 writes a second, 55 s from cold, one run each:
+
+| | Views | Fills | Their CPU | Memory | Upkeep | Last refusal | p50, p99 from 35 s |
+|---|---|---|---|---|---|---|---|
+| Each its own | 264 | 3,040 | 12.7 s | 274 MB | 20.1 s | 24 s | 13, 72 ms |
+| Owners | 165 | 1,176 | 6.2 s | 155 MB | 19.2 s | 20 s | 17, 129 ms |
+
+**Upkeep did not fall, and latency rose.** At this rate a view moves once for nearly every panel wherever it is, and four times a second when idle. Three owners make 132 views; the other 33 are on gateways that stood in for an owner, or ran a shape before they forwarded it, and go when their credit is spent.
+The idle moves grow with the gateways unless views are placed, so the gain should be larger with 45. That was not run.
+
+## What a query reads
+
+`Reach` was a second `Pattern`, and is gone. `ReadSet.Entry` became `Region`, which patterns, runs and writes all use, and `Effect.touchesAny` is the one rule for what a write touches, in the ledger and in the result cache.
+Two collections of regions remain. A `ReadSet` is in the ledger's log, and needs graphs and both ends. A `Footprint` holds eight-byte digests, a quarter of that, since a cached answer has hundreds.
+
 ## Faults
 
 `faults --seed 3 --duration 110s --nodes 3 --faults kill,pause` ran twice on three cores, while the machine's load was 55 to 80. All of about 51,000 answers were exact each time, 817 and 901 of them from views.
@@ -90,12 +131,13 @@ Both runs broke the promise of availability, with timeouts in the load's first 2
 The smaller panel is checked as exactly, and adds a lifted constant, but it is a lighter test of availability, so it was taken out again. The panel over all entries was run again after the changes above: all 47,580 answers were exact, and 36 panels timed out.
 They were all sent in the load's first 23 s, while the copies took 11 and 19 s to build, and views need a copy. Those that were looked at had waited 6 to 8 s of their 10. None timed out later.
 
+With `--nodes 5 --gateways 5` on four shared cores, so that views have owners, all 82,207 checked answers were exact, and 3,246 were forwarded. It broke the promises of availability again: 68 queries and a write timed out, and two refusals were late.
+The copies took 35 s to build, and all but one of those timeouts were sent before that. That one, a panel sent 3 s later, was not traced. The build without owners broke the same three promises in the same run, with 63, 2 and 1.
+
 A second checker compared 6,156 answers of views, for 17 new panels, with `cache=off` at the same version. It used two gateways of 400 MB, restricted tokens, `version=`, replacements, rollbacks, clears, large updates, cycles in a hierarchy, and a pause of the ledger's leader. None differed, and none was stale.
 
 ## Not done
 
-- The first minute was not timed on a large machine. On three cores, with 300 viewers, all panels had partitions after 155 s; with 900 and 500 other queries a second, not after 160 s.
-- On the compact copy, with 30 viewers beside 300 other queries and 350 writes a second, no view began again, but seven were dropped in the first 70 s and a quarter of the panels were still refused. The likely cause is under [warm-up](#warm-up-under-load), but no run at 100 million edges was repeated.
-- Views are not placed. Each gateway keeps those that it is asked for, so upkeep, about a quarter of a core at 375 writes a second, is paid on every gateway that gets panels.
+- A cold start still refuses panels, and lets some time out, until their partitions are filled.
 - Equal queries share a run only if no write has touched their patterns between their snapshots. Answering a batch at its newest snapshot would need the version to be named after the run.
-- What a shape may read has one model, `Reach`. What a run did read still has two encodings: a `ReadSet` is stored in the ledger's log, and a `Footprint` is a quarter of its size.
+- Owners are chosen with no regard to zones, or to how much memory each has left.
