@@ -31,6 +31,22 @@ public record Sequence(long address, long directory) {
         + Memory.bits(address, (place >>> WIDTH_BITS) + (long) inBlock * width, width);
   }
 
+  /**
+   * Of the first so many, which must each be above the one before: the last up to a number, or 0.
+   */
+  public int lastUpTo(long number, int count) {
+    // A line's height is then its first number, so the directory alone finds the block.
+    int low = 0;
+    for (int size = Math.ceilDiv(count, BLOCK); size > 1; size -= size >>> 1) {
+      int step = (size >>> 1) * BLOCK;
+      low += Memory.word(entryOf(low + step)) <= number ? step : 0;
+    }
+    for (int size = Math.min(BLOCK, count - low); size > 1; size -= size >>> 1) {
+      low += get(low + (size >>> 1)) <= number ? size >>> 1 : 0;
+    }
+    return low;
+  }
+
   /** The second place that {@link #get} reads. */
   public long addressOf(int index) {
     long place = Memory.word(entryOf(index) + Long.BYTES);

@@ -42,7 +42,12 @@ public final class Dictionary {
 
   // What writes named lately, since predicates and graphs keep coming. Under the lock.
   private final @Nullable Term[] recentTerms = new Term[RECENT_TERMS];
-  private final int[] recentIds = new int[RECENT_TERMS];
+
+  /**
+   * Each id is below a part of its term's hash, so that another term is told without being read.
+   */
+  private final long[] recentIds = new long[RECENT_TERMS];
+
   private final Slice scratch = new Slice();
 
   Dictionary(SortedRun base, Allocator allocator) {
@@ -70,15 +75,16 @@ public final class Dictionary {
   }
 
   private synchronized int idOf(Term term, boolean adds) {
-    int place = (int) term.hash() & (RECENT_TERMS - 1);
-    if (term.equals(recentTerms[place])) {
-      return recentIds[place];
+    long hash = term.hash();
+    int place = (int) hash & (RECENT_TERMS - 1);
+    if ((recentIds[place] ^ hash) >>> Integer.SIZE == 0 && term.equals(recentTerms[place])) {
+      return (int) recentIds[place];
     }
     int id = snapshot().find(term.bytes(), 0, term.bytes().length, scratch);
     id = id == 0 && adds ? FIRST_ADDED + added.add(term) : id;
     if (id != 0 && term.bytes().length <= MOST_RECENT_BYTES) {
       recentTerms[place] = term;
-      recentIds[place] = id;
+      recentIds[place] = hash >>> Integer.SIZE << Integer.SIZE | id;
     }
     return id;
   }

@@ -78,19 +78,13 @@ final class NumberPiece extends Piece {
       return -1;
     }
     int index =
-        numbers == null ? (int) Math.min(count - 1, number - first) : lastUpTo(numbers, number);
+        numbers == null
+            ? (int) Math.min(count - 1, number - first)
+            : numbers.lastUpTo(number, count);
     read(index, scratch);
     return Arrays.equals(scratch.array(), 0, scratch.length(), array, offset, offset + length)
         ? index
         : -1;
-  }
-
-  private int lastUpTo(Sequence sequence, long number) {
-    int low = 0;
-    for (int size = count; size > 1; size -= size >>> 1) {
-      low += sequence.get(low + (size >>> 1)) <= number ? size >>> 1 : 0;
-    }
-    return low;
   }
 
   /** By a term's varying places alone, or -1 if one has a byte that none of the piece's has. */
