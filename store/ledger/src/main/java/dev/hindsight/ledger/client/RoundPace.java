@@ -58,7 +58,7 @@ final class RoundPace {
     return periods % PERIODS_PER_TRIAL == PERIODS_PER_TRIAL - 1;
   }
 
-  /** Hears how many callers were served in the period, and on how many loops. */
+  /** Hears how many callers came in the period, and on how many loops. */
   void endPeriod(long callers, int loops, long nowNanos) {
     double rate = 1e9 * callers / (nowNanos - periodBeganNanos);
     periodBeganNanos = nowNanos;

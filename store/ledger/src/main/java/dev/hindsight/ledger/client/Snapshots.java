@@ -56,7 +56,7 @@ public final class Snapshots {
   private final RelayedRounds rounds;
   private final UsualTime roundTime = new UsualTime(0);
   private final Map<ScheduledExecutorService, Batch> newestBatches = new ConcurrentHashMap<>();
-  private final LongAdder served = new LongAdder();
+  private final LongAdder enlisted = new LongAdder();
 
   /** The round that has yet to begin. */
   private volatile Round next = new Round();
@@ -132,6 +132,7 @@ public final class Snapshots {
   }
 
   private CompletableFuture<Catalog> enlist(CompletableFuture<Catalog> caller) {
+    enlisted.increment();
     ScheduledExecutorService home = LoopTimers.current();
     // A thread that is no loop's would race with the one that serves its batch.
     boolean onLoop = home == Fiber.currentLoop();
@@ -198,7 +199,7 @@ public final class Snapshots {
       roundsOut++;
       beganNanos = began;
       if (ownPace.isPeriodOver(began)) {
-        ownPace.endPeriod(served.sumThenReset(), newestBatches.size(), began);
+        ownPace.endPeriod(enlisted.sumThenReset(), newestBatches.size(), began);
       }
       gathersFromNanos =
           began + (ownPace.isPatient() ? ownPace.nanos() - ownPace.nanos() / PARTS_OF_PACE : 0);
@@ -257,7 +258,6 @@ public final class Snapshots {
       Consumer<CompletableFuture<Catalog>> finish) {
     Consumer<Batch> serve =
         batch -> {
-          served.add(batch.callers.size());
           batch.callers.forEach(finish);
           batch.callers.clear();
           RestingPoller.restUntil(gathersFromNanos);
