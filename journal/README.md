@@ -90,6 +90,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Backup](backup.md) | A backup is one streamed export, not copies of files. |
 | [Rollback](rollback.md) | Replicas keep hard links to earlier states, and a rollback loads one as a finished segment. |
 | [Keeping states](keeping-states.md) | A small clear's count is an ordinary read, and nodes that share a disk agree on a reserve without knowing of each other. |
+| [The feed of changes](changes-feed.md) | Each replica keeps what it applies, the ledger the times and homes, and a gateway merges them. |
 
 ## The ledger
 

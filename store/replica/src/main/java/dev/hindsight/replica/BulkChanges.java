@@ -16,7 +16,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,16 +66,7 @@ final class BulkChanges {
   }
 
   private static Map<Object, Long> sizesIn(Path parent) {
-    Map<Object, Long> found = new HashMap<>();
-    for (Path file : SharedDisk.children(parent).toList()) {
-      try {
-        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-        found.put(attributes.fileKey(), attributes.size());
-      } catch (IOException _) {
-        // A merge has just deleted it.
-      }
-    }
-    return found;
+    return ChangeBudget.sizesOf(SharedDisk.children(parent));
   }
 
   /** It does not block. */
@@ -170,19 +160,21 @@ final class BulkChanges {
     return requireNonNullElse(sizes.ceilingKey(0L), Long.MAX_VALUE);
   }
 
-  synchronized void delete(long version) throws IOException {
-    sizes.remove(version);
+  /** Gives the sizes of its files. */
+  synchronized Map<Object, Long> delete(long version) throws IOException {
+    Map<Object, Long> files = requireNonNullElse(sizes.remove(version), Map.of());
     Folders.delete(pathOf(version));
+    return files;
   }
 
-  /** The room that they take beyond the shard's data. */
-  long bytes() {
+  /** The sizes of the files that the shard's data does not have too. */
+  Map<Object, Long> files() {
     Map<Object, Long> own = new HashMap<>();
     sizes.values().forEach(own::putAll);
     if (!own.isEmpty()) {
       DataFolders.storesIn(requireNonNull(folder.getParent()))
           .forEach(store -> sizesIn(store).keySet().forEach(own::remove));
     }
-    return own.values().stream().mapToLong(Long::longValue).sum();
+    return own;
   }
 }

@@ -2,9 +2,16 @@ package dev.hindsight.replica;
 
 import dev.hindsight.storage.DiskReserve;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** One shard's part of the room that a process gives to retained changes. For any thread. */
 final class ChangeBudget implements AutoCloseable {
@@ -17,18 +24,67 @@ final class ChangeBudget implements AutoCloseable {
   /** Even on a full disk, so that a reader who keeps up can go on. */
   static final long LEAST_BYTES = 16 << 20;
 
-  private static final Map<ChangeBudget, Long> IN_PROCESS = new ConcurrentHashMap<>();
+  private static final Pool IN_PROCESS = new Pool();
+
+  /** What some shards use together. */
+  static final class Pool {
+    private final Map<ChangeBudget, Long> used = new ConcurrentHashMap<>();
+
+    /** How many of them have each file. The halves of a split shard share their parent's. */
+    private final Map<Object, Integer> holders = new ConcurrentHashMap<>();
+  }
 
   private final File disk;
   private final Map<ChangeBudget, Long> used;
+  private final Map<Object, Integer> holders;
+  private Set<Object> held = Set.of();
 
   ChangeBudget(File disk) {
     this(disk, IN_PROCESS);
   }
 
-  ChangeBudget(File disk, Map<ChangeBudget, Long> used) {
+  ChangeBudget(File disk, Pool pool) {
     this.disk = disk;
-    this.used = used;
+    used = pool.used;
+    holders = pool.holders;
+  }
+
+  /** The sizes of some files, by their identities on the disk. It blocks. */
+  static Map<Object, Long> sizesOf(Stream<Path> files) {
+    Map<Object, Long> found = new HashMap<>();
+    for (Path file : files.toList()) {
+      try {
+        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+        found.put(attributes.fileKey(), attributes.size());
+      } catch (IOException _) {
+        // It has just been deleted.
+      }
+    }
+    return found;
+  }
+
+  /** Takes over the sizes of all the shard's files, and gives its part of them. */
+  synchronized long charge(Map<Object, Long> files) {
+    held.stream()
+        .filter(file -> !files.containsKey(file))
+        .forEach(
+            file -> holders.computeIfPresent(file, (_, count) -> count == 1 ? null : count - 1));
+    long bytes = 0;
+    for (Map.Entry<Object, Long> file : files.entrySet()) {
+      bytes +=
+          file.getValue()
+              / holders.merge(file.getKey(), held.contains(file.getKey()) ? 0 : 1, Integer::sum);
+    }
+    held = files.keySet();
+    return bytes;
+  }
+
+  /** How much of its last charge was for these. */
+  synchronized long partOf(Map<Object, Long> files) {
+    return files.entrySet().stream()
+        .filter(file -> held.contains(file.getKey()))
+        .mapToLong(file -> file.getValue() / holders.getOrDefault(file.getKey(), 1))
+        .sum();
   }
 
   /**
@@ -58,6 +114,7 @@ final class ChangeBudget implements AutoCloseable {
 
   @Override
   public void close() {
+    charge(Map.of());
     used.remove(this);
   }
 }

@@ -74,6 +74,10 @@ final class ChangeLog implements AutoCloseable {
 
   private long sealedNanos = Clock.nanos();
   private long scrubbedNanos = Clock.nanos();
+
+  /** Its allowance when it last had to give up changes. */
+  private long shedAtBytes = Long.MAX_VALUE;
+
   private volatile boolean stopped;
 
   /** No version of another history can be asked for, so its changes are deleted. */
@@ -331,7 +335,9 @@ final class ChangeLog implements AutoCloseable {
   }
 
   private long bytes() {
-    return parts.bytes() + bulk.bytes();
+    Map<Object, Long> files = bulk.files();
+    parts.addSizesTo(files);
+    return budget.charge(files);
   }
 
   /** Call it every second or two, from one thread. */
@@ -357,21 +363,28 @@ final class ChangeLog implements AutoCloseable {
   }
 
   private void trim() throws IOException {
-    long bulkBytes = bulk.bytes();
-    long allowed = budget.allowance(parts.bytes() + bulkBytes);
+    long bytes = bytes();
+    long allowed = budget.allowance(bytes);
+    if (allowed / 2 >= shedAtBytes) {
+      // The disk has room again.
+      shedAtBytes = Long.MAX_VALUE;
+      damaged.set(true);
+    }
     while (true) {
       ChangeParts.Span part = parts.oldest();
       long version = bulk.oldest();
-      boolean crowded = parts.bytes() + bulkBytes > allowed;
+      boolean crowded = bytes > allowed;
+      shedAtBytes = crowded ? allowed : shedAtBytes;
       if (part != null && part.through() < version) {
         if (!crowded && !hasExpired(folder.resolve(part.name()))) {
           return;
         }
-        parts.delete(part);
+        bytes -= budget.partOf(parts.delete(part));
       } else if (bulk.has(version) && (crowded || hasExpired(bulk.pathOf(version)))) {
-        bulk.delete(version);
+        // Later versions may have the same files. The next round finds that out.
+        bytes -= budget.partOf(bulk.delete(version));
         lostFiles.accumulateAndGet(version, Math::max);
-        bulkBytes = bulk.bytes();
+
       } else {
         return;
       }

@@ -20,6 +20,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -64,11 +65,10 @@ final class ChangeParts implements AutoCloseable {
 
   private final Path folder;
 
-  /** With their sizes. */
-  private final NavigableMap<Span, Long> sealed =
+  /** With their {@linkplain ChangeBudget#sizesOf sizes}. */
+  private final NavigableMap<Span, Map<Object, Long>> sealed =
       new TreeMap<>(Comparator.comparingLong(Span::through).thenComparingLong(Span::after));
 
-  private long sealedBytes;
   private @Nullable RecordFile writing;
 
   /** What the open file has, if there is one. */
@@ -85,8 +85,7 @@ final class ChangeParts implements AutoCloseable {
   }
 
   private void enter(Span span) {
-    long bytes = folder.resolve(span.name()).toFile().length();
-    sealedBytes += bytes - requireNonNullElse(sealed.put(span, bytes), 0L);
+    sealed.put(span, ChangeBudget.sizesOf(Stream.of(folder.resolve(span.name()))));
   }
 
   /** What a file holds before any damage, or null for nothing. */
@@ -253,13 +252,14 @@ final class ChangeParts implements AutoCloseable {
     return sealed.isEmpty() ? null : sealed.firstKey();
   }
 
-  synchronized void delete(Span span) throws IOException {
+  /** Gives its size. */
+  synchronized Map<Object, Long> delete(Span span) throws IOException {
     Files.deleteIfExists(folder.resolve(span.name()));
-    sealedBytes -= requireNonNullElse(sealed.remove(span), 0L);
+    return requireNonNullElse(sealed.remove(span), Map.of());
   }
 
-  synchronized long bytes() {
-    return sealedBytes;
+  synchronized void addSizesTo(Map<Object, Long> files) {
+    sealed.values().forEach(files::putAll);
   }
 
   @Override

@@ -22,7 +22,6 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -35,7 +34,7 @@ class ChangeLogTest {
   private static final Shard SHARD =
       Layout.EMPTY.with(new LayoutChange.AddStore("left", List.of(List.of("a")))).shard(0);
 
-  private final Map<ChangeBudget, Long> used = new HashMap<>();
+  private final ChangeBudget.Pool used = new ChangeBudget.Pool();
   private long free = 900 * GIB;
   private final File disk =
       new File("") {
@@ -59,6 +58,17 @@ class ChangeLogTest {
     free = 13 * GIB;
     assertEquals(3 * GIB, large.allowance(9 * GIB));
     assertEquals(2 * GIB, small.allowance(GIB));
+  }
+
+  @Test
+  void aFileThatTwoShardsShareCountsOnce() {
+    ChangeBudget left = new ChangeBudget(disk, used);
+    try (ChangeBudget right = new ChangeBudget(disk, used)) {
+      right.charge(Map.of("parent's", 100L));
+      assertEquals(57, left.charge(Map.of("parent's", 100L, "own", 7L)));
+      assertEquals(50, right.charge(Map.of("parent's", 100L)));
+    }
+    assertEquals(107, left.charge(Map.of("parent's", 100L, "own", 7L)));
   }
 
   @Test
