@@ -101,7 +101,11 @@ public final class CompactStore implements AutoCloseable {
           workers.checkCancelled().run();
           checkBytes.accept(allocator.bytes());
         };
-    return build(parts, new Workers(workers.threads(), check), Tables.USUAL_CHUNK_ROWS, allocator);
+    return build(
+        parts,
+        new Workers(workers.threads(), workers.spareThreads(), check),
+        Tables.USUAL_CHUNK_ROWS,
+        allocator);
   }
 
   static CompactStore build(List<Part> parts, Workers workers, int chunkRows) {

@@ -1,5 +1,6 @@
 package dev.hindsight.compact;
 
+import dev.hindsight.compact.memory.ReadAhead;
 import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.compact.table.ChunkWriter;
 import dev.hindsight.compact.table.Load;
@@ -27,7 +28,12 @@ import org.jspecify.annotations.Nullable;
  * cuts large tables into slices by their keys, so that all threads work until its end.
  */
 final class Intake {
-  private static final int BATCH = 512;
+  /** A task's readers share this, within the next two bounds. */
+  private static final int BATCH_ROWS_IN_ALL = 1 << 17;
+
+  private static final int LEAST_BATCH_ROWS = 1 << 10;
+  private static final int MOST_BATCH_ROWS = 1 << 14;
+  private static final int MOST_REMEMBERED_GRAPHS = 512;
 
   /** A graph with this share of a chunk's rows is scanned for, and its subjects are not listed. */
   private static final int CHUNK_ROWS_PER_LARGE_GRAPH = 4;
@@ -102,7 +108,7 @@ final class Intake {
               jobs.stream().mapToLong(job -> job.rows).sum()
                   / SLICES_PER_THREAD
                   / workers.threads());
-      workers.forEach(jobs.size(), job -> cut(jobs.get(job), sliceRows));
+      workers.forWaiting().forEach(jobs.size(), job -> cut(jobs.get(job), sliceRows));
     }
     List<Task> tasks = new ArrayList<>();
     AtomicIntegerArray tasksLeft = new AtomicIntegerArray(parts.size());
@@ -216,7 +222,7 @@ final class Intake {
                 : staged.containsKey(key)
                     ? staged.get(key)
                     : tables.sources.staged(plain, load, part.subtracted());
-        if (load != null && staged.size() < BATCH) {
+        if (load != null && staged.size() < MOST_REMEMBERED_GRAPHS) {
           staged.put(key, source);
         }
         sources[index][number] = source;
@@ -230,12 +236,15 @@ final class Intake {
    */
   private void take(Job job, int slice) {
     List<Reader> readers = new ArrayList<>();
-    for (Share share : job.shares) {
-      Reader reader = new Reader(share, job.isBackward(), job.bounds[slice], job.bounds[slice + 1]);
-      if (reader.fill()) {
-        readers.add(reader);
-      }
+    try {
+      job.shares.forEach(share -> readers.add(new Reader(job, slice, share)));
+      merge(job, slice, readers.stream().filter(Reader::fill).toList());
+    } finally {
+      readers.forEach(reader -> reader.rows.close());
     }
+  }
+
+  private void merge(Job job, int slice, List<Reader> readers) {
     ChunkWriter writer =
         load == null ? tables.writer(Pairs.of(job.bounds[slice], 0), 0, tables.chunkRows) : null;
     Rows batch = new Rows();
@@ -275,22 +284,24 @@ final class Intake {
   private final class Reader {
     private final int part;
     private final boolean backward;
-    private final QuadSource.RowReader rows;
-    private final int[] keys;
-    private final int[] values;
-    private final int[] graphs;
+    private final ReadAhead<RowBatch> rows;
+    private int[] keys = {};
+    private int[] values = {};
+    private int[] graphs = {};
     int at;
     int end;
 
-    Reader(Share share, boolean backward, int fromId, int endId) {
+    Reader(Job job, int slice, Share share) {
       part = share.part;
-      this.backward = backward;
-      QuadSource quads = parts.get(part).quads();
-      TermMerge.Ids ids = terms.idsOf(part);
-      rows = quads.rows(share.ordinal, backward, ids.firstFrom(fromId), ids.firstFrom(endId));
-      keys = new int[(int) Math.min(BATCH, quads.quadsOf(share.ordinal))];
-      values = new int[keys.length];
-      graphs = new int[keys.length];
+      backward = job.isBackward();
+      int from = terms.idsOf(part).firstFrom(job.bounds[slice]);
+      int to = terms.idsOf(part).firstFrom(job.bounds[slice + 1]);
+      int batchRows =
+          Math.clamp(BATCH_ROWS_IN_ALL / job.shares.size(), LEAST_BATCH_ROWS, MOST_BATCH_ROWS);
+      rows =
+          RowBatch.readAhead(
+              () -> parts.get(part).quads().rows(share.ordinal, backward, from, to),
+              Math.clamp(share.rows + 1, 1, batchRows));
     }
 
     long head() {
@@ -304,7 +315,14 @@ final class Intake {
     boolean fill() {
       workers.checkCancelled().run();
       at = 0;
-      end = rows.next(keys, values, graphs);
+      RowBatch batch = rows.next();
+      if (batch == null) {
+        return false;
+      }
+      keys = batch.keys;
+      values = batch.values;
+      graphs = batch.graphs;
+      end = batch.size;
       TermMerge.Ids ids = terms.idsOf(part);
       for (int row = 0; row < end; row++) {
         keys[row] = ids.of(keys[row]);

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The quads that a segment inserts under some predicates, less those that are no longer held. */
 final class SegmentSource implements QuadSource {
   private static final int KEYS_AT_A_TIME = 256;
+  private static final int SEARCH_STEPS = 5;
 
   private final SegmentBody body;
   private final BitSet cleared;
@@ -116,11 +117,22 @@ final class SegmentSource implements QuadSource {
   public int keyAt(int predicate, boolean backward, long row) {
     Adjacency index = backward ? body.backward() : body.forward();
     Adjacency.Part part = index.parts[index.findPart(ordinalOf(predicate))];
+    int low = part.firstKey();
+    int high = part.endKey();
+    int wanted = part.firstRow() + (int) row;
+    // Each step may be a round trip, so after a few it takes the lists to be of one length.
+    for (int step = 0; step < SEARCH_STEPS && high - low > 1; step++) {
+      int middle = (low + high) >>> 1;
+      if (index.start(part, middle) <= wanted) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    long first = index.start(part, low);
     int key =
         index.keys.get(
-            part.hasOneRowPerKey()
-                ? part.firstKey() + (int) row
-                : index.keyOfRow(part.firstKey(), part.endKey(), part.firstRow() + (int) row));
+            low + (int) ((high - low) * (wanted - first) / (index.start(part, high) - first)));
     return used == null ? key : Math.max(1, used.numberOf(key));
   }
 

@@ -22,11 +22,18 @@ public record Workers(int threads, int spareThreads, Runnable checkCancelled) {
   /** The caller's thread, to the end. */
   public static final Workers CALLER = new Workers(1, () -> {});
 
+  private static final int WAITING_PER_THREAD = 4;
+  private static final int LEAST_WAITING = 64;
   private static final double DUE_SHARE_OF_CORES = 0.6;
   private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   public Workers(int threads, Runnable checkCancelled) {
     this(threads, 0, checkCancelled);
+  }
+
+  /** Many more, for tasks that mostly wait for other nodes, and need no memory. */
+  public Workers forWaiting() {
+    return new Workers(Math.max(LEAST_WAITING, WAITING_PER_THREAD * threads), checkCancelled);
   }
 
   /** Runs tasks 0 and up, the caller too. After a failure it waits for those begun, and throws. */

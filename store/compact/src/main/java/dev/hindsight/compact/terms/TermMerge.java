@@ -1,8 +1,11 @@
 package dev.hindsight.compact.terms;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.compact.memory.Allocator;
 import dev.hindsight.compact.memory.BitBuffer;
 import dev.hindsight.compact.memory.Blob;
+import dev.hindsight.compact.memory.ReadAhead;
 import dev.hindsight.compact.memory.Sequence;
 import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.core.Encoder;
@@ -34,10 +37,17 @@ public final class TermMerge implements AutoCloseable {
   private static final int FENCES_PER_RANGE = 16;
   private static final int SEARCHES_PER_TASK = 16;
 
-  /** A search mostly waits, and needs no memory. */
-  private static final int SEARCHERS_PER_THREAD = 4;
-
   private static final int NUMBERS_PER_BLOB = 1 << 12;
+
+  /**
+   * The sources of a range share this for the terms that they read ahead, within the next two
+   * bounds.
+   */
+  private static final int BATCH_BYTES_IN_ALL = 3 << 20;
+
+  private static final int LEAST_BATCH_BYTES = 8 << 10;
+  private static final int MOST_BATCH_BYTES = 256 << 10;
+
   private static final int MOST_FENCE_BYTES = 256;
   private static final int SAMPLED_TERMS = 1 << 16;
 
@@ -196,7 +206,8 @@ public final class TermMerge implements AutoCloseable {
         tasks.add(new Task(source, from, Math.min(count, from + SEARCHES_PER_TASK)));
       }
     }
-    new Workers(SEARCHERS_PER_THREAD * workers.threads(), workers.checkCancelled())
+    workers
+        .forWaiting()
         .forEach(
             tasks.size(),
             number -> {
@@ -281,21 +292,43 @@ public final class TermMerge implements AutoCloseable {
 
     private final Blob[] blobs;
     private final int[] found;
-    private final QuadSource.TermReader terms;
+    private final ReadAhead<TermBuffer> batches;
     private final BitBuffer out;
-    private final int first;
     private final int count;
     private int at;
+    private TermBuffer batch = new TermBuffer();
+    private int inBatch;
+    private int fetched;
 
-    Head(int range, int source, BitBuffer out) {
+    Head(int range, int source, int batchBytes, BitBuffer out) {
       this.out = out;
-      first = starts[range][source];
+      int first = starts[range][source];
       count = starts[range + 1][source] - first;
       found = new int[Math.min(count, NUMBERS_PER_BLOB)];
       blobs = new Blob[Math.ceilDiv(count, NUMBERS_PER_BLOB)];
       numbers[range][source] = blobs;
-      terms = sources.get(source).terms();
-      terms.read(first, term);
+      QuadSource.TermReader terms = sources.get(source).terms();
+      batches = new ReadAhead<>(TermBuffer::new, into -> fetch(terms, first, batchBytes, into));
+    }
+
+    private boolean fetch(QuadSource.TermReader terms, int first, int bytes, TermBuffer into) {
+      Slice next = new Slice();
+      int index = fetched;
+      for (into.count = 0; index < count && into.start(into.count) < bytes; index++) {
+        terms.read(first + index, next);
+        into.add(next);
+      }
+      fetched = index;
+      return index < count;
+    }
+
+    void readTerm() {
+      if (inBatch == batch.count) {
+        batch = requireNonNull(batches.next());
+        inBatch = 0;
+      }
+      term.set(batch.bytes, batch.start(inBatch), batch.length(inBatch));
+      inBatch++;
     }
 
     /** Gives its term a number, and moves to the next if there is one. */
@@ -309,28 +342,42 @@ public final class TermMerge implements AutoCloseable {
         workers.checkCancelled().run();
       }
       if (at < count) {
-        terms.read(first + at, term);
+        readTerm();
       }
       return at < count;
     }
   }
 
   private void merge(int range, ToIntFunction<Slice> known, Consumer<Slice> fresh) {
+    int[] present =
+        IntStream.range(0, sources.size())
+            .filter(source -> starts[range][source] < starts[range + 1][source])
+            .toArray();
+    int batchBytes =
+        Math.clamp(BATCH_BYTES_IN_ALL / (1 + present.length), LEAST_BATCH_BYTES, MOST_BATCH_BYTES);
     BitBuffer out = new BitBuffer();
+
+    List<Head> heads = new ArrayList<>();
+    try {
+      Arrays.stream(present).forEach(source -> heads.add(new Head(range, source, batchBytes, out)));
+      heads.forEach(Head::readTerm);
+      newTerms[range] = merge(heads, known, fresh);
+    } finally {
+      heads.forEach(head -> head.batches.close());
+    }
+  }
+
+  /** Counts the new terms. */
+  private static int merge(List<Head> all, ToIntFunction<Slice> known, Consumer<Slice> fresh) {
     // Unlike the JDK's, this one moves its top in place.
     PriorityQueue<Head> heads =
-        new PriorityQueue<>(sources.size()) {
+        new PriorityQueue<>(all.size()) {
           @Override
           protected boolean lessThan(Head one, Head other) {
             return compare(one.term, other.term) < 0;
           }
         };
-    for (int source = 0; source < sources.size(); source++) {
-      if (starts[range][source] < starts[range + 1][source]) {
-        heads.add(new Head(range, source, out));
-      }
-    }
-
+    all.forEach(heads::add);
     int count = 0;
     int number = 0;
     Slice last = new Slice();
@@ -352,7 +399,7 @@ public final class TermMerge implements AutoCloseable {
         heads.pop();
       }
     }
-    newTerms[range] = count;
+    return count;
   }
 
   private static int compare(Slice one, Slice other) {
