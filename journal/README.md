@@ -88,6 +88,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Earlier releases' ledgers](ledger-migration.md) | Their logs are replayed, read-only, into today's state, and a majority of their members must vouch for the one that is taken. |
 | [Formats](formats.md) | Renaming the ledger's folder makes the first release stop, where a new label would have made it start empty. |
 | [Backup](backup.md) | A backup is one streamed export, not copies of files. |
+| [Growing backups](growing-backups.md) | Changes are appended under a small head, and a standby moves its position in the commit of its data. |
+| [Patches](patches.md) | Only the last row of each quad is loaded, and our own parser reads it. |
 | [Rollback](rollback.md) | Replicas keep hard links to earlier states, and a rollback loads one as a finished segment. |
 | [Keeping states](keeping-states.md) | A small clear's count is an ordinary read, and nodes that share a disk agree on a reserve without knowing of each other. |
 | [The feed of changes](changes-feed.md) | Each replica keeps what it applies, the ledger the times and homes, and a gateway merges them. |
