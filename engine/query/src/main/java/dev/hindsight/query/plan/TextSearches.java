@@ -1,8 +1,8 @@
 package dev.hindsight.query.plan;
 
-import dev.hindsight.algebra.Operand;
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
 import dev.hindsight.operators.TextConditions;
 import dev.hindsight.query.Query;
