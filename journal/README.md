@@ -83,7 +83,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [The kept log](kept-log.md) | Stores keep the ledger's log, an entry runs once half of them hold it, and histories are never merged. |
 | [What the kept log costs](kept-log-cost.md) | With 72 keepers on one machine the peak is 1 to 9% lower. Keepers take new images at different times, and senders space their bunches. |
 | [Waking fewer nodes for a write](write-wake-ups.md) | With 80 JVMs a write costs wake-ups, not work. A busy leader calls only those whom an entry waits for, batches the rest, and deflates entries. 0.4 ms with a p50 of 12 ms is out of reach in that layout. |
-| [A tick that follows the load](tick-by-load.md) | A small cluster gathers writes for 8 ms while its cores are idle, and for 40 while they are busy. |
+| [A tick that follows the load](tick-by-load.md) | A small cluster gathers writes for 16 ms while its cores are idle, and for 40 while they are busy. |
 | [Salvage](salvage.md) | Idempotency keys follow their writes, before the load ends the fence. |
 | [Earlier releases' ledgers](ledger-migration.md) | Their logs are replayed, read-only, into today's state, and a majority of their members must vouch for the one that is taken. |
 | [Formats](formats.md) | Renaming the ledger's folder makes the first release stop, where a new label would have made it start empty. |

@@ -2,14 +2,11 @@
 
 ## The problem
 
-The [tick](write-wake-ups.md) was 16 ms in any small cluster. That is wrong both ways.
-
-- With `hostile` filling four cores, on three nodes, the 450 writes a second took about 110 of a query's 361 µs. Raft's threads were most of that, and their cost is for each entry, whatever it holds.
-- With idle cores, waiting for the tick was half of a write's time.
+The [tick](write-wake-ups.md) was 16 ms in any small cluster. With `hostile` filling four cores, on three nodes, the 450 writes a second took about 110 of a query's 361 µs. Raft's threads were most of that, and their cost is for each entry, whatever it holds.
 
 ## The decision
 
-The leader reads each second how busy the cores are that it may use. Up to 40% the tick is 0.5 ms for each keeper, as before, but at least 8 ms and not 16. From there it widens, to 40 ms at 70%. A lone writer still never waits.
+The leader reads each second how busy the cores are that it may use. Up to 40% the tick is 0.5 ms for each keeper, and at least 16 ms, as before. From there it widens, to 40 ms at 70%. A lone writer still never waits.
 
 Four cores of a shared machine, three nodes, writes at 5%, one run each. The workloads differ, but the two followers answer no query.
 
@@ -18,8 +15,10 @@ Four cores of a shared machine, three nodes, writes at 5%, one run each. The wor
 | 16 ms, `hostile` | 450 | 0.76 | 1,700 | 380 |
 | 40 ms, `hubs` | 510 | 0.59 | 1,150 | 250 |
 
-The price is 12 ms more for a write on a busy machine. The idle case was not measured, since 6,000 writes a second fill four cores; by the earlier model its median is 12 ms, not 16.
+The price is 12 ms more for a write on a busy machine.
 With 72 keepers the tick stays at 36 to 40 ms. A narrower one would be paid by the keepers' machines, which the leader does not see.
+
+**A least tick of 8 ms was tried (fe5b1faa) and taken back.** At only 500 writes a second, in their first minute, three nodes took two of their four cores, which is enough to widen the tick again. The median was 24 ms. A simulated scene of batched deliveries also failed with it.
 
 The time that the leader's thread waits for a core was turned down as the signal, on paper. In a virtual machine a thread that wakes often always seems to wait.
 

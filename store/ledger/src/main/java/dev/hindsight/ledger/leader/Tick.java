@@ -11,7 +11,7 @@ final class Tick {
   static final long SLACK_MICROS = 200_000;
 
   private static final long MICROS_PER_COMMAND = 3_000;
-  private static final long NARROWEST_CAP_MICROS = 8_000;
+  private static final long NARROWEST_CAP_MICROS = 16_000;
   private static final long WIDEST_CAP_MICROS = 40_000;
   private static final long CAP_MICROS_PER_KEEPER = 500;
   private static final long LOADED_MICROS = 100_000;

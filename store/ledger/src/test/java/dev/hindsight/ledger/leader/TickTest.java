@@ -13,7 +13,7 @@ class TickTest {
 
   @Test
   void widensWithKeepersAndWithBusyCores() {
-    assertEquals(8_000, waitMicros(100, 3, 0.2));
+    assertEquals(16_000, waitMicros(100, 3, 0.2));
     assertEquals(36_000, waitMicros(100, 72, 0.2));
     assertEquals(40_000, waitMicros(100, 3, 0.9));
   }
