@@ -68,8 +68,10 @@ final class Gate {
   /** Pauses alone make a short queue overflow for up to one in so many. */
   private static final int RARELY = 16;
 
-  /** A new process gets several times faster in this time, so its queue says nothing yet. */
+  /** A new process gets several times faster in this time, so its queue has longer to drain. */
   static final long WARMING_NANOS = 30_000 * MILLI;
+
+  private static final long WARMING_PATIENCE_NANOS = 4000 * MILLI;
 
   private final Refusal refusal;
   private final Refusal delayed;
@@ -127,10 +129,12 @@ final class Gate {
       modestNanos = now;
     }
     demand.countOne(now);
-    boolean grows = grows(outlook, demand, now) && now - openedNanos > WARMING_NANOS;
-    if (shedding ? now - countedSinceNanos > SHEDDING_NANOS : grows) {
+    boolean warm = now - openedNanos > WARMING_NANOS;
+    boolean overloaded =
+        stands(outlook, demand, now) && (warm || (now - modestNanos > WARMING_PATIENCE_NANOS));
+    if (shedding ? now - countedSinceNanos > SHEDDING_NANOS : overloaded) {
       shedding =
-          grows || (shed * RARELY > arrived && now - countedSinceNanos < LONG_PATIENCE_NANOS);
+          overloaded || (shed * RARELY > arrived && now - countedSinceNanos < LONG_PATIENCE_NANOS);
       countedSinceNanos = now;
       arrived = 0;
       shed = 0;
@@ -138,14 +142,14 @@ final class Gate {
     if (!shedding) {
       return outlook.ahead >= MANY && outlook.waitNanos > LONGEST_NANOS;
     }
-    boolean over = outlook.ahead >= FEW && outlook.waitNanos > SHORT_NANOS;
+    boolean over = outlook.ahead >= (warm ? FEW : MANY) && outlook.waitNanos > SHORT_NANOS;
     arrived++;
     shed += over ? 1 : 0;
     return over;
   }
 
   /** Follows the queue's length, and says whether it shows an overload. */
-  private boolean grows(Outlook outlook, ArrivalRate arrivals, long now) {
+  private boolean stands(Outlook outlook, ArrivalRate arrivals, long now) {
     if (outlook.count < FEW || outlook.nanos <= LONG_NANOS) {
       modestNanos = now;
     }
@@ -162,9 +166,9 @@ final class Gate {
         && arrivals.hasDoubled()) {
       return true;
     }
-    boolean stands =
+    boolean due =
         now - drainedNanos > (arrivals.isAboveUsual() ? RISING_PATIENCE_NANOS : PATIENCE_NANOS)
             || now - modestNanos > LONG_PATIENCE_NANOS;
-    return stands && outlook.count >= peak * (1 - (double) (now - peakNanos) / DRAINING_NANOS);
+    return due && outlook.count >= peak * (1 - (double) (now - peakNanos) / DRAINING_NANOS);
   }
 }

@@ -242,6 +242,15 @@ class BriefWorkTest extends Simulation {
   }
 
   @Test
+  void aNewProcessThatStaysSlowKeepsItsQueueShort() {
+    costNanos = SECOND / 2000;
+    offer("a", 0.6, 0, 20);
+    run();
+    assertQuickerThan(150 * MILLI, latencies("a", 6, 20));
+    assertTrue(served.size() > 0.98 * 20 * 2000);
+  }
+
+  @Test
   void aFewPatientClientsAreServedHoweverSlowly() {
     warmUp();
     costNanos = 50 * MILLI;
