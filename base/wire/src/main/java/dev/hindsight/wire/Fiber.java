@@ -1,5 +1,6 @@
 package dev.hindsight.wire;
 
+import dev.hindsight.core.Background;
 import dev.hindsight.core.HindsightException;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.internal.ThreadExecutorMap;
@@ -8,6 +9,9 @@ import java.lang.management.ThreadMXBean;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -38,6 +42,12 @@ public final class Fiber extends Continuation {
 
   /** Work on fewer items than this is over within about a slice. */
   private static final int MANY_ITEMS = 1 << 15;
+
+  /** For such work of heavy fibers, while light ones need the cores. */
+  private static final Executor GIVING_WAY =
+      Background.givesWay()
+          ? Executors.newSingleThreadExecutor(Background.threads("heavy"))
+          : ForkJoinPool.commonPool();
 
   /** Until it is in a loop's hands, a fiber has this share. */
   private static final Share UNPLACED = new Share(new CpuAccount());
@@ -302,9 +312,11 @@ public final class Fiber extends Continuation {
    * caller waits, so the work may use what is the caller's alone.
    */
   public static <T> T inOneGo(long items, Supplier<T> work) {
-    if (items < MANY_ITEMS || getCurrentContinuation(SCOPE) == null) {
+    if (items < MANY_ITEMS || !(getCurrentContinuation(SCOPE) instanceof Fiber fiber)) {
       return work.get();
     }
+    boolean givesWay =
+        fiber.level() >= RunQueue.LONG - 1 && RunQueue.of(fiber.loop).rests(System.nanoTime());
     long[] coreNanos = {0};
     try {
       return await(
@@ -316,7 +328,8 @@ public final class Fiber extends Continuation {
                 } finally {
                   coreNanos[0] = THREADS.getCurrentThreadCpuTime() - before;
                 }
-              }));
+              },
+              givesWay ? GIVING_WAY : ForkJoinPool.commonPool()));
     } finally {
       charge(coreNanos[0]);
     }

@@ -206,6 +206,12 @@ public final class RunQueue {
     return Math.max(LEAST_LONG_SHARE, ofCore * Math.min(longShare, 1 - lightLoad));
   }
 
+  /** Whether long fibers leave most of the loop to light ones just now. */
+  boolean rests(long now) {
+    judge(now);
+    return longShare < 0.5;
+  }
+
   /** Hears for how much of a step the loop had a core. */
   void metered(long coreNanos, long nanos) {
     double weight = Math.min(0.25, (double) nanos / REMEMBERED_NANOS);
