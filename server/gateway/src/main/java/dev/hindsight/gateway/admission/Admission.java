@@ -68,6 +68,7 @@ public final class Admission {
   }
 
   final ShapeCosts costs = new ShapeCosts();
+  final CommitLags commitLags = new CommitLags();
 
   private final IdentityHashMap<EventExecutor, LoopResources> loops = new IdentityHashMap<>();
   private final Clients clients = new Clients();

@@ -140,9 +140,33 @@ public abstract class Job implements Congestion, AutoCloseable {
     }
   }
 
-  /** Commits a write in its turn. */
-  public final long committing(Supplier<Long> commit) {
-    return with(resources.commits, commit);
+  /**
+   * Commits a write in its turn, or refuses it.
+   *
+   * @param stores the mask of those that it writes to, or 0 if it is large and so slow anyway
+   */
+  public final long committing(long stores, Supplier<Long> commit) {
+    CommitLags lags = admission.commitLags;
+    long now = System.nanoTime();
+    if (isRefusable()) {
+      try {
+        resources.lag.judge(
+            new Gate.Outlook(0, 0, 0, lags.nanos(stores, now)), false, leftNanos(), now);
+      } catch (Refusal refusal) {
+        throw admission.snapshots().explain(refusal);
+      }
+    }
+    return with(
+        resources.commits,
+        () -> {
+          long beganNanos = System.nanoTime();
+          lags.began(stores, beganNanos);
+          try {
+            return commit.get();
+          } finally {
+            lags.ended(stores, beganNanos, System.nanoTime());
+          }
+        });
   }
 
   private Permit awaited(Permit permit) {

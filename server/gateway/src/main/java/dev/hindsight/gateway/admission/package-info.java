@@ -10,8 +10,9 @@
  * each store, commits, and room for heavy queries. Parsers, loads, rival updates and the turn at
  * scarce memory belong to the whole gateway ({@code Admission}).
  *
- * <p>Two estimates tell a gate of trouble that no queue here shows: {@code SnapshotDelay} a ledger
- * that is behind, and {@code WriteGate} updates that will lose to their rivals.
+ * <p>Three estimates tell a gate of trouble that no queue here shows: {@code SnapshotDelay} a
+ * ledger that is behind, {@code CommitLags} a store that is, and {@code WriteGate} updates that
+ * will lose to their rivals.
  */
 @NullMarked
 package dev.hindsight.gateway.admission;

@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What every kind of write shares: its default store, its key, the caller's rights, the commit. */
 public final class Commits {
+  private static final int SMALL_QUADS = 256;
   private static final long GRACE_MILLIS = 3_000;
   private static final long UNDECIDED = -1;
 
@@ -331,7 +332,22 @@ public final class Commits {
       return decide(
           () -> call.backend().writer().writeAsLoad(whole, call.deadline().remainingMillis()));
     }
-    return call.job().committing(() -> timedCommit(whole));
+    return call.job().committing(storesIfSmall(whole), () -> timedCommit(whole));
+  }
+
+  /** The mask of the stores that a small write is likely to go to. */
+  private long storesIfSmall(Write write) {
+    Catalog known = call.backend().ledger().latest();
+    long stores = 0;
+    if (known != null && write.inserts().size() + write.deletes().size() <= SMALL_QUADS) {
+      for (var quads : List.of(write.inserts(), write.deletes())) {
+        for (Quad quad : quads) {
+          int home = known.home(quad.graph());
+          stores |= home < 0 ? store.mask() : 1L << home;
+        }
+      }
+    }
+    return stores;
   }
 
   private long timedCommit(Write whole) {

@@ -1,0 +1,54 @@
+package dev.hindsight.gateway.admission;
+
+import dev.hindsight.catalog.Store;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * How far behind each store is with this gateway's small writes. The queue for commits cannot tell,
+ * since it passes over stuck writes for the sake of other stores'. For any thread.
+ */
+final class CommitLags {
+  /** So many are always let in, which shows when the store has caught up. */
+  private static final int PROBES = 4;
+
+  private static final long REMEMBERED_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final int[] inFlight = new int[Store.MAX_STORES];
+
+  /**
+   * When the youngest write that has ended began, by a clock that stops while none is in flight.
+   */
+  private final long[] reachedNanos = new long[Store.MAX_STORES];
+
+  private final long[] endedNanos = new long[Store.MAX_STORES];
+
+  /** {@code stores} is a mask, here and below. */
+  synchronized void began(long stores, long now) {
+    for (long rest = stores; rest != 0; rest &= rest - 1) {
+      int store = Long.numberOfTrailingZeros(rest);
+      if (inFlight[store]++ == 0) {
+        long idleNanos = now - endedNanos[store];
+        reachedNanos[store] = idleNanos > REMEMBERED_NANOS ? now : reachedNanos[store] + idleNanos;
+      }
+    }
+  }
+
+  synchronized void ended(long stores, long beganNanos, long now) {
+    for (long rest = stores; rest != 0; rest &= rest - 1) {
+      int store = Long.numberOfTrailingZeros(rest);
+      inFlight[store]--;
+      reachedNanos[store] += Math.max(0, beganNanos - reachedNanos[store]);
+      endedNanos[store] = now;
+    }
+  }
+
+  /** The longest lag of those stores that have their probes. */
+  synchronized long nanos(long stores, long now) {
+    long most = 0;
+    for (long rest = stores; rest != 0; rest &= rest - 1) {
+      int store = Long.numberOfTrailingZeros(rest);
+      most = Math.max(most, inFlight[store] < PROBES ? 0 : now - reachedNanos[store]);
+    }
+    return most;
+  }
+}
