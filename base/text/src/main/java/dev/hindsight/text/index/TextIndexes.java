@@ -129,7 +129,7 @@ public final class TextIndexes {
    * thread that may block.
    *
    * @param roomBytes what all of them may take
-   * @param folder for them alone. Its parent exists.
+   * @param folder for them alone
    * @return the end of the builds that it began
    */
   public synchronized CompletableFuture<Void> review(
@@ -193,7 +193,7 @@ public final class TextIndexes {
     try {
       if (unreclaimed.isEmpty()) {
         Folders.delete(folder);
-        Files.createDirectory(folder);
+        Files.createDirectories(folder);
       }
       return true;
     } catch (IOException failure) {

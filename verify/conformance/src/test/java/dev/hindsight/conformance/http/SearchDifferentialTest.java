@@ -7,6 +7,7 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.Clock;
 import dev.hindsight.core.Term;
 import dev.hindsight.text.RandomTexts;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -107,6 +109,25 @@ class SearchDifferentialTest {
     cluster.networks.heal();
     SmallCluster.await(() -> "copy".equals(ask(ROOT, COUNT, "").header("Hindsight-Served")));
     compare("a partition");
+
+    // So many new terms wear the copy out.
+    double builds = metric("hindsight_copy_builds_total");
+
+    load(
+        "b",
+        "",
+        Stream.generate(
+                () -> "<urn:s0> <urn:blob> \"%x\" .\n".formatted(new BigInteger(8_000, random)))
+            .limit(8_000)
+            .collect(Collectors.joining()));
+    SmallCluster.await(
+        () -> {
+          ask(ROOT, "ASK { ?s :kind 1 }", "").ok();
+          return metric("hindsight_copy_builds_total") > builds;
+        });
+    assertEquals(
+        1, metric("hindsight_text_indexes"), "a new copy begins with the last one's index");
+    compare("a new copy");
   }
 
   private void startGateway(SmallCluster cluster) {
