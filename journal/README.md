@@ -16,6 +16,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Swapping tables](swapping-tables.md) | A compact copy is built from the segments that replicas already have, and then changed in place. |
 | [Placement](placement.md) | Where not all data fits, past queries divide the gateways into groups, and a query is forwarded to one that covers it. |
 | [Rounds](rounds.md) | Requests that leave together go to as few nodes as will do, and a store's neighbouring shards share nodes. |
+| [Sharding](sharding.md) | A planner splits and moves shards by their bytes, in steps that the ledger guards; loads follow splits, and wait for room. |
 | [Layouts](layouts.md) | Which roles share a machine: ledger members have their own from 10 machines, replicas from 100, and gateways take the rest. |
 | [Scale](scale.md) | In a large cluster, relays read the ledger for the gateways, and cells keep requests to replicas among few machines. |
 | [A thousand machines](thousand.md) | A relay sends each change once, and the upper tier has a relay for every eight. It also records the runs with 47 cores and with six billion edges. |

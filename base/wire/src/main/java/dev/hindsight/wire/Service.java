@@ -18,7 +18,9 @@ public enum Service {
   ACCESS_NEWS,
   KEEPER,
   RUNNING,
-  HEALTH;
+  HEALTH,
+  DISK,
+  SHARDING;
 
   /** Whether its callers go in rounds and bunches, and so expect to wait some milliseconds. */
   boolean isPaced() {

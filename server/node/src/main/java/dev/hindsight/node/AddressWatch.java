@@ -30,6 +30,7 @@ final class AddressWatch implements AutoCloseable {
   private final List<String> members;
   private final CompletableFuture<@Nullable Void> displaced = new CompletableFuture<>();
   private volatile boolean closed;
+  private volatile long epoch = -1;
 
   private AddressWatch(
       NodeConfig self, NettyNetwork network, LedgerClient ledger, List<String> members) {
@@ -51,6 +52,11 @@ final class AddressWatch implements AutoCloseable {
     return displaced;
   }
 
+  /** Of the last layout that it was given. */
+  long epoch() {
+    return epoch;
+  }
+
   private void ask(long knownEpoch) {
     ledger
         .layout(knownEpoch, WAIT_MILLIS)
@@ -66,6 +72,7 @@ final class AddressWatch implements AutoCloseable {
                     .schedule(() -> ask(knownEpoch), RETRY_MILLIS, TimeUnit.MILLISECONDS);
                 return;
               }
+              epoch = layout.epoch();
               if (layout.epoch() > knownEpoch) {
                 learn(layout);
               }

@@ -17,6 +17,8 @@ import dev.hindsight.node.config.Secrets;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.node.deploy.Authority;
 import dev.hindsight.node.deploy.Host;
+import dev.hindsight.node.sharding.DiskGauge;
+import dev.hindsight.node.sharding.ShardingLoop;
 import dev.hindsight.operators.fragment.FragmentService;
 import dev.hindsight.query.prune.KeyFilterService;
 import dev.hindsight.replica.ReplicaServer;
@@ -183,9 +185,13 @@ public final class Node {
             event -> Optional.ofNullable(gateway).ifPresent(here -> here.audit().add(event)),
             meet));
     LOG.info("{} runs as {} on {}", self.name(), self.roles(), self.address());
-    return CompletableFuture.anyOf(
-        keep(AddressWatch.start(self, network, ledger, config.namesWith(Role.LEDGER))).displaced(),
-        network.knownLevel().outdated());
+    AddressWatch watch =
+        keep(AddressWatch.start(self, network, ledger, config.namesWith(Role.LEDGER)));
+    if (self.has(Role.PLANNER) && venue != Venue.STAGE) {
+      network.serve(
+          Service.SHARDING, keep(new ShardingLoop(config, network, ledger, watch::epoch)));
+    }
+    return CompletableFuture.anyOf(watch.displaced(), network.knownLevel().outdated());
   }
 
   private int defaultLoops() {
@@ -255,6 +261,7 @@ public final class Node {
     reads = counted::counts;
     KeyFilterService.start(network, replica);
     keep(SegmentService.start(network, replica, folder.resolve("extracts")));
+    network.serve(Service.DISK, keep(new DiskGauge(self, folder, replica::sizes)));
     shards = replica::status;
     waits.add(
         () ->

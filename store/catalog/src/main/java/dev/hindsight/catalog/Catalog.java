@@ -272,8 +272,15 @@ public final class Catalog {
     return switch (change) {
       case CommitRecord record -> edited(draft -> write(record, draft));
       case Change.RaiseLevel(int least) -> atLevel(least).skippedTo(version + 1, Map.of());
-      case LayoutChange step ->
-          relaid(version + 1, new LayoutEditor(layout, this::lastCommit).apply(step));
+      case LayoutChange step -> {
+        Catalog next = relaid(version + 1, new LayoutEditor(layout, this::lastCommit).apply(step));
+        Moves moves =
+            step instanceof LayoutChange.Guarded guarded ? guarded.moves() : Moves.of(this);
+        String note = moves.in(next.layout).asSetting();
+        yield note.equals(Moves.of(this).asSetting())
+            ? next
+            : next.edited(draft -> draft.settings = settings.plus(Moves.SETTING, note));
+      }
       case Change.Setting(String key, String value) ->
           edited(
               draft -> {

@@ -37,6 +37,8 @@ public sealed interface Change
           out.number(31).signed(shard).string(node).number(hostStore);
       case LayoutChange.DropMirror(String store, String host) ->
           out.number(7).string(store).string(host);
+      case LayoutChange.Guarded(long epoch, LayoutChange step, Moves moves) ->
+          encode(moves.encode(out.number(42).number(epoch)), step);
       case LayoutChange.DropStore(String name) -> out.number(30).string(name);
       case LayoutChange.SplitShard(int shard) -> out.number(8).signed(shard);
       case LayoutChange.SetAddress(String node, String address) ->
@@ -60,6 +62,14 @@ public sealed interface Change
       case 9 -> new LayoutChange.SetAddress(in.string(), in.string());
       case 40 -> new RaiseLevel(in.natural());
       case 41 -> new NoteMirror(Mirror.decode(in), in.bool());
+      case 42 -> {
+        long epoch = in.number();
+        Moves moves = Moves.decode(in);
+        if (!(decode(in) instanceof LayoutChange step)) {
+          throw Decoder.malformed("only a change of the layout can be guarded");
+        }
+        yield new LayoutChange.Guarded(epoch, step, moves);
+      }
       case 20 -> {
         byte[] carried = in.bytes();
         yield CommitRecord.decode(in).carrying(carried);

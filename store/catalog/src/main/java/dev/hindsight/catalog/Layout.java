@@ -91,6 +91,15 @@ public final class Layout {
     return shardsByStore.get(store);
   }
 
+  /** As operators know a live shard: its store, and its place there in the order of keys. */
+  public String nameOf(Shard shard) {
+    return store(shard.store()).name() + "/" + numberOf(shard);
+  }
+
+  public int numberOf(Shard shard) {
+    return shardsOf(shard.store()).stream().map(Shard::id).toList().indexOf(shard.id());
+  }
+
   /** The live shards that hold what a shard held: itself, unless it was split or dropped. */
   public List<Shard> heirsOf(Shard shard) {
     return shard.isDropped()

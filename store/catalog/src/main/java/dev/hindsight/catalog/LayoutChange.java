@@ -35,6 +35,12 @@ public sealed interface LayoutChange extends Change {
   /** Says where a node listens, as "host:port". The empty string forgets it. */
   record SetAddress(String node, String address) implements LayoutChange {}
 
+  /**
+   * Takes a step only if the layout is still that of an epoch, and notes the moves that are under
+   * way after it. So whoever was paused, or overtaken by another, changes nothing.
+   */
+  record Guarded(long epoch, LayoutChange step, Moves moves) implements LayoutChange {}
+
   /** The mask of the store whose own replicas it changes, if it is made to this layout. */
   default long stores(Layout layout) {
     return switch (this) {
@@ -43,6 +49,7 @@ public sealed interface LayoutChange extends Change {
       case AddVoter(int shard, _) -> layout.storesOf(shard);
       case DropNode(int shard, _) -> layout.storesOf(shard);
       case SplitShard(int shard) -> layout.storesOf(shard);
+      case Guarded guarded -> guarded.step.stores(layout);
       case AddFollower _, AddMirror _, AddMirrorCopy _, DropMirror _, SetAddress _ -> 0;
     };
   }

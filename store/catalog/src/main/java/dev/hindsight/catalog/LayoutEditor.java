@@ -35,7 +35,17 @@ final class LayoutEditor {
   }
 
   Layout apply(LayoutChange change) {
+    edit(change);
+    require(shards.size() <= MAX_SHARDS, "a cluster has at most " + MAX_SHARDS + " shards");
+    return new Layout(epoch, stores, shards, addresses);
+  }
+
+  private void edit(LayoutChange change) {
     switch (change) {
+      case LayoutChange.Guarded guarded -> {
+        require(guarded.epoch() == old.epoch(), "the layout has changed meanwhile");
+        edit(guarded.step());
+      }
       case LayoutChange.AddStore(String name, List<List<String>> voters) -> addStore(name, voters);
       case LayoutChange.DropStore(String name) -> dropStore(store(name));
       case LayoutChange.AddVoter(int shard, String node) -> addVoter(live(shard), node);
@@ -52,8 +62,6 @@ final class LayoutEditor {
       case LayoutChange.SetAddress(String node, String address) ->
           addresses.compute(node, (_, _) -> address.isEmpty() ? null : address);
     }
-    require(shards.size() <= MAX_SHARDS, "a cluster has at most " + MAX_SHARDS + " shards");
-    return new Layout(epoch, stores, shards, addresses);
   }
 
   private void addStore(String name, List<List<String>> votersByShard) {

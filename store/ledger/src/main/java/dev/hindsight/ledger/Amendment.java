@@ -22,6 +22,10 @@ record Amendment(LedgerClient ledger, Change change) {
     return attempt(1);
   }
 
+  CompletableFuture<Long> runOnce() {
+    return attempt(Integer.MAX_VALUE);
+  }
+
   private CompletableFuture<Long> attempt(int tries) {
     return ledger
         .snapshot()

@@ -85,6 +85,11 @@ public interface LedgerClient extends AutoCloseable {
     return new Amendment(this, change).run();
   }
 
+  /** The same without those waits, for a caller who has other duties meanwhile. */
+  default CompletableFuture<Long> amendAtOnce(Change change) {
+    return new Amendment(this, change).runOnce();
+  }
+
   @Override
   void close();
 }

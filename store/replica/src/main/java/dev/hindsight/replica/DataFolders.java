@@ -116,11 +116,15 @@ final class DataFolders implements AutoCloseable {
 
   private Data open(long number) throws IOException {
     Path path = Folders.create(pathOf(number));
-    ShardStore store = ShardStore.open(path, new SharedDisk(folder)::stores);
+    boolean inRange = shard.parent() == Shard.NO_PARENT || Files.exists(path.resolve(IN_RANGE));
+    SharedDisk disk = new SharedDisk(folder);
+    ShardStore store =
+        inRange
+            ? ShardStore.open(path, disk::stores)
+            : ShardStore.openToRewrite(path, disk::stores);
     store.failure().thenAccept(onFailure);
     store.beforeFlush(beforeFlush);
-    return new Data(
-        number, store, shard.parent() == Shard.NO_PARENT || Files.exists(path.resolve(IN_RANGE)));
+    return new Data(number, store, inRange);
   }
 
   /** The stores in any shard's folder. */
@@ -151,6 +155,11 @@ final class DataFolders implements AutoCloseable {
   /** It does not block. */
   ShardStore store() {
     return current.store;
+  }
+
+  /** False from a split until the other half's subjects have been dropped. It does not block. */
+  boolean isInRange() {
+    return current.isInRange();
   }
 
   /** See {@link ShardStore#view}. */

@@ -104,6 +104,11 @@ final class Hosting implements AutoCloseable {
         .forEach(life -> versions.forEach(life.disk().store()::keep));
   }
 
+  /** Keeps a shard for another minute, if it has been split. It does not block. */
+  void keepForLoad(int shard) {
+    parents.keepForLoad(shard);
+  }
+
   private void run() {
     long waitMillis = LAYOUT_WAIT_MILLIS;
     for (long pause = 0; !HostedShard.completes(closed, pause); pause = RETRY_MILLIS) {

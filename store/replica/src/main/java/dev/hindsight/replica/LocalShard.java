@@ -132,6 +132,15 @@ final class LocalShard implements ShardDisk, AutoCloseable {
         : Blocking.call(threads, () -> view(version));
   }
 
+  /** Of its data, and of the loads that have yet to commit. It blocks. */
+  long bytes() {
+    return store().diskBytes() + shelf.pendingBytes();
+  }
+
+  boolean isInRange() {
+    return data.isInRange();
+  }
+
   ShardStore store() {
     return data.store();
   }

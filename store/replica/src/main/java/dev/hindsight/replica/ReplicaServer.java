@@ -18,6 +18,7 @@ import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.Timers;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -143,6 +144,20 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
     return watch.takesWrites();
   }
 
+  /** Of the shards that are open, also those that have been split. It blocks. */
+  public List<ShardSize> sizes() {
+    List<ShardSize> sizes = new ArrayList<>();
+    for (int shard : hosting.ids()) {
+      HostedShard.Life life = findLife(shard);
+      if (life != null) {
+        sizes.add(
+            new ShardSize(
+                shard, life.disk().bytes(), life.replica().isServing(), life.disk().isInRange()));
+      }
+    }
+    return sizes;
+  }
+
   public List<ShardStatus> status() {
     return hosting.all().filter(shard -> !shard.isRetired()).map(HostedShard::status).toList();
   }
@@ -254,6 +269,10 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
                         .number(replica.history())
                         .bool(life.disk().awaitsChanges())
                         .toBytes());
+      }
+      case ReplicaRequest.LoadState load when load.running() -> {
+        hosting.keepForLoad(shard);
+        yield handle(lifeOf(shard), request);
       }
       default -> handle(lifeOf(shard), request);
     };

@@ -143,6 +143,17 @@ final class SegmentShelf {
     }
   }
 
+  /** The size of the loads that may yet commit. */
+  long pendingBytes() {
+    return expiryByLoad.keySet().stream()
+        .filter(load -> !committed.contains(load))
+        .map(this::folderOf)
+        .filter(load -> Files.notExists(load.resolve(APPLIED)))
+        .flatMap(SharedDisk::children)
+        .mapToLong(file -> file.toFile().length())
+        .sum();
+  }
+
   /** Lists for a peer the files of the loads that may yet commit. */
   byte[] uploads() throws IOException {
     List<SegmentFile> files = new ArrayList<>();

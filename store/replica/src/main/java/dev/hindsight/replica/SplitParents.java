@@ -38,6 +38,11 @@ final class SplitParents {
     return millis.getAsLong() - grace.sinceMillis >= GRACE_MILLIS;
   }
 
+  /** Hears that a running load may want its files back from a shard. It does not block. */
+  void keepForLoad(int shard) {
+    graces.computeIfPresent(shard, (_, grace) -> new Grace(grace.lastVersion, millis.getAsLong()));
+  }
+
   void forget(int shard) {
     graces.remove(shard);
   }

@@ -60,6 +60,9 @@ final class Maintenance {
   private boolean loading;
   private boolean settling;
 
+  /** No merge begins meanwhile, since under loads one would follow another for good. */
+  private boolean rewriteWaits;
+
   Maintenance(ReadableVersions timeline, DurableState durable) {
     this.timeline = timeline;
     this.durable = durable;
@@ -212,6 +215,7 @@ final class Maintenance {
 
   synchronized void mergeSoon() {
     if (stopped != null
+        || rewriteWaits
         || merges.size() >= MAX_MERGES
         || System.nanoTime() - mergesRestUntilNanos < 0) {
       return;
@@ -247,11 +251,17 @@ final class Maintenance {
     return merges.stream().anyMatch(inputs -> inputs.contains(segment));
   }
 
+  synchronized void expectRewrite() {
+    rewriteWaits = true;
+  }
+
   /** Rewrites all durable segments on this thread, keeping some subjects. */
   void rewrite(LongPredicate subjects) throws IOException {
     List<Segment> inputs;
     synchronized (this) {
+      rewriteWaits = true;
       awaitUntil(() -> stopped != null || merges.isEmpty());
+      rewriteWaits = false;
       checkInService();
       inputs = durable.segments();
       if (inputs.isEmpty()) {
@@ -259,7 +269,11 @@ final class Maintenance {
       }
       merges.add(inputs);
     }
-    merge(inputs, subjects);
+    if (LargeMerges.isLarge(inputs)) {
+      LargeMerges.inTurn(() -> merge(inputs, subjects), this::checkInService);
+    } else {
+      merge(inputs, subjects);
+    }
   }
 
   private void merge(List<Segment> inputs, LongPredicate subjects) throws IOException {

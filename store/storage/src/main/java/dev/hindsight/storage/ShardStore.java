@@ -38,7 +38,6 @@ public final class ShardStore implements AutoCloseable {
     loads = new PreparedLoads(directory, timeline);
     durable = new DurableState(directory, timeline, segments);
     maintenance = new Maintenance(timeline, durable);
-    maintenance.mergeSoon();
   }
 
   /**
@@ -58,6 +57,15 @@ public final class ShardStore implements AutoCloseable {
     return open(directory, onDisk, directory.toFile());
   }
 
+  /**
+   * The same, but nothing is merged before {@link #keepSubjects}, which would make that needless.
+   */
+  public static ShardStore openToRewrite(Path directory, Supplier<List<Path>> onDisk) {
+    ShardStore store = openIdle(directory, pastOf(directory, onDisk, directory.toFile()));
+    store.maintenance.expectRewrite();
+    return store;
+  }
+
   /** Keeps this process's stores within their budget, so that a serving copy has room. */
   public static void leaveSpareMemory() {
     SegmentMemory.leaveSpareMemory();
@@ -69,11 +77,21 @@ public final class ShardStore implements AutoCloseable {
   }
 
   static ShardStore open(Path directory, Supplier<List<Path>> onDisk, File disk) {
+    return open(directory, pastOf(directory, onDisk, disk));
+  }
+
+  private static PastVersions pastOf(Path directory, Supplier<List<Path>> onDisk, File disk) {
     LongSupplier free = () -> DiskReserve.spareBytes(disk);
-    return open(directory, new PastVersions(directory, Clock::nanos, free, onDisk));
+    return new PastVersions(directory, Clock::nanos, free, onDisk);
   }
 
   static ShardStore open(Path directory, PastVersions past) {
+    ShardStore store = openIdle(directory, past);
+    store.maintenance.mergeSoon();
+    return store;
+  }
+
+  private static ShardStore openIdle(Path directory, PastVersions past) {
     List<Segment> segments = new ArrayList<>();
     try {
       Files.createDirectories(directory);

@@ -62,10 +62,16 @@ final class Attempt {
   private final Write write;
   private final Executor splitter;
   private final Consumer<SplitWrite> addition;
-  private final long deadlineMillis;
+
   private final long answerMillis;
   private final long patienceMillis;
+  private final long lastDeadlineMillis;
+  private long deadlineMillis;
   private long lastOfferMillis;
+
+  /** Of the layout that the last round was split by. */
+  private long epoch;
+
   private boolean admitted;
   private int rounds;
 
@@ -96,6 +102,12 @@ final class Attempt {
     deadlineMillis = now + patienceMillis;
     // An offer needs time for its answer, so a small write gets no second one.
     lastOfferMillis = now + answerMillis - ANSWER_MILLIS;
+    lastDeadlineMillis = Math.max(deadlineMillis, lastOfferMillis);
+  }
+
+  /** The time that a load has lost to a change of the layout is no sign of a store that is down. */
+  private void renewPatience() {
+    deadlineMillis = Math.min(timers.nowMillis() + patienceMillis, lastDeadlineMillis);
   }
 
   private boolean isCancelled() {
@@ -172,6 +184,10 @@ final class Attempt {
       return;
     }
 
+    if (catalog.layout().epoch() > epoch) {
+      epoch = catalog.layout().epoch();
+      renewPatience();
+    }
     List<ShardBatch> carried = split.carried(shared.copies);
     if (split.fitsInRecord(carried)) {
       submit(new Round(null, catalog, command(split, id, carried, List.of())));
@@ -320,6 +336,9 @@ final class Attempt {
       }
       case Outcome.Refused(Outcome.Reason reason, String message) -> {
         round.discard();
+        if (reason == Outcome.Reason.STALE_EPOCH) {
+          renewPatience();
+        }
         if (reason != Outcome.Reason.EXPIRED) {
           refusedIn = round.catalog.history();
         }
@@ -358,6 +377,10 @@ final class Attempt {
   }
 
   private void retry(HindsightException cause) {
+    Catalog latest = ledger.latest();
+    if (latest != null && latest.layout().epoch() > epoch) {
+      renewPatience();
+    }
     // A first refusal may only mean an old catalog, however long it took to come.
     if (cause.code() == ErrorCode.OVERLOADED
         || (timers.nowMillis() >= deadlineMillis

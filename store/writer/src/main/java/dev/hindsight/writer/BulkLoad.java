@@ -14,13 +14,11 @@ import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.storage.LoadStatistics;
 import dev.hindsight.storage.SegmentBuilder;
-import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -64,7 +62,6 @@ public final class BulkLoad {
     final Shard shard;
     final boolean deleting;
     long spilledQuads;
-    final List<SegmentFile> files = new ArrayList<>();
 
     @Nullable SpilledQuads run;
 
@@ -187,8 +184,8 @@ public final class BulkLoad {
    */
   public final class Feed implements AutoCloseable {
     private final boolean deleting;
-    private final SpilledQuads.@Nullable Block[] blocks =
-        new SpilledQuads.Block[layout.shards().size()];
+    private Layout routes = layout;
+    private SpilledQuads.@Nullable Block[] blocks = new SpilledQuads.Block[layout.shards().size()];
     private final Slice[] terms = {new Slice(), new Slice(), new Slice(), new Slice()};
 
     /** By store, the predicates that the limits have heard of. */
@@ -222,9 +219,9 @@ public final class BulkLoad {
         return;
       }
       count(predicate);
-      List<Shard> shards = layout.shardsOf(lastStore);
+      List<Shard> shards = routes.shardsOf(lastStore);
       int shard =
-          (shards.size() == 1 ? shards.getFirst() : layout.shardFor(lastStore, subject.hash()))
+          (shards.size() == 1 ? shards.getFirst() : routes.shardFor(lastStore, subject.hash()))
               .id();
       SpilledQuads.Block block = blocks[shard];
       if (block == null) {
@@ -233,12 +230,26 @@ public final class BulkLoad {
       }
       heldBytes -= block.size();
       block.add(subject, predicate, object, graph);
-      if (block.size() >= BLOCK_BYTES) {
-        spill(shard, deleting, block);
+      boolean full = block.size() >= BLOCK_BYTES;
+      if (full) {
+        spill(routes.shard(shard), deleting, block);
       }
       heldBytes += block.size();
       if (heldBytes >= FEED_BYTES) {
         spillAll();
+        reroute();
+      } else if (full) {
+        reroute();
+      }
+    }
+
+    /** Goes on with the halves of shards that were split, so that later files need no cutting. */
+    private void reroute() {
+      Layout latest = committer.catalogs().layout();
+      if (latest.shards().size() > blocks.length) {
+        spillAll();
+        routes = latest;
+        blocks = new SpilledQuads.Block[latest.shards().size()];
       }
     }
 
@@ -267,7 +278,7 @@ public final class BulkLoad {
         SpilledQuads.Block block = blocks[shard];
         blocks[shard] = null;
         if (block != null && block.size() > 0) {
-          spill(shard, deleting, block);
+          spill(routes.shard(shard), deleting, block);
         }
       }
       heldBytes = 0;
@@ -284,9 +295,9 @@ public final class BulkLoad {
     }
   }
 
-  private void spill(int shard, boolean deleting, SpilledQuads.Block block) {
+  private void spill(Shard shard, boolean deleting, SpilledQuads.Block block) {
     check();
-    Lane lane = laneOf(layout.shard(shard), deleting);
+    Lane lane = laneOf(shard, deleting);
     SpilledQuads full = null;
     try {
       synchronized (lane) {
@@ -338,11 +349,9 @@ public final class BulkLoad {
   }
 
   private void ship(Lane lane, SegmentBuilder.Built built) {
-    List<SegmentFile> files = new ArrayList<>();
-    built.files().forEach(path -> files.add(uploads.send(lane.shard.id(), path)));
-    synchronized (lane) {
-      lane.files.addAll(files);
-    }
+    committer.brake.await(lane.shard, uploads::mayWait);
+    built.files().forEach(path -> uploads.send(lane.shard.id(), lane.deleting, path));
+    uploads.followSplits(committer.catalogs().layout());
     statistics.compute(
         new LoadContents.Side(lane.shard.store(), lane.deleting),
         (_, known) ->
@@ -377,7 +386,7 @@ public final class BulkLoad {
               finished = finished == null ? finish() : finished;
               // If the ledger is away, the commit will wait for it.
               committer.catalogs().awaitLayout();
-              uploads.followMoves();
+              uploads.follow(committer.catalogs().layout());
               uploads.awaitStragglers();
               return finished;
             },
@@ -423,7 +432,7 @@ public final class BulkLoad {
     Map<Integer, Long> quads = new HashMap<>();
     statistics.forEach((side, held) -> quads.merge(side.store(), held.quads(), Long::sum));
     return split -> {
-      lanes.values().forEach(lane -> split.addSegments(lane.shard.id(), lane.deleting, lane.files));
+      uploads.addTo(split);
       graphs.place(split);
       split.describe(contents::describe);
       split.describe((_, record) -> kept.forEach(record::claim));

@@ -33,6 +33,7 @@ public final class Committer {
   final Laggards laggards = new Laggards();
   final WritesInFlight admission = new WritesInFlight();
   final KnownCatalog catalogs;
+  final LoadBrake brake;
   final Acknowledgements acknowledgements;
   private final long origin;
   private final AtomicLong sequence = new AtomicLong();
@@ -46,6 +47,7 @@ public final class Committer {
     this.timers = timers;
     this.origin = origin;
     catalogs = new KnownCatalog(ledger, timers);
+    brake = new LoadBrake(catalogs, timers);
     acknowledgements = new Acknowledgements(network, ledger, timers, laggards);
   }
 

@@ -275,22 +275,10 @@ final class SplitWrite {
         .forEach(count -> record.deleteMany(store, count.getKey(), count.getValue()));
   }
 
-  /** Adds segments that were built for a shard under an earlier catalog. */
-  void addSegments(int shardId, boolean deleting, List<SegmentFile> files) {
-    Draft draft = draft(unsplit(layout, shardId));
-    (deleting ? draft.subtracted : draft.added).addAll(files);
-  }
-
-  /** A shard for which a load has built segments. */
-  static Shard unsplit(Layout layout, int shardId) {
-    Shard shard = layout.shard(shardId);
-    if (shard.retired()) {
-      throw new HindsightException(
-          ErrorCode.WRITE_NOT_APPLIED,
-          "a shard of store %s was split during the load; load again"
-              .formatted(layout.store(shard.store()).name()));
-    }
-    return shard;
+  /** Adds a load's file to a shard that is live in this layout. */
+  void addSegment(int shard, boolean deleting, SegmentFile file) {
+    Draft draft = draft(layout.shard(shard));
+    (deleting ? draft.subtracted : draft.added).add(file);
   }
 
   /** Has every shard of a store keep its state before this write, so that it can be rolled back. */

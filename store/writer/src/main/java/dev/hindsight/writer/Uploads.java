@@ -1,10 +1,13 @@
 package dev.hindsight.writer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.storage.Extract;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -13,20 +16,25 @@ import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +45,9 @@ import org.slf4j.LoggerFactory;
  * <p>A shard may move to other nodes meanwhile. Those take over the files that the old ones have by
  * then. Files also stay here until the load ends, to be sent again, as long as they take at most
  * half of the room. One that must go is first sent to every node that has come since.
+ *
+ * <p>A shard may also be split. Its files are then cut along the new bounds and sent again. Those
+ * that are no longer here come back from the old shard, which stays for as long as a load asks.
  */
 final class Uploads {
   private static final Logger LOG = LoggerFactory.getLogger(Uploads.class);
@@ -62,7 +73,21 @@ final class Uploads {
     default void awaitLayout() {}
   }
 
-  private record Segment(int shard, SegmentFile file, Path path, Set<String> holders) {}
+  /** A file of inserts, or of deletes. Its holders change, so it is equal only to itself. */
+  private static final class Segment {
+    final int shard;
+    final boolean deleting;
+    final SegmentFile file;
+    final Path path;
+    final Set<String> holders = ConcurrentHashMap.newKeySet();
+
+    Segment(int shard, boolean deleting, SegmentFile file, Path path) {
+      this.shard = shard;
+      this.deleting = deleting;
+      this.file = file;
+      this.path = path;
+    }
+  }
 
   private record Transfer(Segment segment, String node, CompletableFuture<?> end) {}
 
@@ -73,13 +98,22 @@ final class Uploads {
   private final long load;
   private final AtomicInteger files = new AtomicInteger();
   private final Map<String, AtomicInteger> filesByNode = new ConcurrentHashMap<>();
-  private final Set<Integer> shards = ConcurrentHashMap.newKeySet();
+
+  /** By shard, how many files it must keep. */
+  private final Map<Integer, Integer> filesByShard = new ConcurrentHashMap<>();
+
+  /** By shard, those that have been sent, and are not being cut. */
+  private final Map<Integer, Queue<Segment>> sent = new ConcurrentHashMap<>();
+
   private final Set<Transfer> unfinished = ConcurrentHashMap.newKeySet();
   private final Deque<Segment> kept = new ArrayDeque<>();
   private final ToLongFunction<Path> roomAt;
   private long keptBytes;
   private volatile long endMillis = Long.MAX_VALUE;
   private volatile boolean stopped;
+
+  /** Why some quads are in no file that was sent, so that the load must never commit. */
+  private volatile @Nullable HindsightException incomplete;
 
   Uploads(
       Network network,
@@ -97,18 +131,122 @@ final class Uploads {
   }
 
   /** Blocks until a majority of the shard's voters holds the file. */
-  SegmentFile send(int shard, Path path) {
-    Segment segment =
-        new Segment(
-            shard, describe(files.getAndIncrement(), path), path, ConcurrentHashMap.newKeySet());
-    shards.add(shard);
+  SegmentFile send(int shard, boolean deleting, Path path) {
+    Segment segment = new Segment(shard, deleting, describe(files.getAndIncrement(), path), path);
+    filesByShard.merge(shard, 1, Integer::sum);
     place(segment);
+    sent.computeIfAbsent(shard, _ -> new ConcurrentLinkedQueue<>()).add(segment);
     keep(segment).forEach(this::drop);
     return segment.file;
   }
 
-  /** Sends again what the voters of a shard that has moved do not hold. It blocks. */
-  void followMoves() {
+  /** Adds all files to a write, once they fit its layout. It blocks. None may be on its way. */
+  void addTo(SplitWrite write) {
+    follow(write.layout());
+    sent.values().stream()
+        .flatMap(Queue::stream)
+        .forEach(segment -> write.addSegment(segment.shard, segment.deleting, segment.file));
+  }
+
+  /** Replaces the files of shards that have been split. It blocks, and threads share the work. */
+  void followSplits(Layout layout) {
+    HindsightException earlier = incomplete;
+    if (earlier != null) {
+      throw earlier;
+    }
+    sent.forEach(
+        (id, segments) -> {
+          Shard shard = undropped(layout, id);
+          for (Segment next; shard.retired() && (next = segments.poll()) != null; ) {
+            try {
+              cut(next, shard, layout.heirsOf(shard));
+            } catch (IOException | RuntimeException | Error failure) {
+              HindsightException cause = Committer.notApplied(failure);
+              incomplete = cause;
+              throw cause;
+            }
+          }
+        });
+  }
+
+  private void cut(Segment segment, Shard parent, List<Shard> heirs) throws IOException {
+    Path whole = segment.path.resolveSibling("whole-" + segment.file.number());
+    if (!link(segment, whole)) {
+      fetch(segment.file, parent, whole);
+    }
+    for (Shard heir : heirs) {
+      new Extract(_ -> true, heir::owns, this::requireRunning)
+          .combine(List.of(whole), requireNonNull(whole.getParent()))
+          .ifPresent(part -> send(heir.id(), segment.deleting, part));
+    }
+    synchronized (this) {
+      keptBytes -= kept.remove(segment) ? segment.file.length() : 0;
+    }
+    filesByShard.computeIfPresent(parent.id(), (_, count) -> count == 1 ? null : count - 1);
+    delete(whole);
+    deleteOnceSent(segment);
+  }
+
+  /** Gives a file a second name, which outlasts its drop. False if it is gone, or damaged. */
+  private boolean link(Segment segment, Path name) throws IOException {
+    try {
+      return SegmentFile.of(load, segment.file.number(), Files.createLink(name, segment.path))
+          .equals(segment.file);
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  private void fetch(SegmentFile file, Shard shard, Path target) throws IOException {
+    long deadlineMillis = Timers.SYSTEM.nowMillis() + BulkLoad.PATIENCE_MILLIS;
+    for (int turn = 0; ; turn++) {
+      String node = shard.nodes().get(turn % shard.nodes().size());
+      try {
+        Files.deleteIfExists(target);
+        SegmentFile.download(
+            offset -> {
+              byte[] request = new ReplicaRequest.ReadSegment(file, offset).encode(shard.id());
+              return Fiber.await(network.call(node, Service.REPLICA, request, CHUNK_MILLIS));
+            },
+            file.length(),
+            target);
+        if (!SegmentFile.of(load, file.number(), target).equals(file)) {
+          throw new HindsightException(ErrorCode.NOT_READY, node + " has a damaged segment");
+        }
+        return;
+      } catch (HindsightException failure) {
+        if (stopped || Timers.SYSTEM.nowMillis() > Math.min(deadlineMillis, endMillis)) {
+          throw failure;
+        }
+        Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
+      }
+    }
+  }
+
+  private static Shard undropped(Layout layout, int id) {
+    Shard shard = layout.shard(id);
+    if (shard.isDropped()) {
+      throw new HindsightException(
+          ErrorCode.WRITE_NOT_APPLIED,
+          "store %s was dropped during the load".formatted(layout.store(shard.store()).name()));
+    }
+    return shard;
+  }
+
+  private void requireRunning() {
+    if (stopped) {
+      throw new HindsightException(ErrorCode.CANCELLED, "the load has ended");
+    }
+  }
+
+  /** Whether there is still a point in waiting for anything. */
+  boolean mayWait() {
+    return !stopped && Timers.SYSTEM.nowMillis() < endMillis - BulkLoad.PATIENCE_MILLIS;
+  }
+
+  /** Follows splits, and sends again what a moved shard's voters do not hold. It blocks. */
+  void follow(Layout layout) {
+    followSplits(layout);
     List<Segment> segments;
     synchronized (this) {
       segments = List.copyOf(kept);
@@ -136,16 +274,24 @@ final class Uploads {
     layouts.awaitLayout();
     place(segment);
     Shard shard = layouts.layout().shard(segment.shard);
+    if (shard.retired()) {
+      // It may have reached nobody, and goes when it has been cut.
+      return;
+    }
     CompletableFuture<Void> held = CompletableFuture.completedFuture(null);
     shard.nodes().forEach(node -> transferOf(segment, node, shard, held));
+    deleteOnceSent(segment);
+  }
+
+  private void deleteOnceSent(Segment segment) {
     ended(transfer -> transfer.segment.equals(segment)).thenRun(() -> delete(segment.path));
   }
 
   private void place(Segment segment) {
     while (true) {
       Layout layout = layouts.layout();
-      Shard shard = SplitWrite.unsplit(layout, segment.shard);
-      if (isHeld(segment, shard)) {
+      Shard shard = undropped(layout, segment.shard);
+      if (shard.retired() || isHeld(segment, shard)) {
         return;
       }
       try {
@@ -251,9 +397,7 @@ final class Uploads {
         throw new HindsightException(ErrorCode.NOT_READY, node + " has fallen behind");
       }
       for (long offset = 0; offset < file.length(); offset += CHUNK_BYTES) {
-        if (stopped) {
-          throw new HindsightException(ErrorCode.CANCELLED, "the load has ended");
-        }
+        requireRunning();
         var request =
             new ReplicaRequest.Upload(
                 file, offset, SegmentFile.readChunk(path, offset, CHUNK_BYTES));
@@ -302,7 +446,7 @@ final class Uploads {
 
   /** Tells the replicas whether to keep the files that no write refers to yet. */
   void tell(boolean running) {
-    for (int shard : shards) {
+    for (int shard : filesByShard.keySet()) {
       byte[] request = new ReplicaRequest.LoadState(load, running).encode(shard);
       layouts
           .layout()

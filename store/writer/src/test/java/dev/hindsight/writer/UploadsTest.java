@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
@@ -13,15 +15,21 @@ import dev.hindsight.core.Term;
 import dev.hindsight.storage.SegmentBuilder;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.SegmentFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -63,7 +71,7 @@ class UploadsTest {
 
   private static SegmentFile send(Path file, Voter voter) {
     return new Uploads(voter, Runnable::run, () -> LAYOUT, new Laggards(), _ -> Long.MAX_VALUE, 1)
-        .send(0, file);
+        .send(0, false, file);
   }
 
   private static void assertBlamesTheGateway(Path file, Voter voter) {
@@ -109,10 +117,53 @@ class UploadsTest {
             });
     Path file = segment();
 
-    new Uploads(any, Runnable::run, lagging, new Laggards(), _ -> 0, 1).send(0, file);
+    new Uploads(any, Runnable::run, lagging, new Laggards(), _ -> 0, 1).send(0, false, file);
 
     assertEquals(2, calls.get());
     assertTrue(Files.notExists(file));
+  }
+
+  @Test
+  void aFileThatTheGatewayDidNotKeepComesBackFromTheSplitShard() throws IOException {
+    SegmentBuilder builder = new SegmentBuilder(folder, 1 << 20);
+    Term graph = Term.iri("urn:store:a");
+    Set<Quad> quads =
+        IntStream.range(0, 100)
+            .mapToObj(i -> new Quad(Term.iri("urn:s" + i), graph, graph, graph))
+            .collect(Collectors.toSet());
+    quads.forEach(builder::add);
+    Map<Integer, byte[]> shelves = new HashMap<>();
+    Network shelving =
+        new Network() {
+          @Override
+          public String self() {
+            return "gateway";
+          }
+
+          @Override
+          public CompletableFuture<byte[]> call(
+              String node, Service service, byte[] request, long timeoutMillis) {
+            Decoder in = new Decoder(request);
+            int shard = in.natural();
+            if (ReplicaRequest.decode(in) instanceof ReplicaRequest.Upload upload) {
+              shelves.put(shard, upload.chunk());
+            }
+            return CompletableFuture.completedFuture(shelves.get(shard));
+          }
+        };
+    AtomicReference<Layout> layout = new AtomicReference<>(LAYOUT);
+    Uploads uploads = new Uploads(shelving, Runnable::run, layout::get, new Laggards(), _ -> 0, 1);
+    Path file = builder.finish().files().getFirst();
+    uploads.send(0, false, file);
+    assertTrue(Files.notExists(file));
+    layout.set(LAYOUT.with(new LayoutChange.SplitShard(0)));
+    uploads.follow(layout.get());
+    for (Shard half : layout.get().shardsOf(0)) {
+      SegmentQuads.read(
+          Files.write(folder.resolve("half-" + half.id()), shelves.get(half.id())),
+          quad -> assertTrue(half.owns(quad.subject().hash()) && quads.remove(quad)));
+    }
+    assertEquals(Set.of(), quads);
   }
 
   @Test

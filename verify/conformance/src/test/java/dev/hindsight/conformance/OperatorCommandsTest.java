@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Moves;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.cli.local.LocalCluster;
@@ -19,6 +20,7 @@ import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Secrets;
+import dev.hindsight.node.sharding.MoveSteps;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.net.URI;
@@ -146,9 +148,14 @@ class OperatorCommandsTest {
       }
       cluster.command("add-store", "b", "--replicas=3", "--on=node-1,node-2,node-5");
       // As a drain of node-2 leaves things if it is killed while node-3 copies.
-      cluster.command("add-replica", "b", "--on=node-3", "--read-only");
-      String note = "draining-node-2-" + shardOf("b", cluster).id();
-      Files.writeString(cluster.local().folder().resolve(note), "node-3");
+      try (AdminClient operator = cluster.local().connect()) {
+        Moves.Move move =
+            new Moves.Move(shardOf("b", cluster).id(), "node-2", "node-3", false, "a drain");
+        operator
+            .ledger()
+            .amend(new MoveSteps(operator.ledger().snapshot().join(), false).begin(move))
+            .join();
+      }
       cluster.command("drain", "node-5", "--on=node-3");
       cluster.command("drain", "node-2", "--on=node-3,node-4");
       assertEquals(List.of("node-1", "node-3", "node-4"), shardOf("b", cluster).voters());

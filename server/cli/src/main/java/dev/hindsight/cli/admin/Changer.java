@@ -1,9 +1,11 @@
 package dev.hindsight.cli.admin;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Outages;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.cli.client.Progress;
 import dev.hindsight.cli.local.AdminClient;
@@ -20,8 +22,8 @@ import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.RolePlacement;
-import dev.hindsight.node.config.Secrets;
 import dev.hindsight.node.config.Usage;
+import dev.hindsight.node.sharding.MoveSteps;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Service;
@@ -30,8 +32,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +83,17 @@ final class Changer implements AutoCloseable {
     return number == null ? shards : List.of(shards.get(number));
   }
 
+  Catalog catalog() {
+    return Fiber.await(operator.ledger().snapshot());
+  }
+
+  /** The cluster gives a drained node nothing, and leaves its shards to the drain. */
+  void markDrained(String node, boolean drained) {
+    if (new ShardingSettings(catalog()).isDrained(node) != drained) {
+      Fiber.await(operator.ledger().amend(ShardingSettings.drained(node, drained)));
+    }
+  }
+
   /** Has every gateway follow this policy. */
   void publish(Policy policy) {
     Fiber.await(operator.ledger().amend(policy.asSetting()));
@@ -86,6 +102,7 @@ final class Changer implements AutoCloseable {
 
   /** Tells every node where this one is. */
   void announce(NodeConfig node) throws IOException {
+    markDrained(node.name(), false);
     amend(new LayoutChange.SetAddress(node.name(), node.address()));
     operator.network().locate(node.name(), Address.parse(node.address()));
   }
@@ -105,19 +122,19 @@ final class Changer implements AutoCloseable {
    * Has the ledger take a change of nothing, so that a command which it would refuse never begins.
    */
   void requireChangeable() throws IOException {
-    amend(new LayoutChange.SetAddress(Secrets.OPERATOR, ""));
+    amend(MoveSteps.NOTHING);
   }
 
   /** No copy of a waived or fenced store would catch up. */
-  private void requireInService(Shard shard) {
-    OutageGate.requireInService(Fiber.await(operator.ledger().snapshot()), 1L << shard.store());
+  void requireInService(Shard shard) {
+    OutageGate.requireInService(catalog(), 1L << shard.store());
   }
 
   String spawnFor(Shard shard) throws IOException {
     requireInService(shard);
     Layout layout = operator.layout();
     String store = layout.store(shard.store()).name();
-    return spawn(RolePlacement.replicaPrefix(store, numberOf(shard, layout)), Role.REPLICA).name();
+    return spawn(RolePlacement.replicaPrefix(store, layout.numberOf(shard)), Role.REPLICA).name();
   }
 
   void requireReplicaNode(String node) {
@@ -141,9 +158,15 @@ final class Changer implements AutoCloseable {
 
   /** Gives nodes a shard, under the lock that their removal takes. */
   void place(LayoutChange change, List<String> nodes) throws IOException {
+    place(_ -> Optional.of(change), nodes);
+  }
+
+  void place(Function<Catalog, Optional<LayoutChange>> change, List<String> nodes)
+      throws IOException {
     cluster.reconfigure(
         present -> {
           nodes.forEach(present::node);
+          nodes.forEach(node -> markDrained(node, false));
           amend(change);
           return present;
         });
@@ -155,6 +178,11 @@ final class Changer implements AutoCloseable {
       Mirrors.noteAll(operator);
       amend(new LayoutChange.AddVoter(shard.id(), node));
     }
+    announceCopy(shard, node, voting);
+  }
+
+  /** A new voter also gets its part of the mirrors that its store hosts. */
+  void announceCopy(Shard shard, String node, boolean voting) throws IOException {
     System.out.printf(
         "%s has a %s copy of %s.%n", node, voting ? "voting" : "read-only", nameOf(shard));
     if (voting) {
@@ -163,7 +191,8 @@ final class Changer implements AutoCloseable {
   }
 
   /** The ledger goes by what the other voters last reported, however long ago. */
-  private void requireOthers(Shard shard, String node) {
+  void requireOthers(Shard known, String node) {
+    Shard shard = catalog().layout().shard(known.id());
     List<String> serving =
         operator.reports(shard.voters()).entrySet().stream()
             .filter(report -> report.getValue().readyShards().contains(shard.id()))
@@ -182,16 +211,20 @@ final class Changer implements AutoCloseable {
   }
 
   void dropCopy(Shard shard, String node) throws IOException {
-    requireOthers(operator.layout().shard(shard.id()), node);
+    requireOthers(shard, node);
     Mirrors.noteAll(operator);
     amend(new LayoutChange.DropNode(shard.id(), node));
+    awaitLeaving(nameOf(shard), node);
+  }
+
+  void awaitLeaving(String shard, String node) {
     awaitHandover(node);
-    System.out.println(node + " no longer holds " + nameOf(shard) + ".");
+    System.out.println(node + " no longer holds " + shard + ".");
   }
 
   /** A node that has left a store keeps the ledger's log for it until its heirs have that. */
   void awaitHandover(String node) {
-    long version = Fiber.await(operator.ledger().snapshot()).version();
+    long version = catalog().version();
     LedgerAdmin members = operator.members();
     await(
         node
@@ -249,10 +282,14 @@ final class Changer implements AutoCloseable {
   }
 
   void awaitCopy(Shard shard, String node) throws IOException {
+    awaitCopy(shard, node, () -> false);
+  }
+
+  void awaitCopy(Shard shard, String node, BooleanSupplier needless) throws IOException {
     await(
         node + " to catch up with " + nameOf(shard),
         CATCH_UP_LIMIT,
-        () -> operator.report(node).readyShards().contains(shard.id()));
+        () -> operator.report(node).readyShards().contains(shard.id()) || needless.getAsBoolean());
   }
 
   /** Has a node's process end, and returns its life. A silent node is waited for. */
@@ -296,21 +333,37 @@ final class Changer implements AutoCloseable {
 
   /** The ledger puts off a change until enough of the new voters hold everything. */
   void amend(LayoutChange change) throws IOException {
+    amend(_ -> Optional.of(change));
+  }
+
+  /**
+   * Chooses again whenever the layout has changed meanwhile. Returns whether there was a change to
+   * make.
+   */
+  boolean amend(Function<Catalog, Optional<LayoutChange>> choice) throws IOException {
+    AtomicBoolean made = new AtomicBoolean();
     await(
         "the replicas to hold all writes, and the ledger's log",
         SETTLE_LIMIT,
         () -> {
+          Catalog catalog = catalog();
+          Optional<LayoutChange> change = choice.apply(catalog);
           try {
-            Fiber.await(operator.ledger().amend(change));
+            change.ifPresent(chosen -> Fiber.await(operator.ledger().amend(chosen)));
+            made.set(change.isPresent());
             return true;
           } catch (HindsightException refusal) {
-            if (refusal.code() != ErrorCode.NOT_READY) {
+            boolean overtaken =
+                refusal.code() == ErrorCode.BAD_REQUEST
+                    && catalog().layout().epoch() != catalog.layout().epoch();
+            if (refusal.code() != ErrorCode.NOT_READY && !overtaken) {
               throw refusal;
             }
             return false;
           }
         });
     operator.layout();
+    return made.get();
   }
 
   private static void await(String what, Duration limit, BooleanSupplier condition) {
@@ -329,12 +382,7 @@ final class Changer implements AutoCloseable {
   }
 
   String nameOf(Shard shard) throws IOException {
-    Layout layout = operator.layout();
-    return layout.store(shard.store()).name() + "/" + numberOf(shard, layout);
-  }
-
-  private static int numberOf(Shard shard, Layout layout) {
-    return layout.shardsOf(shard.store()).stream().map(Shard::id).toList().indexOf(shard.id());
+    return operator.layout().nameOf(shard);
   }
 
   @Override

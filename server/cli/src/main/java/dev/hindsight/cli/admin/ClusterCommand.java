@@ -30,6 +30,7 @@ import picocli.CommandLine.Parameters;
       TrustCommands.Set.class,
       TrustCommands.Renew.class,
       RebalanceCommand.class,
+      AutoShardCommand.class,
       UpgradeCommand.class,
       LedgerCommands.Status.class,
       LedgerCommands.Resume.class,

@@ -2,25 +2,26 @@ package dev.hindsight.cli.admin;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Moves.Move;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.node.NodeReport;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
-import dev.hindsight.node.config.TextFiles;
 import dev.hindsight.node.config.Usage;
+import dev.hindsight.node.sharding.DiskReport;
+import dev.hindsight.node.sharding.Disks;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -29,6 +30,9 @@ import picocli.CommandLine.Parameters;
 /** Empties a node. Each copy is added elsewhere before it is dropped. */
 @Command(name = "drain", description = "Move every replica that a node holds to other nodes.")
 final class DrainCommand extends ChangeCommand {
+  /** Disks that are about as full go by the number of their shards. */
+  private static final int FILL_STEPS = 20;
+
   @Parameters(paramLabel = "NAME")
   String name = "";
 
@@ -44,21 +48,20 @@ final class DrainCommand extends ChangeCommand {
     changer.cluster().config().node(name);
     on.forEach(changer::requireReplicaNode);
     // Drains take turns, or each would fill the node that the other empties.
-    try (FileChannel turn = FileChannel.open(file(changer, "drain.lock"), CREATE, WRITE);
+    try (FileChannel turn =
+            FileChannel.open(changer.cluster().folder().resolve("drain.lock"), CREATE, WRITE);
         FileLock _ = take(turn)) {
       // The drain before may have added nodes.
       changer.cluster().reconfigure(present -> present);
+      changer.markDrained(name, true);
       // A split may leave new shards here meanwhile.
       while (!held(changer).isEmpty()) {
         moveAll(changer);
       }
-      for (Shard shard : changer.operator().layout().shards()) {
-        note(changer).end(shard);
-      }
+
       // An earlier run may have been cut short after its last change.
       changer.awaitHandover(name);
       Mirrors.complete(changer);
-      TextFiles.writePrivate(drainedMark(changer, name), "");
     }
     System.out.println(name + " holds nothing.");
   }
@@ -72,31 +75,21 @@ final class DrainCommand extends ChangeCommand {
     return turn.lock();
   }
 
-  private static Path file(Changer changer, String fileName) {
-    return changer.cluster().folder().resolve(fileName);
-  }
-
-  private static Path drainedMark(Changer changer, String node) {
-    return file(changer, "drained-" + node);
-  }
-
   /** Voters first, since mirrors go where their hosts' voters have gone. */
   private void moveAll(Changer changer) throws IOException {
     for (Shard shard : held(changer)) {
       if (shard.voters().contains(name)) {
-        String target = target(changer, shard, shard.voters());
-        Usage.require(target != null, "no other node can take a copy; add one");
-        changer.beginCopy(current(changer, shard), requireNonNull(target));
-        changer.awaitCopy(shard, target);
-        note(changer).beforeItVotes(shard, target);
-        changer.finishCopy(current(changer, shard), target, true);
-        drop(changer, shard);
+        Usage.require(
+            move(changer, shard, Shard::voters), "no other node can take a copy; add one");
       }
     }
     for (Shard shard : held(changer)) {
-      if (!shard.voters().contains(name)) {
-        moveFollower(changer, current(changer, shard));
-        drop(changer, shard);
+      // Where every node that could take a read-only copy has the shard already, there is nothing
+      // to move.
+      if (!shard.voters().contains(name)
+          && (shard.isMirror(name) || !move(changer, shard, Shard::nodes))) {
+        extendMirror(changer, shard);
+        changer.dropCopy(shard, name);
       }
     }
   }
@@ -111,53 +104,44 @@ final class DrainCommand extends ChangeCommand {
     return changer.operator().layout().shard(shard.id());
   }
 
-  private void moveFollower(Changer changer, Shard shard) throws IOException {
-    int host =
-        shard.followers().stream()
-            .filter(follower -> follower.node().equals(name))
-            .findAny()
-            .orElseThrow()
-            .hostStore();
-    if (host == shard.store()) {
-      // Where every node that could take it has the shard already, there is nothing to move.
-      String target = target(changer, shard, shard.nodes());
-      if (target != null) {
-        changer.addCopy(shard, target, false);
-      }
-    } else {
-      for (String node : changer.operator().layout().mirroringNodes(shard, host)) {
-        if (!shard.nodes().contains(node)) {
-          Mirrors.extend(host, node, changer);
+  private void extendMirror(Changer changer, Shard shard) throws IOException {
+    for (Shard.Follower follower : shard.followers()) {
+      if (follower.node().equals(name) && follower.hostStore() != shard.store()) {
+        for (String node :
+            changer.operator().layout().mirroringNodes(shard, follower.hostStore())) {
+          if (!shard.nodes().contains(node)) {
+            Mirrors.extend(follower.hostStore(), node, changer);
+          }
         }
       }
     }
   }
 
-  private void drop(Changer changer, Shard shard) throws IOException {
-    changer.dropCopy(shard, name);
-    note(changer).end(shard);
-  }
-
-  private MoveNote note(Changer changer) {
-    return new MoveNote(changer.cluster().folder(), name);
-  }
-
-  private @Nullable String target(Changer changer, Shard shard, List<String> taken)
+  /** Goes on with a move that has begun, or else begins one. False if no node can take the copy. */
+  private boolean move(Changer changer, Shard shard, Function<Shard, List<String>> taken)
       throws IOException {
-    String begun = note(changer).target(shard, changer.operator().layout());
-    if (!begun.isEmpty()
-        && (on.isEmpty() || on.contains(begun))
-        && changer.operator().report(begun).state().answers()) {
-      return begun;
-    }
-    String chosen = choose(changer, shard, taken);
-    if (chosen != null) {
-      if (!begun.isEmpty()) {
-        changer.dropCopy(shard, begun);
+    Mover mover = new Mover(changer);
+    Move begun = mover.find(shard, name).orElse(null);
+    if (begun != null && begun.to().equals(name)) {
+      mover.callOff(shard, begun);
+    } else if (begun != null
+        && (on.isEmpty() || on.contains(begun.to()))
+        && changer.operator().report(begun.to()).state().answers()) {
+      mover.finish(shard, begun);
+    } else {
+      Shard now = current(changer, shard);
+      String target = choose(changer, now, taken.apply(now));
+      if (target == null) {
+        return false;
       }
-      note(changer).begin(shard, chosen);
+      if (begun != null) {
+        mover.callOff(shard, begun);
+      }
+      Move move = new Move(shard.id(), name, target, false, "a drain");
+      mover.begin(shard, move);
+      mover.finish(shard, move);
     }
-    return chosen;
+    return true;
   }
 
   /**
@@ -178,14 +162,18 @@ final class DrainCommand extends ChangeCommand {
     Map<String, NodeReport> candidates =
         changer.operator().reports(on.isEmpty() ? config.namesWith(Role.REPLICA) : on);
     candidates.values().removeIf(report -> !report.state().answers());
+    ShardingSettings settings = new ShardingSettings(changer.catalog());
+    Disks disks =
+        new Disks(layout, DiskReport.ask(changer.operator().network(), candidates.keySet()));
     return candidates.keySet().stream()
         .filter(node -> !taken.contains(node))
         .min(
             Comparator.<String, Boolean>comparing(
                     node ->
                         layout.shardsOn(node).stream().allMatch(Shard::retired)
-                            && Files.exists(drainedMark(changer, node)))
+                            && settings.isDrained(node))
                 .thenComparingInt(node -> Collections.frequency(zones, config.node(node).zone()))
+                .thenComparingInt(node -> (int) (FILL_STEPS * disks.fill(node)))
                 .thenComparingInt(node -> layout.shardsOn(node).size()))
         .orElse(null);
   }

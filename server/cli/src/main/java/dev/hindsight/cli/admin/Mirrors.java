@@ -2,22 +2,17 @@ package dev.hindsight.cli.admin;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
-import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Mirror;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.catalog.Store;
 import dev.hindsight.cli.local.AdminClient;
+import dev.hindsight.node.sharding.MirrorCopies;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
- * Which store mirrors which, and the copies that this takes. The layout knows a mirror only by its
- * followers, and has none while both stores are on the same nodes, so each is also noted in the
- * catalog.
+ * Gives mirrors the copies that {@link MirrorCopies} wants, and keeps the catalog's notes of them.
  */
 final class Mirrors {
 
@@ -25,38 +20,25 @@ final class Mirrors {
 
   /** A node has one copy of a shard, so a mirror may have lost its own with another's. */
   static void complete(Changer changer) throws IOException {
-    giveCopies((_, _) -> true, changer);
+    giveCopies(_ -> true, changer);
   }
 
   /** Gives a voter of a store its part of the mirrors that the store hosts. */
   static void extend(int host, String node, Changer changer) throws IOException {
-    giveCopies((store, voter) -> store.id() == host && voter.equals(node), changer);
+    giveCopies(copy -> copy.hostStore() == host && copy.node().equals(node), changer);
   }
 
-  /** {@code which} is asked of a host and one of its voters. */
-  private static void giveCopies(BiPredicate<Store, String> which, Changer changer)
+  private static void giveCopies(Predicate<LayoutChange.AddMirrorCopy> which, Changer changer)
       throws IOException {
-    Catalog catalog = snapshot(changer.operator());
-    Layout layout = catalog.layout();
-    for (Mirror mirror :
-        Stream.concat(followed(layout), catalog.mirrors().stream()).distinct().toList()) {
-      Store store = layout.store(mirror.store());
-      Store host = layout.store(mirror.host());
-      if (store == null || host == null) {
-        continue;
-      }
-      for (Shard shard : layout.shardsOf(store.id())) {
-        for (String node : layout.mirroringNodes(shard, host.id())) {
-          if (which.test(host, node)) {
-            if (!layout.shard(shard.id()).nodes().contains(node)) {
-              changer.amend(new LayoutChange.AddMirrorCopy(shard.id(), node, host.id()));
-              System.out.println(node + " mirrors " + changer.nameOf(shard) + ".");
-              layout = changer.operator().layout();
-            }
-            if (changer.operator().report(node).state().answers()) {
-              changer.awaitCopy(shard, node);
-            }
-          }
+    for (var copy : new MirrorCopies(changer.catalog()).wanted()) {
+      if (which.test(copy)) {
+        Shard shard = changer.catalog().layout().shard(copy.shard());
+        if (!shard.nodes().contains(copy.node())) {
+          changer.amend(copy);
+          System.out.println(copy.node() + " mirrors " + changer.nameOf(shard) + ".");
+        }
+        if (changer.operator().report(copy.node()).state().answers()) {
+          changer.awaitCopy(shard, copy.node());
         }
       }
     }
@@ -64,10 +46,9 @@ final class Mirrors {
 
   /** For before a change that may leave a mirror with no follower. */
   static void noteAll(AdminClient operator) {
-    Catalog catalog = snapshot(operator);
-    followed(catalog.layout())
-        .filter(mirror -> !catalog.mirrors().contains(mirror))
-        .forEach(mirror -> note(mirror, operator));
+    new MirrorCopies(snapshot(operator))
+        .missingNotes()
+        .forEach(note -> Fiber.await(operator.ledger().amend(note)));
   }
 
   static void note(Mirror mirror, AdminClient operator) {
@@ -78,21 +59,6 @@ final class Mirrors {
     for (Mirror mirror : snapshot(operator).mirrors().stream().filter(which).toList()) {
       Fiber.await(operator.ledger().amend(new Change.NoteMirror(mirror, false)));
     }
-  }
-
-  private static Stream<Mirror> followed(Layout layout) {
-    return layout.shards().stream()
-        .filter(shard -> !shard.retired())
-        .flatMap(
-            shard ->
-                shard.followers().stream()
-                    .filter(follower -> follower.hostStore() != shard.store())
-                    .map(
-                        follower ->
-                            new Mirror(
-                                layout.store(shard.store()).name(),
-                                layout.store(follower.hostStore()).name())))
-        .distinct();
   }
 
   private static Catalog snapshot(AdminClient operator) {

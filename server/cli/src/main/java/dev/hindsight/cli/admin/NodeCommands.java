@@ -15,6 +15,7 @@ import dev.hindsight.node.config.Secrets;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.node.deploy.Deployment;
 import dev.hindsight.node.deploy.Host;
+import dev.hindsight.node.sharding.MoveSteps;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
@@ -242,13 +243,15 @@ final class NodeCommands {
           "a ledger member or planner can be replaced, but not removed");
       cluster.reconfigure(
           present -> {
-            Usage.require(
-                changer.operator().layout().shardsOn(name).stream().allMatch(Shard::retired),
-                name + " still holds shards; drain it first");
+            requireEmpty(changer);
             Usage.require(
                 !present.namesWith(Role.GATEWAY).equals(List.of(name)),
                 name + " is the only gateway");
             changer.awaitHandover(name);
+            changer.markDrained(name, true);
+            // The cluster may have chosen to give it a shard, which it can no longer do after this.
+            changer.amend(MoveSteps.NOTHING);
+            requireEmpty(changer);
             changer.amend(new LayoutChange.SetAddress(name, ""));
             if (cluster.isLocal()) {
               cluster.stop(List.of(name));
@@ -257,6 +260,12 @@ final class NodeCommands {
                 present.nodes().stream().filter(other -> !other.name().equals(name)).toList());
           });
       System.out.println(name + " is no longer part of the cluster.");
+    }
+
+    private void requireEmpty(Changer changer) throws IOException {
+      Usage.require(
+          changer.operator().layout().shardsOn(name).stream().allMatch(Shard::retired),
+          name + " still holds shards; drain it first");
     }
   }
 

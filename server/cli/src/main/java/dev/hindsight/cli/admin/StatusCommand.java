@@ -14,6 +14,7 @@ import dev.hindsight.node.NodeState;
 import dev.hindsight.node.config.ConfigJson;
 import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.node.config.Role;
+import dev.hindsight.node.sharding.ShardingLoop;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
@@ -30,7 +31,8 @@ import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Show each node's roles, shards and state.")
 final class StatusCommand implements Callable<Integer> {
-  record Status(List<URI> gateways, List<NodeRow> nodes) {}
+  /** {@code sharding} has a line for each split or move under way, and for what holds them up. */
+  record Status(List<URI> gateways, List<NodeRow> nodes, List<String> sharding) {}
 
   /** The process and the folder are known only for a local cluster. */
   record NodeRow(
@@ -90,7 +92,14 @@ final class StatusCommand implements Callable<Integer> {
                 state.toString(),
                 report.waitingFor()));
       }
-      return new Status(cluster.config().gateways(), rows);
+      List<String> planners =
+          cluster.config().namesWith(Role.PLANNER).stream()
+              .filter(name -> requireNonNull(reports.get(name)).state().answers())
+              .toList();
+      return new Status(
+          cluster.config().gateways(),
+          rows,
+          ShardingLoop.status(operator.network(), planners).orElse(List.of()));
     }
   }
 
@@ -117,7 +126,13 @@ final class StatusCommand implements Callable<Integer> {
           join(node.follows()),
           node.waitingFor());
     }
-    return "Gateways: " + join(status.gateways()) + "\n" + table;
+    return "Gateways: "
+        + join(status.gateways())
+        + "\n"
+        + table
+        + status.sharding().stream()
+            .map(line -> "Sharding: " + line + "\n")
+            .collect(Collectors.joining());
   }
 
   static String join(List<?> items) {

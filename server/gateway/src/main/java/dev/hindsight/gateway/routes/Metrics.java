@@ -3,6 +3,8 @@ package dev.hindsight.gateway.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Moves;
+import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.gateway.access.Rights;
@@ -194,6 +196,7 @@ public final class Metrics {
     gauge(registry, "ledger_up", "Whether the ledger answers.").set(catalog == null ? 0 : 1);
     if (catalog != null) {
       gauge(registry, "version", "The newest committed version.").set((double) catalog.version());
+      addSharding(registry, catalog);
     }
     Gauge readable = gauge(registry, "store_readable", "Whether each shard answers.", "store");
     Gauge writable = gauge(registry, "store_writable", "Whether it takes writes.", "store");
@@ -209,6 +212,18 @@ public final class Metrics {
       voters.labelValues(store.name()).set(survey.servingVoters(store));
     }
     return registry;
+  }
+
+  private static void addSharding(PrometheusRegistry registry, Catalog catalog) {
+    Gauge shards =
+        gauge(registry, "store_shards", "The shards that a store is split into.", "store");
+    for (Store store : catalog.layout().liveStores()) {
+      shards.labelValues(store.name()).set(catalog.layout().shardsOf(store.id()).size());
+    }
+    gauge(registry, "replicas_moving", "Replicas on their way to another node.")
+        .set(Moves.of(catalog).all().size());
+    gauge(registry, "nodes_holding_loads", "Nodes for whose room loads wait.")
+        .set(new ShardingSettings(catalog).heldNodes().size());
   }
 
   private void addRequests(PrometheusRegistry registry, boolean waiting) {

@@ -1,0 +1,37 @@
+# Splitting and moving shards by their bytes
+
+## The problem
+
+An operator had to choose shard counts before seeing the data, and three full disks once ended a load of 6 billion triples. `split` and `drain` existed, but a split failed every load under way.
+
+## The design
+
+- **No lease.** A lease does not stop a planner that was paused just before it dropped a voter. So each step names the layout's epoch that it was chosen for, and carries the list of moves as it is afterwards (`LayoutChange.Guarded`).
+  Any number of drivers is then safe, and "the first planner that answers" only saves work. `drain` takes the same steps. Its notes in the operator's folder are gone, and the cluster finishes the move of a drain that was killed.
+- **Fill, not free room.** Free room swings by twice the data, with merges, finished loads' files and kept states. Moves go by shards' bytes over free room plus the replicas' files, and each must lower the fuller disk, so none is undone.
+- **Loads are cut in the gateway.** Files that were built for the old shard go through `Extract` and are sent again; later ones are built for the halves. Replicas could have filtered instead, but serving copies and the feed of changes read the same files, and each would have had to.
+- **Idle cost.** One small message to each replica node every 5 s, and one from each further planner to those before it. The ledger is asked nothing.
+
+## What the runs showed
+
+Nine replica processes had a tmpfs of 256 MiB each, on three cores of a shared machine. One store began with one shard on three of them. Two clients sent loads of 40,000 triples, which fill up to 8% of such a disk a second, far more than on real machines.
+A third checked answers throughout. During splits and moves, the first planner and a random replica were killed in turn. Each row is one run.
+
+| Version | Result |
+|---|---|
+| A look every 5 s, and a bound of a quarter of the disk | The shard had 39% of the disk when it was seen, and kept states another 34%. There was no room to split. I had counted two copies, and there are three. |
+| A bound of a sixth, and a look every 0.5 s while disks grow | Split and moved, then stuck. The ledger put a drop off while a new keeper was dead, and its client tried for 10 s, in which the planner could hold no loads. Shards reached twice their bound. |
+| Steps are tried once; a shard past its bound holds loads; a half merges nothing before its rewrite | 4.8 million triples, 863 MiB with replicas, in 486 s: 10 splits, 12 moves, 10 kills. No load or query failed, and all 15,040 answers were right. The longest wait of a load was 141 s. |
+
+The last three changes were not run apart. In that run three splits only evened out disks at 39%, and several rewrites found no room beside other merges and waited a minute. So a split for balance now needs a gain of 30%, and room for one more merge.
+
+With that, `hindsight faults --url` ran for five minutes beside 2.2 million triples of loads, with three kills. Every promise on answers and writes was kept, in 32,902 answers and 7,260 writes; `--url` does not judge availability.
+**It failed on another check:** the serving copy, which the data outgrew, was over its limit of 64 MiB in 131 of 278 samples. The cause was not looked for, so splits are not ruled out. Three queries ended as `VERSION_GONE`.
+
+## What is left
+
+- Loads spend most of such a run waiting, mainly for the minute that a split shard stays. Moves and rewrites took seconds. The roofline is the load's own speed, about 40 s here; with disks of real size the minute should matter little. That was not run.
+- Disks still reach 100% for moments, since merges do not ask for room. They are put off and tried again.
+- A shard that has grown past about 40% of its disk, as with sharding off, cannot be split there.
+- A split does not ask kept states to give way, and shards are never joined.
+- `Uploads` kept transfers in a hash set under a key whose holders changed, so they were never removed, and every node counted as silent after each load. That was found by reading, and fixed.

@@ -1,0 +1,325 @@
+package dev.hindsight.node.sharding;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Moves;
+import dev.hindsight.catalog.Moves.Move;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.ShardingSettings;
+import dev.hindsight.node.sharding.Disks.Disk;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The split or move to begin next, and the nodes for which loads must wait meanwhile. See
+ * journal/sharding.md for the numbers.
+ *
+ * <p>A move leaves both disks emptier than the fuller one was, so moves come to an end, and none is
+ * undone unless the data changes.
+ */
+final class ShardPlan {
+  /** A merge needs tables for all of a shard's terms in memory. */
+  private static final int MEMORY_PER_SHARD = 4;
+
+  /** It also writes a second copy, while a state that is kept for a rollback may pin a third. */
+  private static final int DISK_PER_SHARD = 6;
+
+  /** Rows and terms are numbered in 31 bits. */
+  private static final long MOST_BOUND_BYTES = 8L << 30;
+
+  /** A split cannot be undone, so a disk that something else has filled must not cause many. */
+  private static final long LEAST_SPLIT_BYTES = 16 << 20;
+
+  /** Smaller shards spread evenly enough, and each further one costs queries a request. */
+  private static final int DISK_PER_SPREAD_SHARD = 8;
+
+  /** An emptier disk is left alone. Merges, loads and kept states need as much again, and more. */
+  private static final double FILLING = 0.25;
+
+  private static final double NEARLY_FULL = 0.7;
+
+  /** A target ends no fuller than this part of what its source was. */
+  private static final double WORTHWHILE = 0.85;
+
+  /** The same if a shard must be split for it. */
+  private static final double WORTH_A_SPLIT = 0.7;
+
+  private static final int DISK_PER_LEAST_MOVE = 200;
+  private static final int DISK_PER_SLACK = 16;
+  private static final int MOST_MOVES = 16;
+
+  /** What to begin. */
+  sealed interface Action {}
+
+  record Split(Shard shard, String reason) implements Action {}
+
+  record Begin(Move move) implements Action {}
+
+  /** A move that is worthwhile, and how full the fuller of its two disks would be. */
+  private record Option(Shard shard, String from, String to, double peak) {}
+
+  private final Layout layout;
+  private final ShardingSettings settings;
+  private final Disks disks;
+  private final PlacementRules rules;
+  private final List<Move> moves;
+  private final List<Shard> live;
+
+  /** By node, the shards that it holds. */
+  private final Map<String, List<Shard>> held = new HashMap<>();
+
+  private final Set<Disk> moving = new HashSet<>();
+  private final Set<Disk> rewriting = new HashSet<>();
+
+  /** Those that are to get room: by what is under way, or by what waits for its turn. */
+  private final Set<Disk> awaitingRelief = new HashSet<>();
+
+  private @Nullable Action action;
+  private String obstacle = "";
+
+  ShardPlan(Catalog catalog, Disks disks, PlacementRules rules) {
+    this.disks = disks;
+    this.rules = rules;
+    layout = catalog.layout();
+    settings = new ShardingSettings(catalog);
+    moves = Moves.of(catalog).all();
+    live =
+        layout.shards().stream()
+            .filter(shard -> !shard.retired())
+            .sorted(Comparator.comparingLong(shard -> -disks.bytes(shard)))
+            .toList();
+    noteWork();
+    for (Shard shard : live) {
+      if (isAtRest(shard) && disks.bytes(shard) > bound(shard)) {
+        split(
+            shard,
+            "it takes %,d MiB, and its bound is %,d"
+                .formatted(disks.bytes(shard) >> 20, bound(shard) >> 20));
+      }
+    }
+    disks.fullestFirst().stream().filter(disk -> disk.fill() > FILLING).forEach(this::relieve);
+  }
+
+  @Nullable Action action() {
+    return action;
+  }
+
+  /** What only an operator can remove, or the empty string. */
+  String obstacle() {
+    return obstacle;
+  }
+
+  /** The halves of splits that are still being rewritten. */
+  List<Shard> halves() {
+    return live.stream()
+        .filter(shard -> disks.holders(shard).anyMatch(node -> disks.rewrites(shard, node)))
+        .toList();
+  }
+
+  /** The nodes where further loads might take the room that their relief needs. */
+  List<String> crowded() {
+    return disks.fullestFirst().stream()
+        .filter(this::isCrowded)
+        .flatMap(disk -> disk.nodes.stream())
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * A shard whose split is held up, as by a move or a dead voter, must not outgrow the room for it.
+   */
+  private boolean isCrowded(Disk disk) {
+    long largest = shardsOn(disk).mapToLong(disks::bytes).max().orElse(0);
+    long needed = disk.capacity() / DISK_PER_SLACK + largest * (rewriting.contains(disk) ? 4 : 2);
+    return (awaitingRelief.contains(disk) && disk.freeBytes < needed)
+        || (largest > disk.capacity() / DISK_PER_SHARD && largest > bound(disk.nodes.getFirst()));
+  }
+
+  private void noteWork() {
+    for (Shard shard : live) {
+      for (String node : disks.holders(shard).toList()) {
+        held.computeIfAbsent(node, _ -> new ArrayList<>()).add(shard);
+        if (disks.rewrites(shard, node)) {
+          rewriting.add(disks.of(node));
+        }
+      }
+    }
+    for (Move move : moves) {
+      Stream.of(move.from(), move.to()).filter(disks::answers).map(disks::of).forEach(moving::add);
+    }
+    awaitingRelief.addAll(moving);
+    awaitingRelief.addAll(rewriting);
+    for (String node : disks.nodes()) {
+      if (disks.report(node).shards().keySet().stream()
+          .anyMatch(id -> id < layout.shards().size() && layout.shard(id).retired())) {
+        awaitingRelief.add(disks.of(node));
+      }
+    }
+  }
+
+  private List<Shard> shardsOn(String node) {
+    return held.getOrDefault(node, List.of());
+  }
+
+  private Stream<Shard> shardsOn(Disk disk) {
+    return disk.nodes.stream().flatMap(node -> shardsOn(node).stream());
+  }
+
+  private boolean isAtRest(Shard shard) {
+    return moves.stream().noneMatch(move -> move.shard() == shard.id())
+        && shard.nodes().stream()
+            .allMatch(
+                node ->
+                    disks.serves(shard, node)
+                        && !disks.rewrites(shard, node)
+                        && !settings.isDrained(node));
+  }
+
+  private long bound(Shard shard) {
+    return disks.holders(shard).mapToLong(this::bound).min().orElse(MOST_BOUND_BYTES);
+  }
+
+  private long bound(String node) {
+    long suited =
+        Math.min(
+            disks.report(node).memoryBytes() / MEMORY_PER_SHARD,
+            disks.of(node).capacity() / DISK_PER_SHARD);
+    return settings.boundBytes() > 0
+        ? settings.boundBytes()
+        : Math.clamp(suited, LEAST_SPLIT_BYTES, MOST_BOUND_BYTES);
+  }
+
+  /** A node whose disk could not take the halves beside the whole, while another shard merges. */
+  private Optional<String> tooFullToSplit(Shard shard) {
+    List<Disk> used = disks.holders(shard).map(disks::of).toList();
+    return disks
+        .holders(shard)
+        .filter(
+            node -> {
+              Disk disk = disks.of(node);
+              long halves = disks.bytes(shard) * Collections.frequency(used, disk);
+              long merging =
+                  shardsOn(disk)
+                      .filter(other -> other.id() != shard.id())
+                      .mapToLong(disks::bytes)
+                      .max()
+                      .orElse(0);
+              return disk.freeBytes < halves + halves / 4 + merging;
+            })
+        .findFirst();
+  }
+
+  private void split(Shard shard, String reason) {
+    disks.holders(shard).map(disks::of).forEach(awaitingRelief::add);
+    Optional<String> full = tooFullToSplit(shard);
+    if (full.isPresent()) {
+      obstacle = "%s has no room to split %s".formatted(full.get(), layout.nameOf(shard));
+    } else if (action == null
+        && disks.holders(shard).map(disks::of).noneMatch(rewriting::contains)) {
+      action = new Split(shard, reason);
+    }
+  }
+
+  /** A shard is split only if none can leave whole, and a half can. */
+  private void relieve(Disk disk) {
+    if (moving.contains(disk)) {
+      return;
+    }
+    String reason =
+        "shards fill %.0f%% of the disk of %s".formatted(100 * disk.fill(), disk.nodes.getFirst());
+    List<Option> options =
+        options(disk, 1)
+            .filter(
+                option ->
+                    disks.bytes(option.shard) <= bound(option.shard)
+                        || tooFullToSplit(option.shard).isPresent())
+            .toList();
+    if (!options.isEmpty()) {
+      awaitingRelief.add(disk);
+      if (action == null && moves.size() < MOST_MOVES) {
+        action =
+            options.stream()
+                .filter(option -> !moving.contains(disks.of(option.to)))
+                .min(
+                    Comparator.comparingDouble(Option::peak)
+                        .thenComparingDouble(option -> disks.fill(option.to)))
+                .map(
+                    best -> new Begin(new Move(best.shard.id(), best.from, best.to, false, reason)))
+                .orElse(null);
+      }
+    } else if (!awaitingRelief.contains(disk) && shardsOn(disk).allMatch(this::isAtRest)) {
+      long least = Math.max(LEAST_SPLIT_BYTES, disk.capacity() / DISK_PER_SPREAD_SHARD);
+      Optional<Shard> coarse =
+          options(disk, 2)
+              .map(Option::shard)
+              .filter(shard -> disks.bytes(shard) > least)
+              .findFirst();
+      if (coarse.isPresent() && moves.isEmpty()) {
+        split(coarse.get(), reason + ", and only a half fits elsewhere");
+      } else if (coarse.isEmpty() && disk.fill() > NEARLY_FULL && obstacle.isEmpty()) {
+        obstacle =
+            "the disk of %s is nearly full, and no other can take its shards"
+                .formatted(disk.nodes.getFirst());
+      }
+    }
+  }
+
+  /**
+   * For one of so many parts of each shard. Free room passes, so a lack of it is no reason to
+   * split.
+   */
+  private Stream<Option> options(Disk source, int parts) {
+    double limit = (parts == 1 ? WORTHWHILE : WORTH_A_SPLIT) * source.fill();
+    List<String> targets =
+        disks.nodes().stream()
+            .filter(node -> disks.fill(node) < limit && !settings.isDrained(node))
+            .toList();
+    Stream.Builder<Option> options = Stream.builder();
+    for (String from : source.nodes) {
+      for (Shard shard : shardsOn(from)) {
+        long bytes = disks.bytes(shard) / parts;
+        if (targets.isEmpty()
+            || bytes <= source.capacity() / DISK_PER_LEAST_MOVE
+            || shard.isMirror(from)
+            || !isAtRest(shard)) {
+          continue;
+        }
+        for (String to : targets) {
+          Disk target = disks.of(to);
+          long arriving = bytes + mirroredBytes(shard, from, to);
+          if (target.fillWith(arriving) <= limit
+              && target.freeBytes >= 2L * parts * arriving
+              && rules.allow(layout, disks, shard, from, to)) {
+            options.add(
+                new Option(
+                    shard, from, to, Math.max(source.fillWith(-bytes), target.fillWith(arriving))));
+          }
+        }
+      }
+    }
+    return options.build();
+  }
+
+  /** Of the mirrors that would follow a voter of their host. */
+  private long mirroredBytes(Shard host, String from, String to) {
+    return shardsOn(from).stream()
+        .filter(
+            shard ->
+                shard.store() != host.store()
+                    && shard.followers().contains(new Shard.Follower(from, host.store()))
+                    && !shard.nodes().contains(to)
+                    && shard.fromKey() < host.toKey()
+                    && host.fromKey() < shard.toKey())
+        .mapToLong(disks::bytes)
+        .sum();
+  }
+}
