@@ -112,6 +112,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | Entry | Decided |
 |---|---|
 | [Admission](admission.md) | Overload is refused on arrival, not expired in a queue. |
+| [When to shed](shedding.md) | A queue is shed only if it does not drain, and waiting for a snapshot is no backlog. |
 | [One scheduler](scheduler.md) | Each resource has one fair queue of permits, and a query sinks by the CPU that it has used. |
 | [Writes in flight](writes-in-flight.md) | The lane of writes widens while they end briskly, and only bytes bound them. |
 | [Time slicing](time-slicing.md) | Long queries give way in slices. Their fixed tenth of a loop has since been [replaced](scheduler.md). |

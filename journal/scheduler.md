@@ -41,7 +41,7 @@ These were made on paper, unless a figure is given.
 
 ## Not merged into it
 
-A replica's `Backlog`, `WriteGate`, `SnapshotDelay`, `TextQueue` and the shares of slow readers still refuse by their own rules. They judge things that no queue in the gateway shows, or bytes and not time.
+`SnapshotDelay`, `CommitLags` and `WriteGate` make estimates of their own, which a `Gate` judges. A replica's `Backlog`, `TextQueue` and the shares of slow readers still refuse by their own rules. The first tries work and cannot foresee it, and the others judge bytes and not time.
 
 ## Balancers
 
