@@ -14,6 +14,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Views](views.md) | A view fills one partition for each constant that is asked for, and follows writes by running its subquery for the changed values of one variable. Three gateways own each shape. |
 | [Building copies](building-copies.md) | One faster merge shortens every step of a build, and holders pass a copy on while it arrives. |
 | [Swapping tables](swapping-tables.md) | A compact copy is built from the segments that replicas already have, and then changed in place. |
+| [Large copies](large-copies.md) | A copy needs no disk, a build waits for no segment in turn, and loads' terms are packed. |
+| [Paging](paging.md) | Where not all data fits, groups degrade more gently than paging from disk. |
 | [Placement](placement.md) | Where not all data fits, past queries divide the gateways into groups, and a query is forwarded to one that covers it. |
 | [Rounds](rounds.md) | Requests that leave together go to as few nodes as will do, and a store's neighbouring shards share nodes. |
 | [Sharding](sharding.md) | A planner splits and moves shards by their bytes, in steps that the ledger guards; loads follow splits, and wait for room. |

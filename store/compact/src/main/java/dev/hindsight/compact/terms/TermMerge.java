@@ -58,17 +58,20 @@ public final class TermMerge implements AutoCloseable {
     /** By page. */
     private final Sequence[] pages;
 
-    private final Allocator memory = new Allocator();
+    private final List<Blob> blobs = new ArrayList<>();
+    private final Allocator memory;
 
     private final int count;
 
-    private Ids(int terms) {
+    private Ids(int terms, Allocator memory) {
+      this.memory = memory;
       count = terms;
       pages = new Sequence[(terms >>> PAGE_BITS) + 1];
     }
 
     public void free() {
-      memory.close();
+      blobs.forEach(memory::free);
+      blobs.clear();
     }
 
     public int of(int ordinal) {
@@ -87,6 +90,7 @@ public final class TermMerge implements AutoCloseable {
   private final List<QuadSource> sources;
   private final Workers workers;
   private final Allocator scratch = new Allocator();
+  private final Allocator idMemory = new Allocator();
   private final List<Ids> ids;
 
   /** By range and source, the first ordinal; and then each source's end. */
@@ -103,7 +107,7 @@ public final class TermMerge implements AutoCloseable {
   public TermMerge(List<QuadSource> sources, Workers workers) {
     this.sources = sources;
     this.workers = workers;
-    ids = sources.stream().map(source -> new Ids(source.termCount())).toList();
+    ids = sources.stream().map(source -> new Ids(source.termCount(), idMemory)).toList();
     starts = cut();
     numbers = new Blob[starts.length - 1][sources.size()][];
     newTerms = new int[numbers.length];
@@ -442,7 +446,8 @@ public final class TermMerge implements AutoCloseable {
           if (place == page.length - 1 || ordinal == last) {
             Encoder header = new Encoder();
             Sequence.write(index -> page[index], place + 1, out, header);
-            Blob packed = out.finish(header, own.memory);
+            Blob packed = out.finish(header, idMemory);
+            own.blobs.add(packed);
             own.pages[ordinal >>> PAGE_BITS] = Sequence.read(packed, packed.header());
           }
         }
@@ -454,6 +459,6 @@ public final class TermMerge implements AutoCloseable {
   @Override
   public void close() {
     scratch.close();
-    ids.forEach(Ids::free);
+    idMemory.close();
   }
 }
