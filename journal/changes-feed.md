@@ -48,8 +48,12 @@ Each shared three cores with its driver.
 | Seed | Cluster | Faults | Replays | Result |
 |---|---|---|---|---|
 | 1 | 4 nodes, `--no-copy` | Drains, a kill, a reload, a dropped store, a mirror, a refused waiver, a move | 19 equal; 1 gone, after the drop | The feed held. **20 heavy panels ran past their 10 s** after all nodes had restarted. They took 9 s on the cold cluster before any fault too, so the cores are the likely cause; that was not run without the feed. |
+| 3 | 4 nodes | Pauses, partitions, a split, an old ledger and two rebuilds | 9 equal | Held |
+| 2 | 3 nodes, disks of 1 GB | Emptied, rolled-back, decaying and full disks, power cuts, three splits | 30 equal; **1 gone** | Four shards each counted their parent's files, which pushed the oldest out of the share. A file now counts once. |
+| 2, again | The same | The same | 28 equal; **2 gone** | One write's files were missing on all three replicas. The logs suggest that decay had damaged them unseen before the other disks were emptied: only a read checked them. They are now scrubbed. Two panels also ran past their 10 s, before the first fault. |
 
 ## Not done
 
 - Nothing ran above 10 million triples a store. A load that takes more than the log's share is gone once it is merged, and its readers need a new export.
 - `since` is only a number. A cluster that is wiped and filled again at the same address has other writes under the same versions, and the feed cannot tell.
+- No fault run forced a start; `ChangesTest` does. The checker does not know the disks' sizes, so with `--loop-disks` a run that writes over 100 MB of changes to a node reports their expiry as a loss.

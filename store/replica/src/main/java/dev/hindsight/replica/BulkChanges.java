@@ -3,6 +3,7 @@ package dev.hindsight.replica;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -152,6 +153,32 @@ final class BulkChanges {
     } finally {
       SharedDisk.children(folder.resolve(DRAFTS.getLast())).forEach(file -> file.toFile().delete());
       folder.resolve(DRAFTS.getLast()).toFile().delete();
+    }
+  }
+
+  /**
+   * Checks a folder if it is one of these. A damaged one is deleted, and fails as {@code CORRUPT}.
+   */
+  void check(String name, BooleanSupplier stopped) throws IOException {
+    long version = name.matches("\\d{1,18}") ? Long.parseLong(name) : -1;
+    Map<Object, Long> files = sizes.get(version);
+    if (files == null) {
+      return;
+    }
+    try {
+      for (Path file : SharedDisk.children(pathOf(version)).toList()) {
+        if (!stopped.getAsBoolean()) {
+          FrozenSegments.check(file);
+        }
+      }
+    } catch (HindsightException failure) {
+      synchronized (this) {
+        // Otherwise they were deleted or extracted meanwhile.
+        if (failure.code() == ErrorCode.CORRUPT && files.equals(sizes.get(version))) {
+          delete(version);
+          throw failure;
+        }
+      }
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -46,7 +47,7 @@ final class ChangeLog implements AutoCloseable {
   /** Only whole files expire. */
   private static final Duration SEALED_EVERY = Duration.ofHours(1);
 
-  private static final Duration SCRUBBED_EVERY = Duration.ofMinutes(1);
+  private static final Duration SCRUBBED_EVERY = Duration.ofSeconds(10);
   private static final int MOST_LISTED_CLEARED_BYTES = 512 << 10;
   private static final long MOST_UNSAVED_BYTES = 4 << 20;
 
@@ -55,6 +56,7 @@ final class ChangeLog implements AutoCloseable {
   private final ChangeParts parts;
   private final BulkChanges bulk;
   private final BulkReadings readings;
+  private final ChangeScrub scrub;
   private final ChangeBudget budget;
   private final Executor threads;
   private final Object saving = new Object();
@@ -73,7 +75,8 @@ final class ChangeLog implements AutoCloseable {
   private final ChangeParts.Span savedBefore;
 
   private long sealedNanos = Clock.nanos();
-  private long scrubbedNanos = Clock.nanos();
+  private long scrubbedNanos = Clock.nanos() - SCRUBBED_EVERY.toNanos();
+  private CompletableFuture<Void> scrubbing = CompletableFuture.completedFuture(null);
 
   /** Its allowance when it last had to give up changes. */
   private long shedAtBytes = Long.MAX_VALUE;
@@ -94,6 +97,7 @@ final class ChangeLog implements AutoCloseable {
     }
     parts = new ChangeParts(folder);
     bulk = new BulkChanges(folder);
+    scrub = new ChangeScrub(folder);
     readings = new BulkReadings(bulk, shard, this::clearedBy, threads);
     savedBefore = new ChangeParts.Span(parts.lastMissing(parts.newest()), parts.newest());
   }
@@ -351,11 +355,21 @@ final class ChangeLog implements AutoCloseable {
     } else if (unsavedBytes.get() >= ChangeParts.BLOCK_BYTES) {
       save();
     }
-    if (now - scrubbedNanos >= SCRUBBED_EVERY.toNanos()) {
+    if (now - scrubbedNanos >= SCRUBBED_EVERY.toNanos() && scrubbing.isDone()) {
       scrubbedNanos = now;
+      scrubbing = Blocking.run(threads, this::checkDueFiles);
+    }
+  }
+
+  private void checkDueFiles() {
+    for (Path path : scrub.takeDue()) {
       try {
-        parts.scrub();
-      } catch (HindsightException failure) {
+        parts.check(path.toFile().getName());
+        bulk.check(path.toFile().getName(), () -> stopped);
+      } catch (IOException | HindsightException failure) {
+        if (path.toFile().getName().matches("\\d{1,18}")) {
+          noteLostFiles(Long.parseLong(path.toFile().getName()));
+        }
         LOG.warn("Retained changes will be fetched again: {}", failure.getMessage());
         damaged.set(true);
       }

@@ -74,8 +74,6 @@ final class ChangeParts implements AutoCloseable {
   /** What the open file has, if there is one. */
   private @Nullable Span open;
 
-  private Span scrubbed = new Span(0, 0);
-
   ChangeParts(Path folder) throws IOException {
     this.folder = folder;
     SharedDisk.children(folder)
@@ -113,6 +111,8 @@ final class ChangeParts implements AutoCloseable {
       writing.append(pack(run));
     } catch (IOException | HindsightException failure) {
       close();
+      // Some of the blocks may have arrived.
+      open = Files.exists(folder.resolve(OPEN)) ? spanIn(folder.resolve(OPEN)) : null;
       throw failure;
     }
     open = new Span(open == null ? run.getFirst().previous() : open.after, run.getLast().version());
@@ -213,14 +213,13 @@ final class ChangeParts implements AutoCloseable {
     return changes;
   }
 
-  /** Checks the next file in turn, and fails like {@link #after}. */
-  synchronized void scrub() throws IOException {
-    if (!sealed.isEmpty()) {
-      scrubbed = requireNonNullElse(sealed.higherKey(scrubbed), sealed.firstKey());
-      Path file = folder.resolve(scrubbed.name());
-      if (Files.notExists(file) || !scrubbed.equals(spanIn(file))) {
-        throw discard(scrubbed);
-      }
+  /** Checks a file if it is one of these, and fails like {@link #after}. */
+  synchronized void check(String name) throws IOException {
+    Span span = name.equals(OPEN) ? open : Span.named(name);
+    if (span != null
+        && (name.equals(OPEN) || sealed.containsKey(span))
+        && !span.equals(spanIn(folder.resolve(name)))) {
+      throw discard(span);
     }
   }
 

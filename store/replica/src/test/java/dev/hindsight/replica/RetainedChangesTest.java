@@ -190,6 +190,18 @@ class RetainedChangesTest {
     }
     Folders.delete(cluster.folderOf("a").resolve("shard-2/changes-0"));
     cluster.start("a");
+    // Nobody has asked for it.
+    Path load = Path.of("shard-1/changes-0/1/0");
+    await(
+        () -> {
+          try {
+            return Files.mismatch(
+                    cluster.folderOf("a").resolve(load), cluster.folderOf("b").resolve(load))
+                < 0;
+          } catch (IOException deleted) {
+            return false;
+          }
+        });
     assertWhole("a");
   }
 

@@ -57,8 +57,7 @@ public final class FrozenSegments {
           throw StoredFile.damaged(file, "it names a segment that is missing");
         }
       }
-    } else {
-      StoredFile.check(file, Segment.MARKER);
+    } else if (!file.endsWith(Manifest.DRAFT_NAME)) { StoredFile.check(file, Segment.MARKER);
     }
   }
 
