@@ -59,6 +59,9 @@ The four cores were then full, so the old gateway's loops, which waited for a co
 
 That copy had been built anew after many writes, whose IRIs lie between the numbered ones and cut the dictionary into 7,000 pieces. Reading and finding terms took about 35 µs, against 15 before. That is not mended.
 
+Whole clusters of three nodes, in a closed loop with writes at 5%, took 0.279 and 0.221 ms a query on `hostile`, at 88fff6bd and with these changes and [the tick's](tick-by-load.md); on `hubs` 0.389 and 0.291.
+Each is one run, and includes the other changes of that day. The older build also refused 15% and 45% of its queries, whose cost is in its figures, so the ratios of 0.79 and 0.75 flatter.
+
 ## What gained nothing
 
 | Tried | µs a query, without and with |
