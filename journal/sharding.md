@@ -26,7 +26,11 @@ A third checked answers throughout. During splits and moves, the first planner a
 The last three changes were not run apart. In that run three splits only evened out disks at 39%, and several rewrites found no room beside other merges and waited a minute. So a split for balance now needs a gain of 30%, and room for one more merge.
 
 With that, `hindsight faults --url` ran for five minutes beside 2.2 million triples of loads, with three kills. Every promise on answers and writes was kept, in 32,902 answers and 7,260 writes; `--url` does not judge availability.
-**It failed on another check:** the serving copy, which the data outgrew, was over its limit of 64 MiB in 131 of 278 samples. The cause was not looked for, so splits are not ruled out. Three queries ended as `VERSION_GONE`.
+**It failed on another check:** the serving copy, which the data outgrew, was over its limit of 64 MiB in 131 of 278 samples, by 12% or more at worst. The cause was not looked for, so splits are not ruled out. The cores also ran a build and its tests: 18 queries timed out, 852 were refused, and three ended as `VERSION_GONE`, perhaps because full disks give old versions up.
+One small write ran out of patience with "has moved". It now gets another try after each change of the voters; no run has met that case since.
+
+One single load of 2 million triples, sent at 80,000 a second, committed whole across a split and the start of two moves. Sent at full speed with a larger heap, its files under way alone took 75% of these small disks before the hold came, and that run was given up.
+The hold is now checked before each file, not each run of them; that was not run again.
 
 ## What is left
 

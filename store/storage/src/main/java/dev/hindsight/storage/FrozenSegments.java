@@ -57,7 +57,8 @@ public final class FrozenSegments {
           throw StoredFile.damaged(file, "it names a segment that is missing");
         }
       }
-    } else if (!file.endsWith(Manifest.DRAFT_NAME)) { StoredFile.check(file, Segment.MARKER);
+    } else if (!file.endsWith(Manifest.DRAFT_NAME)) {
+      StoredFile.check(file, Segment.MARKER);
     }
   }
 

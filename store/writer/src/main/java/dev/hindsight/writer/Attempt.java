@@ -338,6 +338,8 @@ final class Attempt {
         round.discard();
         if (reason == Outcome.Reason.STALE_EPOCH) {
           renewPatience();
+          // A move changes the voters twice in a row, and each change is owed a try.
+          rounds = 0;
         }
         if (reason != Outcome.Reason.EXPIRED) {
           refusedIn = round.catalog.history();

@@ -349,8 +349,10 @@ public final class BulkLoad {
   }
 
   private void ship(Lane lane, SegmentBuilder.Built built) {
-    committer.brake.await(lane.shard, uploads::mayWait);
-    built.files().forEach(path -> uploads.send(lane.shard.id(), lane.deleting, path));
+    for (Path path : built.files()) {
+      committer.brake.await(lane.shard, uploads::mayWait);
+      uploads.send(lane.shard.id(), lane.deleting, path);
+    }
     uploads.followSplits(committer.catalogs().layout());
     statistics.compute(
         new LoadContents.Side(lane.shard.store(), lane.deleting),

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharderTest {
   private static final List<String> FIRST = List.of("n0", "n1", "n2");
@@ -226,6 +227,15 @@ class SharderTest {
           Set.copyOf(layout.mirroringNodes(shard, 0)),
           shard.followers().stream().map(Shard.Follower::node).collect(Collectors.toSet()));
     }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aShardThatFillsOverHalfOfItsDisksIsSpreadToo() {
+    ModelCluster cluster = new ModelCluster(6, store("a", 1, FIRST));
+    cluster.storeBytes.put(0, 12 * GIB);
+    cluster.run(cluster.planner(), 300);
+    assertTrue(cluster.bytesOn("n0") < 12 * GIB);
   }
 
   @Test
