@@ -51,6 +51,9 @@ Each shared three cores with its driver.
 | 3 | 4 nodes | Pauses, partitions, a split, an old ledger and two rebuilds | 9 equal | Held |
 | 2 | 3 nodes, disks of 1 GB | Emptied, rolled-back, decaying and full disks, power cuts, three splits | 30 equal; **1 gone** | Four shards each counted their parent's files, which pushed the oldest out of the share. A file now counts once. |
 | 2, again | The same | The same | 28 equal; **2 gone** | One write's files were missing on all three replicas. The logs suggest that decay had damaged them unseen before the other disks were emptied: only a read checked them. They are now scrubbed. Two panels also ran past their 10 s, before the first fault. |
+| 2, with the scrub | The same | It stopped at its first power cut, where `umount` found a disk busy | 7 equal | **So this seed has not yet passed, and the scrub is not shown to be the cure.** Two panels were late again, in the first 45 s. |
+
+Seed 2 is `faults --seed 2 --duration 7m --settle 0 --nodes 3 --shards 1 --reads 15 --writes 10 --clients graphs --loop-disks --faults empty-disk,rollback,cut-short,decay,power-cut,full-disk,split-shard`.
 
 ## Not done
 
