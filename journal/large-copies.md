@@ -49,3 +49,8 @@ Probably the cause is that they give second values to subjects that had one, so 
 
 Half a million writes at 20 million edges are as 22 minutes at full rate are to 300 million. A query took the gateway 0.142 and 0.151 ms before them, and 0.129 and 0.138 after, with no writes under way and warmer code. No path for changed rows showed in the profile.
 The copy grew from 104 to 131 MB. Unfolded changes may take a sixteenth of the heap, which here was more than the copy.
+
+## Under faults
+
+One run of the fault checker (seed 1, 90 s, four nodes, 100 reads and 20 writes a second) had a pause, a restart and a deleted copy. No answer was wrong and no write lost, but **it failed**: 11 aggregates ran past their deadline of 10 s, the first of them sent before any fault.
+The code from before this work failed the same way, with eight. Both runs had filled their four cores while the first copies were built. The cause was not traced further.
