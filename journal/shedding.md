@@ -59,6 +59,11 @@ At a third of the peak, 20 heavy clients had light queries refused for four seco
 On one or two cores those sorts now run at a lower priority while long fibers rest, as the compiler and collector already do on a machine of the node's own.
 The next run had 1,700 refused in two seconds, against 3,400 in four from another driver. So it is not cured. Before that change, the light p99 of a second settled near 23 ms, from 8 alone.
 
+## A fault run that failed
+
+`hindsight faults --seed 7101 --writes 400 --duration 35s`, on four cores, had no wrong answer, lost write or late 429. But 11 panels got 504 with no fault under way.
+The four whose log lines were read had waited 7 to 9 s for 0.1 to 0.3 s of CPU. So they were heavy, and were let in on loops that had little left for them. The run was not made before these changes, whose longer patience may have a part in it.
+
 ## Known issues that no rule can fix
 
 A refusal must come within a second, so it can use only what is known by then.
