@@ -4,6 +4,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +90,8 @@ final class SegmentSource implements QuadSource {
   @Override
   public TermReader terms() {
     Dictionary.Reader reader = body.dictionary().reader();
-    return (number, into) -> reader.read(ordinalOf(number), into);
+    IntUnaryOperator ordinals = used == null ? IntUnaryOperator.identity() : used.walker();
+    return (number, into) -> reader.read(ordinals.applyAsInt(number), into);
   }
 
   @Override

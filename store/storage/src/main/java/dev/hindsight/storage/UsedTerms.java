@@ -1,5 +1,7 @@
 package dev.hindsight.storage;
 
+import java.util.function.IntUnaryOperator;
+
 /** Some of a segment's ordinals, numbered from 1 in their order. Immutable. */
 final class UsedTerms {
   private final long[] bits;
@@ -26,10 +28,29 @@ final class UsedTerms {
   }
 
   int ordinalOf(int number) {
+    return ordinalIn(wordOf(number), number);
+  }
+
+  /** The same for one thread, with no search where the numbers follow each other. */
+  IntUnaryOperator walker() {
+    int[] word = {0};
+    return number -> {
+      if (number <= before[word[0]] || number > before[word[0] + 1]) {
+        word[0] = wordOf(number);
+      }
+      return ordinalIn(word[0], number);
+    };
+  }
+
+  private int wordOf(int number) {
     int word = 0;
     for (int size = bits.length; size > 1; size -= size >>> 1) {
       word += before[word + (size >>> 1)] < number ? size >>> 1 : 0;
     }
+    return word;
+  }
+
+  private int ordinalIn(int word, int number) {
     long bit = Long.expand(1L << (number - before[word] - 1), bits[word]);
     return word * Long.SIZE + Long.numberOfTrailingZeros(bit);
   }
