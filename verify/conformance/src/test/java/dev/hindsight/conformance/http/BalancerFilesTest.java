@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.hindsight.conformance.Balancer;
 import dev.hindsight.conformance.TestCluster;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
@@ -22,8 +22,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -70,38 +70,51 @@ class BalancerFilesTest extends OnSmallCluster {
     }
   }
 
-  /** Passes a request on. The first one's answer is lost, after another client has written. */
-  private void relay(HttpExchange exchange, AtomicBoolean lost) throws IOException {
-    String key = exchange.getRequestHeaders().getFirst("Idempotency-Key");
-    Client.Reply reply =
-        (key == null ? client : client.with("Idempotency-Key", key))
-            .with("Content-Type", "text/turtle")
-            .send(
-                exchange.getRequestMethod(),
-                exchange.getRequestURI().toString(),
-                exchange.getRequestBody().readAllBytes());
-    if (!lost.getAndSet(true)) {
-      client.update("INSERT DATA { GRAPH <urn:g> { <urn:later> <urn:p> 1 } }").ok();
-      throw new IOException("the answer is lost");
-    }
-    exchange.sendResponseHeaders(reply.status(), -1);
-    exchange.close();
+  /** Passes one connection's bytes to a gateway, and gives the socket that its answer comes on. */
+  private static Socket relay(Socket from, Client gateway) throws IOException {
+    Socket to = new Socket(LOOPBACK, URI.create(gateway.url()).getPort());
+    copy(from, to);
+    return to;
   }
 
+  private static void copy(Socket from, Socket to) {
+    Thread.startVirtualThread(
+        new FutureTask<>(() -> from.getInputStream().transferTo(to.getOutputStream())));
+  }
+
+  /** One gateway's answer is lost after another client has written, and nginx asks a second. */
   @ParameterizedTest
-  @ValueSource(strings = {"DELETE", "PUT"})
-  void nginxAppliesNoWriteTwice(String method) throws IOException {
+  @CsvSource({"DELETE, ''", "PUT, ''", "PUT, <urn:put> <urn:p> 1 ."})
+  void nginxAppliesNoWriteTwice(String method, String body) throws Exception {
     client.update("INSERT DATA { GRAPH <urn:g> { <urn:first> <urn:p> 1 } }").ok();
-    AtomicBoolean lost = new AtomicBoolean();
-    HttpServer relay =
-        HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0, "/", each -> relay(each, lost));
-    relay.start();
+    Client other = cluster.gateway();
+    String request =
+        "%s /data?graph=urn:g HTTP/1.1\r\nHost: localhost\r\n%sContent-Length: %d\r\n\r\n%s"
+            .formatted(
+                method,
+                method.equals("PUT") ? "Content-Type: text/turtle\r\n" : "",
+                body.length(),
+                body);
+    List<String> expected =
+        body.isEmpty() ? List.of("later,p,1,g") : List.of("later,p,1,g", "put,p,1,g");
     int port = TestCluster.freePorts();
-    try (var _ = start("nginx", port, relay.getAddress().getPort())) {
-      new Client("http://127.0.0.1:" + port, List.of()).send(method, "/data?graph=urn:g");
-      assertEquals(List.of("later,p,1,g"), client.quads());
-    } finally {
-      relay.stop(0);
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+        ServerSocket relay = new ServerSocket(0, 0, LOOPBACK);
+        var _ = start("nginx", port, relay.getLocalPort())) {
+      relay.setSoTimeout(30_000);
+      var inFlight = threads.submit(() -> status(port, request));
+      try (Socket first = relay.accept();
+          Socket lost = relay(first, client)) {
+        assertEquals("HTTP/1.1 200", new String(lost.getInputStream().readNBytes(12), US_ASCII));
+        other.update("INSERT DATA { GRAPH <urn:g> { <urn:later> <urn:p> 1 } }").ok();
+        assertEquals(expected, other.quads());
+      }
+      try (Socket repeat = relay.accept();
+          Socket answer = relay(repeat, other)) {
+        copy(answer, repeat);
+        assertEquals("200", inFlight.get());
+      }
+      assertEquals(expected, other.quads());
     }
   }
 
@@ -213,11 +226,12 @@ class BalancerFilesTest extends OnSmallCluster {
   }
 
   /** What the balancer passes on is just what Java's client sends for a plain DELETE. */
-  @Test
-  void aDeletesBodyIsNoticedThoughItsOnlyHeaderIsAUserAgent() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"nginx", "haproxy"})
+  void aDeletesBodyIsNoticedThoughItsOnlyHeaderIsAUserAgent(String program) throws IOException {
     client.update("INSERT DATA { GRAPH <urn:g> { <urn:s> <urn:p> 1 } }").ok();
     int port = TestCluster.freePorts();
-    try (var _ = start("haproxy", port, URI.create(client.url()).getPort())) {
+    try (var _ = start(program, port, URI.create(client.url()).getPort())) {
       String head = "DELETE /data?graph=urn:g HTTP/1.1\r\nHost: localhost\r\nUser-Agent: mine\r\n";
       assertEquals("400", status(port, head + "\r\n<urn:s> <urn:p> 2 ."));
       assertEquals(List.of("s,p,1,g"), client.quads());
