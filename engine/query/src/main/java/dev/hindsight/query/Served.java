@@ -6,7 +6,7 @@ import java.util.Locale;
 public enum Served {
   /** The result cache. */
   CACHE,
-  /** A kept aggregate. */
+  /** A kept aggregate, here or on another gateway. */
   VIEW,
   /** This gateway's serving copy alone. */
   COPY,

@@ -67,7 +67,7 @@ public final class Forwarder {
    *
    * @param rest the rows, or the explanation as bytes of JSON
    */
-  public record Reply(String holder, long version, Decoder rest) {
+  public record Reply(String holder, long version, Served served, Decoder rest) {
     public Map<String, Object> explanation() {
       Map<String, Object> report = new LinkedHashMap<>();
       Json.readStored(rest.string(), JsonNode.class).forEachEntry(report::put);
@@ -75,7 +75,7 @@ public final class Forwarder {
     }
 
     public void passRows(ResultSink sink, MemoryAccount account) {
-      sink.served(Served.FORWARDED);
+      sink.served(served);
       try (MemoryAccount.Holding packed = account.open();
           MemoryAccount.Holding unpacked = account.open()) {
         packed.resize(rest.remaining());
@@ -274,10 +274,13 @@ public final class Forwarder {
         switch (outcome) {
           case ANSWERED -> {
             long version = requireNonNull(in).number();
+            Served served = Served.FORWARDED;
             if (kind == Forward.Kind.RUN) {
-              hear(in.oneOf(Owners.Verdict.values()));
+              Owners.Verdict verdict = in.oneOf(Owners.Verdict.values());
+              hear(verdict);
+              served = verdict == Owners.Verdict.NO_VIEW ? served : Served.VIEW;
             }
-            return new Reply(seat.holder.name, version, in);
+            return new Reply(seat.holder.name, version, served, in);
           }
           case TOO_LONG, TOO_OLD -> {
             return null;

@@ -73,26 +73,32 @@ class PlacedViewsTest {
     return "<urn:r%d> <urn:a> 1 ; <urn:b> 1 .\n".formatted(number);
   }
 
-  /** Asks until all gateways name the same one, which answers from a view. */
+  /** Asks until all gateways name the same one, and say that a view gave the answer. */
   private String settledOwner() {
     while (true) {
-      gateways
-          .getFirst()
-          .send(
-              "POST",
-              "/sparql",
-              "application/sparql-update",
-              "INSERT DATA { " + report(sum++) + " }")
-          .ok();
       List<JsonNode> served = new ArrayList<>();
+      boolean allSayView = true;
       for (Client gateway : gateways) {
-        assertEquals(sum, gateway.get("/sparql?" + PANEL).ok().json().findValue("value").asInt());
+        gateways
+            .getFirst()
+            .send(
+                "POST",
+                "/sparql",
+                "application/sparql-update",
+                "INSERT DATA { " + report(sum++) + " }")
+            .ok();
+        Client.Reply reply = gateway.get("/sparql?" + PANEL).ok();
+        assertEquals(sum, reply.json().findValue("value").asInt());
+        allSayView &= reply.header("Hindsight-Served").equals("view");
         served.add(gateway.get("/explain?" + PANEL).ok().json().get("served"));
       }
       String owner = served.getFirst().get("gateway").asText();
-      if (served.stream()
-          .allMatch(
-              it -> it.get("gateway").asText().equals(owner) && it.at("/kept/used").asBoolean())) {
+      if (allSayView
+          && served.stream()
+              .allMatch(
+                  it ->
+                      it.get("gateway").asText().equals(owner)
+                          && it.at("/kept/used").asBoolean())) {
         return owner;
       }
     }
