@@ -69,6 +69,9 @@ public final class CatalogCopy {
 
   synchronized void jumpTo(Catalog whole) {
     if (whole.version() > version()) {
+      if (catalog != null && replays) {
+        LOG.info("Jumped over the commits from version {} to {}", version(), whole.version());
+      }
       feed.skipTo(whole.version());
       listeners.forEach(listener -> tell(listener, null, whole));
       catalog = whole;
