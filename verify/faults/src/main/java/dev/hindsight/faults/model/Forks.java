@@ -14,9 +14,18 @@ import java.util.SplittableRandom;
  */
 public enum Forks {
   /** Hubs of thousands, which a query can notice and go around by itself. */
-  WIDE("", 1000, 1500, 3000, 0),
-  /** Hubs too short for that, so that only history helps. The right one's ends have long names. */
-  NARROW("narrow/", 100, 180, 230, 4000);
+  WIDE("", "", 1000, 3000, 0),
+  /**
+   * The right hub is too short for that and its ends have long names, so only the guard can end a
+   * plan that meets it. The left side is a path, which is dear to go around: the plan to learn must
+   * save so much work that no timing decides whether it is adopted.
+   */
+  NARROW("narrow/", "+", 100, 230, 4000);
+
+  private static final int LEFT_ENDS = 1500;
+
+  /** More, so that counts favour the left. Those that the hub lacks are a decoy's. */
+  private static final int RIGHT_ENDS = 3000;
 
   /** The left side is in the first store, and the right in the second. */
   public enum Side {
@@ -25,15 +34,15 @@ public enum Forks {
   }
 
   private final String base;
+  private final String leftPath;
   private final int family;
-  private final int leftEnds;
   private final int rightEnds;
   private final String padding;
 
-  Forks(String base, int family, int leftEnds, int rightEnds, int paddingCharacters) {
+  Forks(String base, String leftPath, int family, int rightEnds, int paddingCharacters) {
     this.base = "~" + base;
     this.family = family;
-    this.leftEnds = leftEnds;
+    this.leftPath = leftPath;
     this.rightEnds = rightEnds;
     padding = "x".repeat(paddingCharacters);
   }
@@ -54,8 +63,8 @@ public enum Forks {
   }
 
   String pattern(long key) {
-    return "{<~fork/%d> <~LEFT> ?l; <~RIGHT> ?r. ?l <~LEFT-end> ?end. ?r <~RIGHT-end> ?end}"
-        .formatted(key)
+    return "{<~fork/%d> <~LEFT> ?l; <~RIGHT> ?r. ?l <~LEFT-end>%s ?end. ?r <~RIGHT-end> ?end}"
+        .formatted(key, leftPath)
         .replace("~", base);
   }
 
@@ -68,6 +77,9 @@ public enum Forks {
     List<String> triples = new ArrayList<>();
     for (int end = 0; end < hubEnds(side); end++) {
       triples.add(end("hub/" + side, side, side, end));
+    }
+    for (int end = rightEnds; side == Side.RIGHT && end < RIGHT_ENDS; end++) {
+      triples.add("<~decoy> <~RIGHT-end> <~end/decoy/%d>".formatted(end));
     }
     for (int key = 0; key < keys(); key++) {
       Side heavy = key < family ? Side.LEFT : Side.RIGHT;
@@ -82,7 +94,7 @@ public enum Forks {
   }
 
   private int hubEnds(Side side) {
-    return side == Side.LEFT ? leftEnds : rightEnds;
+    return side == Side.LEFT ? LEFT_ENDS : rightEnds;
   }
 
   private String end(String from, Side side, Side heavy, int end) {
