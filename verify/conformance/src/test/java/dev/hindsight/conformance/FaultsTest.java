@@ -28,6 +28,7 @@ class FaultsTest {
             "--reads=30",
             "--writes=10",
             "--clients=rights",
+            "--served=copy,stores",
             "--faults=kill,pause,partition,empty-disk,crash-all",
             "--port=" + TestCluster.freePorts(),
             "--out=" + folder);

@@ -43,9 +43,6 @@ import picocli.CommandLine.Option;
     description =
         "Run a cluster under load and faults, and check what its clients saw against the promises.")
 public final class FaultsCommand implements Callable<Integer> {
-  /** In a run of fewer, too few are panels to be sure of views. */
-  private static final long READS_FOR_VIEWS = 20_000;
-
   /** Above the gateways' ports, and below the nodes'. */
   private static final int RESTORED_PORT = 9;
 
@@ -115,7 +112,7 @@ public final class FaultsCommand implements Callable<Integer> {
       paramLabel = "ROUTE",
       description =
           "Fail unless answers come by each of these: cache, view, copy, forwarded, mixed, stores."
-              + " By default stores; copy too unless --copy-memory or --url is given; and then view in a long run.")
+              + " By default stores; copy too unless --copy-memory or --url is given; and then view unless --no-copy is.")
   private @Nullable List<Route> routes;
 
   @Option(names = "--rebuilds", description = "Fail unless so many serving copies are replaced.")
@@ -196,7 +193,7 @@ public final class FaultsCommand implements Callable<Integer> {
   private Setting setting() {
     Set<Route> usual =
         copyMemory == null && urls == null
-            ? uncopied == null && reads * duration.toSeconds() >= READS_FOR_VIEWS
+            ? uncopied == null
                 ? Set.of(Route.VIEW, Route.COPY, Route.STORES)
                 : Set.of(Route.COPY, Route.STORES)
             : Set.of(Route.STORES);

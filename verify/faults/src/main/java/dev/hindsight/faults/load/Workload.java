@@ -148,7 +148,7 @@ public final class Workload implements AutoCloseable {
     if (others.contains(Client.HOMES)) {
       streams.writes(1, random -> () -> homes.step(random));
     }
-    // Fewer than two a second could not give the answers of views that a short run must check.
+    // Fewer than two a second could not give the answers of views that every run must check.
     streams.reads(
         Math.max(2, readsPerSecond / 20),
         random ->
