@@ -52,6 +52,14 @@ public sealed interface Clause {
     }
   }
 
+  /** Any word that {@linkplain Words#mayBeCut may have been cut}. */
+  record CutWord() implements Clause {
+    @Override
+    public float weight() {
+      return 1;
+    }
+  }
+
   /** A word within an {@link EditDistance}. */
   record Fuzzy(String word, int mostEdits) implements Clause {
     @Override

@@ -82,6 +82,7 @@ public final class Scorer {
           best((word, _) -> startsWith(word, prefix.start()) ? prefix.weight() : 0);
       case Clause.Wildcard wild ->
           best((word, _) -> wild.test().test(word.toString()) ? wild.weight() : 0);
+      case Clause.CutWord cut -> best((word, _) -> Words.mayBeCut(word) ? cut.weight() : 0);
       case Clause.Fuzzy fuzzy -> {
         EditDistance distance = new EditDistance(fuzzy.word(), fuzzy.mostEdits());
         yield best(

@@ -163,10 +163,37 @@ final class SearchParser extends QueryParser {
   }
 
   @Override
-  protected Query getWildcardQuery(String field, String text) {
-    count(field.equals("*") ? NO_FIELD : field, 1);
+  protected float getFuzzyDistance(Token distance, String text) {
+    // Lucene also takes a similarity below 1, and would pass over what is no number.
+    if (!distance.image.matches("~(\\d*|\\d+\\.0*|0?\\.\\d+)")) {
+      throw refusal(distance.beginColumn, "'~' takes a whole number of edits, or nothing");
+    }
+    return super.getFuzzyDistance(distance, text);
+  }
+
+  /** As with a prefix, a literal must have each word of "il-?r". */
+  @Override
+  protected @Nullable Query getWildcardQuery(String field, String text) {
+    String own = field.equals("*") ? NO_FIELD : field;
+    List<Clause> parts = new ArrayList<>();
+    StringBuilder word = new StringBuilder();
+    for (int at = 0; at <= text.length(); at++) {
+      int start = at;
+      at += text.startsWith("\\", at) ? 1 : 0;
+      if (at < text.length() && !Words.isSeparator(text.charAt(at))) {
+        word.append(text, start, at + 1);
+      } else if (!word.isEmpty()) {
+        count(own, 1);
+        parts.add(wildcard(word.toString()));
+        word.setLength(0);
+      }
+    }
+    return allOf(parts);
+  }
+
+  private Clause wildcard(String text) {
     if (text.equals("*")) {
-      return new Parsed(new Clause.Everything());
+      return new Clause.Everything();
     }
     List<String> parts = new ArrayList<>();
     List<Automaton> steps = new ArrayList<>();
@@ -188,7 +215,7 @@ final class SearchParser extends QueryParser {
       if (text.length() <= Words.MOST_CHARS) {
         Automaton whole =
             Operations.determinize(Operations.concatenate(steps), MOST_AUTOMATON_WORK);
-        return new Parsed(new Clause.Wildcard(parts, new CharacterRunAutomaton(whole)::run));
+        return new Clause.Wildcard(parts, new CharacterRunAutomaton(whole)::run);
       }
     } catch (TooComplexToDeterminizeException _) {
       // It is refused as a long one is.

@@ -14,14 +14,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Substrings {
-  /** No word has one of these, whatever stands beside it. */
-  private static final String SEPARATORS = " -+/()[]";
-
-  /** The word that an index adds to a text in which a substring may lie across a cut word. */
-  private static final String CUT = "0cut0word0";
-
-  private static final int LEAST_CUT_CHARS = Words.MOST_CHARS - 5;
-
   /** The rest of a longer substring would rule out little more. */
   private static final int MOST_CHARS = 128;
 
@@ -39,15 +31,6 @@ public final class Substrings {
   private static final @Nullable Kind[] KINDS = new Kind[Character.MAX_VALUE + 1];
 
   private Substrings() {}
-
-  /** What an index takes the words of, for a folded text. */
-  public static String marked(String folded) {
-    boolean[] isCut = {false};
-    if (folded.length() >= LEAST_CUT_CHARS) {
-      Words.split(folded, () -> {}, word -> isCut[0] |= word.length() >= LEAST_CUT_CHARS);
-    }
-    return isCut[0] ? folded + " " + CUT : folded;
-  }
 
   /** For a substring that may have to be at the start or the end of the text. */
   public static Clause of(String substring, boolean atStart, boolean atEnd) {
@@ -68,11 +51,11 @@ public final class Substrings {
     }
     return parts.isEmpty()
         ? new Clause.Everything()
-        : Clause.anyOf(List.of(Clause.allOf(parts), new Clause.Phrase(List.of(CUT))));
+        : Clause.anyOf(List.of(Clause.allOf(parts), new Clause.CutWord()));
   }
 
   private static boolean separates(String text, int at) {
-    return at >= 0 && at < text.length() && SEPARATORS.indexOf(text.charAt(at)) >= 0;
+    return at >= 0 && at < text.length() && Words.isSeparator(text.charAt(at));
   }
 
   private static Clause inWord(String part, boolean begins, boolean ends) {

@@ -17,6 +17,7 @@ public final class Words {
   /** A longer word is cut into several. */
   public static final int MOST_CHARS = 255;
 
+  private static final int LEAST_CUT_CHARS = MOST_CHARS - 5;
   private static final int PIECE_CHARS = 4 << 10;
 
   /** For text that is folded already. It keeps one tokenizer for each thread. */
@@ -40,6 +41,24 @@ public final class Words {
     List<String> words = new ArrayList<>();
     split(text, () -> {}, word -> words.add(word.toString()));
     return words;
+  }
+
+  /** Whether no word has this character, whatever stands beside it. */
+  static boolean isSeparator(char character) {
+    return " -+/()[]".indexOf(character) >= 0;
+  }
+
+  /** Whether it is so long that it may be a piece of a word. A substring can lie across two. */
+  static boolean mayBeCut(CharSequence word) {
+    return word.length() >= LEAST_CUT_CHARS;
+  }
+
+  public static boolean hasCutWord(String folded) {
+    boolean[] isCut = {false};
+    if (mayBeCut(folded)) {
+      split(folded, () -> {}, word -> isCut[0] |= mayBeCut(word));
+    }
+    return isCut[0];
   }
 
   /**

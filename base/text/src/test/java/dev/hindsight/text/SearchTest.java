@@ -50,6 +50,8 @@ class SearchTest {
           +a -"b c"             | a c b               | a b c
           il-6                  | IL 6 receptor       | 6 il
           il-6*                 | IL-6R               | il 7
+          il-?r                 | IL-6R               | IL-6
+          *-ht2?                | 5-HT2A              | 5-HT3A
           sjogren               | Sjögren syndrome    | sjgren
           MÉNIÈRE               | meniere             | manier
           strasse               | Straße              | strase
@@ -101,6 +103,8 @@ class SearchTest {
           ab /c.*/    | 4
           "a b"~2     | 6
           ab^2        | 3
+          ab~1.5 c    | 3
+          ab~x c      | 3
           """)
   void badSyntaxIsRefusedWithItsPosition(String words, int position) {
     var refusal = assertThrows(HindsightException.class, () -> Search.of(Term.string(words)));

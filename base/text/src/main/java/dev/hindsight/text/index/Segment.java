@@ -23,6 +23,15 @@ final class Segment {
   /** The stored field of both: a term's id, or a word. */
   static final String VALUE = "value";
 
+  /** The field that marks unusual texts. It is apart, so that no search takes a mark for a word. */
+  static final String MARKS = "marks";
+
+  /** Marks a text that has a cut word. */
+  static final String CUT = "cut";
+
+  /** Marks a text whose words are not indexed, so that any search may match it. */
+  static final String UNREAD = "unread";
+
   static final int GRAM = 3;
 
   /** It follows each word in its trigrams, so that an ending of two letters has one too. */

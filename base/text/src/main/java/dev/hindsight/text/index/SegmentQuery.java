@@ -8,9 +8,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
@@ -19,6 +21,7 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.ScorerSupplier;
+import org.apache.lucene.search.TermQuery;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +44,9 @@ final class SegmentQuery {
     this.segment = segment;
     this.words = words;
     this.effort = effort;
-    whole = InMemory.get(() -> part(clause, mostWords));
+    whole =
+        InMemory.get(
+            () -> either(List.of(part(clause, mostWords), marked(Segment.UNREAD, clause))));
   }
 
   long mostMatches() {
@@ -83,6 +88,7 @@ final class SegmentQuery {
     WordUnion found = new WordUnion(segment);
     return switch (clause) {
       case Clause.Everything all -> anything(all, true);
+      case Clause.CutWord cut -> marked(Segment.CUT, cut);
       case Clause.Phrase phrase -> phrase(phrase);
       case Clause.Prefix prefix ->
           words.startingWith(segment, prefix.start(), null, mostWords, found)
@@ -115,6 +121,26 @@ final class SegmentQuery {
         isExact);
   }
 
+  private Part marked(String mark, Clause clause) throws IOException {
+    Term term = new Term(Segment.MARKS, mark);
+    int count = segment.texts.docFreq(term);
+    Query query = new BoostQuery(new ConstantScoreQuery(new TermQuery(term)), clause.weight());
+    return new Part(query, count, count == 0 ? 0 : clause.weight(), false);
+  }
+
+  /** A document weighs as much as its heaviest part. */
+  private static Part either(List<Part> parts) {
+    List<Part> matching = parts.stream().filter(part -> part.mostMatches > 0).toList();
+    if (matching.size() <= 1) {
+      return (matching.isEmpty() ? parts : matching).getFirst();
+    }
+    return new Part(
+        new DisjunctionMaxQuery(matching.stream().map(Part::query).toList(), 0),
+        matching.stream().mapToLong(Part::mostMatches).sum(),
+        matching.stream().map(Part::mostWeight).reduce(0f, Math::max),
+        matching.stream().allMatch(Part::isExact));
+  }
+
   private Part phrase(Clause.Phrase phrase) throws IOException {
     BooleanQuery.Builder all = new BooleanQuery.Builder();
     long mostMatches = Long.MAX_VALUE;
@@ -137,16 +163,11 @@ final class SegmentQuery {
     WordUnion[] byEdits = new WordUnion[fuzzy.mostEdits() + 1];
     Arrays.setAll(byEdits, _ -> new WordUnion(segment));
     words.near(segment, fuzzy, byEdits);
-    List<Query> queries = new ArrayList<>();
-    long mostMatches = 0;
-    float mostWeight = 0;
+    List<Part> parts = new ArrayList<>();
     for (int edits = 0; edits < byEdits.length; edits++) {
-      Part part = part(byEdits[edits], fuzzy.weightAfter(edits));
-      queries.add(part.query);
-      mostMatches += part.mostMatches;
-      mostWeight = Math.max(mostWeight, part.mostWeight);
+      parts.add(part(byEdits[edits], fuzzy.weightAfter(edits)));
     }
-    return new Part(new DisjunctionMaxQuery(queries, 0), mostMatches, mostWeight, true);
+    return either(parts);
   }
 
   /** Once a required clause has few matches, testing those is quicker than listing more words. */

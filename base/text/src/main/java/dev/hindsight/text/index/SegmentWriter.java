@@ -4,7 +4,6 @@ import dev.hindsight.core.Folders;
 import dev.hindsight.core.Slice;
 import dev.hindsight.text.Folding;
 import dev.hindsight.text.Scorer;
-import dev.hindsight.text.Substrings;
 import dev.hindsight.text.Words;
 import java.io.Closeable;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.apache.lucene.analysis.Tokenizer;
@@ -21,6 +21,7 @@ import org.apache.lucene.document.BinaryDocValuesField;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.FieldType;
 import org.apache.lucene.document.NumericDocValuesField;
+import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.IndexWriter;
@@ -40,11 +41,15 @@ import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOUtils;
 
 /**
- * Writes one {@link Segment}. A small one lies in the heap. A large one is written to files, which
- * are mapped and then deleted, so nothing of it outlives the process.
+ * Writes one {@link Segment}. A small one lies in the heap, if others leave room. The rest are
+ * written to files, which are mapped and then deleted, so nothing of it outlives the process.
  */
 final class SegmentWriter {
   private static final int MOST_TEXT_BYTES_IN_HEAP = 1 << 20;
+
+  /** Lucene holds all words of a document in the heap, and folding may make it 18 times as long. */
+  private static final int MOST_BYTES_READ = 256 << 10;
+
   private static final int READER_BYTES = 8 << 10;
   private static final long BUFFER_MIB = Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 2, 32);
   private static final FieldType POSTINGS = new FieldType();
@@ -67,6 +72,7 @@ final class SegmentWriter {
   private final List<Closeable> resources = new ArrayList<>();
   private final int[] ends = new int[Scorer.MOST_LENGTH + 1];
   private long textBytes;
+  private boolean isInHeap;
   private long bytes;
 
   private SegmentWriter(Workshop workshop) {
@@ -92,6 +98,13 @@ final class SegmentWriter {
       ends[Scorer.length(term)] = rank - from + 1;
       textBytes += term.length();
     }
+    isInHeap =
+        textBytes <= MOST_TEXT_BYTES_IN_HEAP && workshop.heapText().tryAcquire((int) textBytes);
+    if (isInHeap) {
+      Semaphore room = workshop.heapText();
+      int taken = (int) textBytes;
+      resources.add(() -> room.release(taken));
+    }
     int[] usedEnds = Arrays.copyOf(ends, Scorer.length(term) + 1);
     LeafReader texts =
         index(
@@ -101,9 +114,16 @@ final class SegmentWriter {
               List<Field> document = List.of(text, id);
               for (int rank = from; rank < to; rank++) {
                 terms.read(order.get(rank), term);
-                text.setStringValue(Substrings.marked(Folding.fold(term.text())));
+                boolean isRead = term.length() <= MOST_BYTES_READ;
+                String folded = isRead ? Folding.fold(term.text()) : "";
+                text.setStringValue(folded);
                 id.setLongValue(order.get(rank));
-                writer.addDocument(document);
+                String mark =
+                    isRead ? Words.hasCutWord(folded) ? Segment.CUT : null : Segment.UNREAD;
+                writer.addDocument(
+                    mark == null
+                        ? document
+                        : List.of(text, id, new StringField(Segment.MARKS, mark, Field.Store.NO)));
               }
             });
     LeafReader words = index(writer -> addWords(texts, writer));
@@ -130,7 +150,7 @@ final class SegmentWriter {
   }
 
   private <T> T inNewDirectory(IOFunction<Directory, T> writing) throws IOException {
-    if (textBytes <= MOST_TEXT_BYTES_IN_HEAP) {
+    if (isInHeap) {
       return writing.apply(kept(new ByteBuffersDirectory()));
     }
     Path folder = workshop.newFolder(textBytes);

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.apache.lucene.util.ArrayUtil;
@@ -83,11 +84,11 @@ final class TextIndex implements ObjectWatcher {
   private boolean flushing;
   private int working;
 
-  TextIndex(Corpus corpus, int predicate, Path folder, Executor threads) {
+  TextIndex(Corpus corpus, int predicate, Path folder, Semaphore heapText, Executor threads) {
     this.corpus = corpus;
     this.predicate = predicate;
     this.threads = threads;
-    workshop = new Workshop(corpus, folder, this::checkWanted);
+    workshop = new Workshop(corpus, folder, heapText, this::checkWanted);
   }
 
   /** Indexes what is there, and follows what comes. It blocks. */

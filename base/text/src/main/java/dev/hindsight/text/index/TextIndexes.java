@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
@@ -42,6 +43,14 @@ public final class TextIndexes {
 
   /** What an index is taken to need for a triple, until one has been built. */
   private static final int USUAL_BYTES = 20;
+
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  /** A segment of rare words takes up to eight times its text. */
+  private static final int MOST_HEAP_TEXT_BYTES = (int) Math.min(4 << 20, HEAP_BYTES / 256);
+
+  /** Each keeps about 100 KiB in the heap, even if its segments lie outside. */
+  private static final long MOST_INDEXES = HEAP_BYTES >> 21;
 
   private static final long UNUSED_NANOS = TimeUnit.HOURS.toNanos(24);
   private static final long REST_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -86,6 +95,7 @@ public final class TextIndexes {
   private final Map<Integer, Account> accounts = new ConcurrentHashMap<>();
   private final LongAdder searches = new LongAdder();
   private final Set<TextIndex> unreclaimed = ConcurrentHashMap.newKeySet();
+  private final Semaphore heapText = new Semaphore(MOST_HEAP_TEXT_BYTES);
   private boolean stopped;
 
   public TextIndexes(Corpus corpus) {
@@ -141,7 +151,7 @@ public final class TextIndexes {
         (predicate, account) -> {
           // One at a time, since each takes a core and some heap.
           if (isDue(predicate, account, roomBytes) && totals().building == 0 && prepare(folder)) {
-            TextIndex index = new TextIndex(corpus, predicate, folder, threads);
+            TextIndex index = new TextIndex(corpus, predicate, folder, heapText, threads);
             account.index = index;
             account.balance = MOST_SAVED_SCANS * corpus.triples(predicate) / 2;
             unreclaimed.add(index);
@@ -184,6 +194,7 @@ public final class TextIndexes {
     long triples = corpus.triples(predicate);
     account.expectedBytes = (long) (account.bytesEach * triples);
     return triples >= LEAST_TRIPLES
+        && unreclaimed.size() < MOST_INDEXES
         && account.balance >= SCANS_BEFORE_BUILD * triples
         && plannedBytes() + account.expectedBytes <= roomBytes;
   }

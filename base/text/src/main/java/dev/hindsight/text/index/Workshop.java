@@ -5,15 +5,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /**
  * Where segments are written.
  *
+ * @param heapText a permit for each further byte of text whose segment may lie in the heap
  * @param checkWanted called often; it throws to abandon the work
  */
-record Workshop(Corpus corpus, Path folder, Runnable checkWanted) {
+record Workshop(Corpus corpus, Path folder, Semaphore heapText, Runnable checkWanted) {
   /**
    * Many terms are cut into tiers, each with so many times as many as all shorter ones. A search
    * that matches much, as a short prefix does, then has its best matches before it reads the large

@@ -170,6 +170,19 @@ class TextIndexesTest {
     }
   }
 
+  @Test
+  void manySmallIndexesDoNotAllLieInTheHeap() {
+    IntStream.range(0, 900).forEach(it -> labels.intern(Term.string(it + " x".repeat(500))));
+    build(0);
+    AtomicInteger files = new AtomicInteger();
+    labels.onRead = () -> files.addAndGet(folder.resolve("text").toFile().list().length);
+    for (int predicate = 2; predicate <= 6; predicate++) {
+      indexes.expectSearches(predicate);
+      assertEquals(predicate, readyAfterReview(AMPLE));
+    }
+    assertTrue(files.get() > 0);
+  }
+
   /** Returns how many of its searches the index narrowed. */
   private int compare() {
     String text = labels.byId.get(1 + random.nextInt(labels.byId.size())).text();
@@ -255,6 +268,34 @@ class TextIndexesTest {
         assertEquals(5, read(index.best(Search.of(Term.string(words)), 5, _ -> 1, FREE)).size());
         assertTrue(reads.getAndSet(0) < 100, words);
       }
+    }
+  }
+
+  @Test
+  void textWithACutWordIsExcludedOnlyByItsOwnWords() {
+    labels.intern(Term.string("insulin " + "acgt".repeat(100)));
+    build(1_000);
+    try (IndexSnapshot index = indexes.snapshot(LABEL, 7)) {
+      for (String words : List.of("insulin -*or*", "insulin -0*", "insulin -*acg*")) {
+        assertEquals(1, compareSearch(index, Term.string(words)));
+      }
+    }
+  }
+
+  /** Lucene holds all words of a document in the heap. */
+  @Test
+  void hugeTextIsFoundThoughItsWordsAreNotIndexed() {
+    String huge =
+        IntStream.range(0, 100_000).mapToObj(it -> "w" + it).collect(Collectors.joining(" "));
+    labels.intern(Term.string(huge));
+    build(1_000);
+    assertTrue(indexes.totals().bytes() < huge.length() / 3, indexes.totals().toString());
+    try (IndexSnapshot index = indexes.snapshot(LABEL, 7)) {
+      for (String words : List.of("w77777", "w7 -w8", "w7777* war*", "NOT w5", "v77777~1")) {
+        compareSearch(index, Term.string(words));
+      }
+      Clause part = Substrings.of("7777 w77", false, false);
+      assertTrue(read(index.candidates(part, true, FREE)).contains(Term.string(huge)));
     }
   }
 
