@@ -22,12 +22,8 @@ public final class TextSearches {
     List<Map<String, Object>> report = new ArrayList<>();
     for (Item item : searching(outline.root()).toList()) {
       Term predicate = requireNonNull(((Pattern) item.operation()).fixedPredicate());
-      String index =
-          sources.of(item.id()) == 0 || !sources.isLocal(item.id())
-              ? "none, since no serving copy is read"
-              : isIndexed(predicate, query)
-                  ? "ready"
-                  : "none yet; repeated scans of many triples build one, if the copy leaves room";
+      boolean readsCopy = sources.of(item.id()) != 0 && sources.isLocal(item.id());
+      String index = readsCopy ? indexOf(predicate, query) : "none, since no serving copy is read";
       report.add(
           new TreeMap<>(
               Map.of("item", item.id(), "predicate", predicate.toString(), "textIndex", index)));
@@ -64,10 +60,16 @@ public final class TextSearches {
     return false;
   }
 
-  private static boolean isIndexed(Term predicate, Query query) {
+  private static String indexOf(Term predicate, Query query) {
+    // An index follows from the triples of all stores, and from what others search.
+    if (query.stores() != Query.ALL_STORES) {
+      return Query.HIDDEN_PLAN;
+    }
     try (ShardView view = query.copy().at(query.catalog()).open(query.stores())) {
       return view instanceof Searchable copy
-          && copy.textIndex(view.find(predicate.bytes(), 0, predicate.bytes().length)) != null;
+              && copy.textIndex(view.find(predicate.bytes(), 0, predicate.bytes().length)) != null
+          ? "ready"
+          : "none yet; repeated scans of many triples build one, if the copy leaves room";
     }
   }
 }

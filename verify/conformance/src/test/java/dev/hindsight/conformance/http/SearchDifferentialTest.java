@@ -142,6 +142,10 @@ class SearchDifferentialTest {
         });
     String explained = "/explain?query=" + Client.encode(TextQueryTest.PREFIXES + COUNT);
     assertEquals(List.of("ready"), root.get(explained).ok().json().findValuesAsText("textIndex"));
+    // An index would show that other stores have the predicate, and that others search it.
+    Client limited = new Client(root.url(), List.of()).token(limitedToken);
+    assertEquals(
+        List.of("hidden"), limited.get(explained).ok().json().findValuesAsText("textIndex"));
   }
 
   private double metric(String name) {
