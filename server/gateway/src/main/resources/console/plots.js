@@ -17,7 +17,13 @@ const hasType = (text, names) => datatypeOf(text).startsWith(XSD) && names.test(
 /** NaN unless the term is a number. */
 export const numberOf = (text) => (hasType(text, NUMERIC) ? Number(valueOf(text).trim() || NaN) : NaN);
 
-const timeOf = (text) => (hasType(text, TEMPORAL) ? Date.parse(valueOf(text)) : NaN);
+/** Date.parse takes a time zone only after a whole time, and would read a time with none in the browser's zone. */
+function timeOf(text) {
+  const parts = hasType(text, TEMPORAL) && /^(\d{4})(-\d\d)?(-\d\d)?(T[\d:.]+)?(Z|[+-]\d\d:\d\d)?$/.exec(valueOf(text));
+  if (!parts) return NaN;
+  const [, year, month = "-01", day = "-01", time = "T00:00:00", zone = "Z"] = parts;
+  return Date.parse(year + month + day + time + zone);
+}
 
 const words = (text) => (text ? caption(text) : "(none)");
 

@@ -198,6 +198,26 @@ class ConsoleTest extends InBrowser {
   }
 
   @Test
+  void datesWithATimeZoneLieInTheirOrderToo() {
+    submit(
+        "Run",
+        """
+        SELECT (<http://www.w3.org/2001/XMLSchema#date>(?text) AS ?day) ?n {
+          VALUES (?text ?n) { ("2024-01-05+02:00" 3) ("2024-01-01-05:00" 1) ("2024-01-02" 2) } }
+        """,
+        "3 rows");
+    browser.click("Line");
+    assertEquals(
+        List.of("2024-01-01-05:00: 1", "2024-01-02: 2", "2024-01-05+02:00: 3"),
+        browser.script(
+            """
+            return [...document.querySelectorAll('.series circle')]
+              .sort((one, other) => one.cx.baseVal.value - other.cx.baseVal.value)
+              .map((dot) => dot.textContent);
+            """));
+  }
+
+  @Test
   void aDownloadCanBeStopped() {
     load("a", numbered(3000));
     submit("Run", "SELECT * { ?a ?p ?b . ?c ?q ?d . ?e ?r ?f }", "The first 1,000 rows");
