@@ -1,6 +1,6 @@
 # Views
 
-All figures are from a machine shared with other work, with the server (one process, all roles) and the driver on the same three cores.
+But for [the whole target](#the-whole-target), all figures are from a machine shared with other work, with the server (one process, all roles) and the driver on the same three cores.
 
 ## The problem
 
@@ -95,7 +95,26 @@ A place now belongs to a loop, which also keeps two fills off one core. One run 
 I expected fills themselves to be the limit, but their profile is flat: numbering terms is the largest part, at 7% of the server's time.
 
 At an eighth of the whole target (12 million edges, 112 viewers, 1,875 other queries and 94 writes a second, four cores), refusals ended at 6 s. After 20 s the p99 was 17 ms for panels, 9 for queries and 27 for writes.
-After a load of a million triples that touched the reports' predicates, nothing was refused, and the three were 22, 11 and 31. Alone a panel took 0.89 ms, and 11.9 with `planner=baseline`. The whole target has not been run.
+After a load of a million triples that touched the reports' predicates, nothing was refused, and the three were 22, 11 and 31. Alone a panel took 0.89 ms, and 11.9 with `planner=baseline`.
+
+## The whole target
+
+One cluster at 6869f960, on a quiet machine of 32 cores, with 100 million edges (126 million triples) and seed 9173, which nothing was tuned on. The rows ran once each, in this order; [Figures](../docs/figures.md#dashboards) has the command.
+In the measured time nothing was refused, failed or wrong. Times are in ms.
+
+| Run | Warm-up, measured | Panels' p50, p99, p99.9 | Queries' p99 | Writes' p99 | Cores: gateways, replicas, ledger | CPU an answer |
+|---|---|---|---|---|---|---|
+| No views yet; 2,520 panels, 15,000 queries and 750 writes a second | 60 s, 120 s | 2.7, 9.5, 24 | 7.1 | 56 | 6.2, 1.4, 0.7 | 0.48 |
+| The same, with a load at its start | 63 s, 60 s | 2.9, 11, 29 | 7.9 | 58 | 6.5, 1.3, 0.7 | 0.49 |
+| Panels, with only the edits of reports | 10 s, 30 s | 2.6, 7.4, 14 | | | 1.5, 2.1, 1.0 | 1.82 |
+| 56 panels a second with `planner=baseline` | 10 s, 30 s | 16, 229, 324 | | | 4.0, 0.4, 0.1 | 82 |
+
+- **The writes' p99 misses 40.** Their p50 is 36 already, in the layout where [every replica's process syncs the log](kept-log-cost.md). Fewer nodes were not tried.
+- **A panel misses 1 ms over all roles.** Gateways take 0.60. Replicas and the ledger took three cores in the third row, more than under the whole load, and half a core in the fourth. What they did was not traced.
+- Refusals and failures ended at 29 s from cold, and at 26 s in the run with the load. Panels timed out in both. In the cold run's third second, 8,488 of 15,278 other queries were refused.
+- The load was a million new triples, and one report again, so that it touched the reports' predicates and changed no answer.
+
+A scan of 50 million entries was 7.3 times as fast on eight cores as on one for a sum, and 5.6 for a count by groups, by the medians of five queries. By the quickest it was 5.9 and 6.2: on one core the compiler takes its share. All 20 answers agreed with `awk` on the input.
 
 ## Owners
 
