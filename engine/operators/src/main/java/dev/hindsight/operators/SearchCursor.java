@@ -35,6 +35,15 @@ final class SearchCursor implements ShardView.Cursor {
   private boolean isAtObject;
   private boolean hasServed;
 
+  /**
+   * The scan of a {@code text:query} is reported whole when it begins. Searches that time out read
+   * little, and need an index most.
+   */
+  private boolean isReportedWhole;
+
+  private long unreported;
+  private boolean hasSplit;
+
   SearchCursor(ShardRun run, Searchable view, TextConditions conditions, ShardView.Cursor rows) {
     this.run = run;
     this.view = view;
@@ -59,9 +68,12 @@ final class SearchCursor implements ShardView.Cursor {
     this.quads = quads;
     objects = null;
     isAtObject = false;
-    candidates = subject == ShardView.ANY && object == ShardView.ANY ? fromIndex() : null;
+    boolean isScan = subject == ShardView.ANY && object == ShardView.ANY;
+    candidates = isScan ? fromIndex() : null;
+    isReportedWhole = isScan && conditions.isSearch();
     if (candidates == null) {
       seekRows(subject, object);
+      unreported = isReportedWhole ? rows.estimate() : 0;
     }
   }
 
@@ -131,9 +143,12 @@ final class SearchCursor implements ShardView.Cursor {
   }
 
   private void tested(int count) {
-    if (count > 0) {
+    long triples =
+        !isReportedWhole ? count : unreported > 0 && conditions.isFirstScan(run) ? unreported : 0;
+    unreported = 0;
+    if (triples > 0) {
       tests = tests == null ? view.textIndexes().testsOf(predicate) : tests;
-      tests.accept(count);
+      tests.accept(triples);
     }
   }
 
@@ -162,6 +177,7 @@ final class SearchCursor implements ShardView.Cursor {
 
   @Override
   public long[] split(int matchesEach) {
+    hasSplit = true;
     return candidates == null ? rows.split(matchesEach) : new long[0];
   }
 
@@ -172,6 +188,8 @@ final class SearchCursor implements ShardView.Cursor {
       candidates = null;
       seekRows(ShardView.ANY, ShardView.ANY);
     }
+    // The cursor that cut the scan reports it for all parts.
+    unreported = hasSplit ? unreported : 0;
     rows.restrict(part);
   }
 

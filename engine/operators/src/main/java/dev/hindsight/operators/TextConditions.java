@@ -132,6 +132,15 @@ public final class TextConditions {
     return conditions.stream().map(each -> each.in(run)).toList();
   }
 
+  boolean isSearch() {
+    return search != null;
+  }
+
+  /** It is true once in a run. */
+  boolean isFirstScan(Run run) {
+    return run.local(this, Found::new).scans++ == 0;
+  }
+
   /** How many of the best rows are all that is needed, or 0 if every row is. */
   int bestRows(Run run) {
     return search == null || search.arguments().size() < 3
@@ -157,6 +166,7 @@ public final class TextConditions {
   }
 
   private static final class Found {
+    long scans;
     boolean isKnown;
     @Nullable Candidates candidates;
   }

@@ -80,6 +80,7 @@ class SearchDifferentialTest {
       }
       cluster.stopGateways();
       startGateway(cluster);
+      awaitIndexAfterTwoSearchesThatEndEarly();
       awaitIndex();
       compare("a restart");
     }
@@ -132,6 +133,15 @@ class SearchDifferentialTest {
 
   private void startGateway(SmallCluster cluster) {
     root = cluster.gateways(GATEWAYS, ROOT, 256 << 20).getFirst().token(ROOT);
+  }
+
+  /** After a restart under load, most searches time out before they have read much. */
+  private void awaitIndexAfterTwoSearchesThatEndEarly() {
+    String query = "SELECT * { ?s text:query (:label '*') } LIMIT 1";
+    for (int search = 0; search < 2; search++) {
+      SmallCluster.await(() -> "copy".equals(ask(ROOT, query, "").header("Hindsight-Served")));
+    }
+    SmallCluster.await(() -> metric("hindsight_text_indexes") == 1);
   }
 
   private void awaitIndex() {
