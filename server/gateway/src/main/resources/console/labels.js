@@ -18,11 +18,13 @@ const KINDS = [
   /^(notation|hiddenlabel)$/,
 ];
 
-const kindOf = (iri) => KINDS.findIndex((kind) => kind.test(localName(iri).toLowerCase().replace(/[-_]/g, "")));
+/** Prose often has the only mention of a brand or a foreign name. */
+const PROSE = [/^(description|definition|comment|summary)$/];
 
-/** Those that the caller's stores use, as terms, best first. */
-async function labelPredicates() {
-  const triples = new Map([[LABEL, Infinity]]);
+/** Those of some kinds that the caller's stores use, as terms, best first. */
+async function predicatesOf(kinds, always = []) {
+  const kindOf = (iri) => kinds.findIndex((kind) => kind.test(localName(iri).toLowerCase().replace(/[-_]/g, "")));
+  const triples = new Map(always.map((iri) => [iri, Infinity]));
   for (const each of Object.values(await predicates(FRESH_MILLIS)).flat()) {
     if (kindOf(each.predicate) >= 0) triples.set(each.predicate, (triples.get(each.predicate) ?? 0) + each.triples);
   }
@@ -33,19 +35,25 @@ async function labelPredicates() {
     .map((iri) => `<${iri}>`);
 }
 
+function choiceOf(terms, variable) {
+  return {
+    predicates: terms,
+    bindings: Object.fromEntries(terms.map((term, rank) => [variable + rank, term])),
+
+    /** A pattern with a branch for each predicate, made from its variable and its rank. */
+    union: (branch) => terms.map((_, rank) => `{ ${branch(`$${variable}${rank}`, rank)} }`).join(" UNION "),
+  };
+}
+
+export const describing = async () => choiceOf(await predicatesOf(PROSE), "described");
+
 export async function labelling() {
-  const terms = await labelPredicates();
-  const union = (branch) => terms.map((_, rank) => `{ ${branch(`$labelled${rank}`, rank)} }`).join(" UNION ");
+  const { predicates: terms, bindings, union } = choiceOf(await predicatesOf(KINDS, [LABEL]), "labelled");
   return {
     predicates: terms,
 
     /** What a query with `named` must be sent with. */
-    bindings: {
-      language: stringTerm(navigator.language.split("-")[0]),
-      ...Object.fromEntries(terms.map((term, rank) => [`labelled${rank}`, term])),
-    },
-
-    /** A pattern with a branch for each predicate, made from its variable and its rank. */
+    bindings: { ...bindings, language: stringTerm(navigator.language.split("-")[0]) },
     union,
 
     /**

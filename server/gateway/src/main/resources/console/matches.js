@@ -1,6 +1,6 @@
 // Finds resources by their names.
 
-import { labelling, LABEL } from "./labels.js";
+import { describing, labelling, LABEL } from "./labels.js";
 import { stringTerm } from "./snapshot.js";
 import { caption } from "./terms.js";
 
@@ -16,8 +16,8 @@ const WORD = /[\p{sc=Han}\p{sc=Hiragana}\p{So}]|[[\p{L}\p{M}\p{N}]--[\p{sc=Han}\
 /** Few letters are a few edits from too many other words. */
 const editsFor = (word) => (word.length > 5 ? 2 : word.length > 3 ? 1 : 0);
 
-/** Lucene's syntax for names with every word: whole, begun or misspelt. The scores of the three add up. */
-function searchFor(typed) {
+/** Lucene's syntax for texts with every word: whole, or in a name also begun or misspelt. The scores of the three add up. */
+function searchFor(typed, inProse) {
   const text = typed.normalize("NFKC").toLowerCase();
   return text
     .slice(0, [...text.matchAll(WORD)][MOST_WORDS]?.index)
@@ -26,17 +26,19 @@ function searchFor(typed) {
     .filter(Boolean)
     .map((word) => {
       const escaped = word.replace(/[+\-&|!(){}[\]^"~*?:\\/]/g, "\\$&");
+      if (inProse) return escaped;
       return `(${escaped} OR ${escaped}*${editsFor(word) > 0 ? ` OR ${escaped}~${editsFor(word)}` : ""})`;
     })
     .join(" AND ");
 }
 
 /** Gives the best as `{ resource, name, matched, predicate, types }`, and whether there may be more. */
-export async function findMatches(typed, snapshot) {
-  const words = searchFor(typed);
+export async function findMatches(typed, snapshot, inProse = false) {
+  const words = searchFor(typed, inProse);
   if (!words) return { matches: [], more: false };
-  const { named, union, bindings } = await labelling();
-  const hits = union(
+  const labels = await labelling();
+  const searched = inProse ? await describing() : labels;
+  const hits = searched.union(
     (predicate, rank) => `(?resource ?score ?matched) text:query (${predicate} $words ${MOST_LABELS})
       BIND(${predicate} AS ?predicate) BIND(${rank} AS ?preference)`,
   );
@@ -45,15 +47,15 @@ export async function findMatches(typed, snapshot) {
   const rows = await snapshot.select(
     `PREFIX text: <http://jena.apache.org/text#>
     SELECT ?resource ?name ?predicate ?matched ?type ?typeName {
-      ${named(keys, `{ SELECT * { ${hits} } ${order} LIMIT ${MOST_LABELS} }`)}
+      ${labels.named(keys, `{ SELECT * { ${hits} } ${order} LIMIT ${MOST_LABELS} }`)}
       OPTIONAL { ?resource a ?type OPTIONAL { ?type <${LABEL}> ?typeName FILTER(LANG(?typeName) IN ("", "en", $language)) } }
     } ${order} ?type`,
-    { ...bindings, words: stringTerm(words) },
+    { ...labels.bindings, ...searched.bindings, words: stringTerm(words) },
   );
   const matches = [...Map.groupBy(rows, ({ resource }) => resource).values()].map((own) => ({
     ...own[0],
     types: [...new Map(own.filter(({ type }) => type).map(({ type, typeName }) => [type, caption(type, typeName)])).values()],
   }));
-  const labels = new Set(rows.map(({ resource, predicate, matched }) => resource + predicate + matched));
-  return { matches: matches.slice(0, MOST_SHOWN), more: matches.length > MOST_SHOWN || labels.size === MOST_LABELS };
+  const texts = new Set(rows.map(({ resource, predicate, matched }) => resource + predicate + matched));
+  return { matches: matches.slice(0, MOST_SHOWN), more: matches.length > MOST_SHOWN || texts.size === MOST_LABELS };
 }

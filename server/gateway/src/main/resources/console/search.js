@@ -1,6 +1,7 @@
 // The search box, and the page with what it finds.
 
-import { bar, byId, card, chip, html, note } from "./dom.js";
+import { bar, button, byId, card, chip, failureNote, html, note } from "./dom.js";
+import { describing } from "./labels.js";
 import { findMatches } from "./matches.js";
 import { show } from "./redraw.js";
 import { Snapshot } from "./snapshot.js";
@@ -9,6 +10,7 @@ import { decoded } from "./visit.js";
 
 const PAUSE_MILLIS = 150;
 const MOST_TYPES = 3;
+const NO_NAME = "No name in the stores that you may read has all of these words, or words like them.";
 
 const box = byId("words");
 let snapshot;
@@ -26,20 +28,38 @@ function entry({ resource, name, matched, predicate, types }) {
   );
 }
 
+const sizeOf = ({ matches, more }) => `${more ? "The best " : ""}${matches.length} ${matches.length === 1 ? "match" : "matches"}`;
+
 export async function searchPage(act, link = "", asked) {
   if (!asked) return () => {};
   const typed = (decoded(link) ?? link).trim();
   const resource = resourceTerm(typed.replace(/^<(.*)>$/, "$1"));
   snapshot?.close();
-  const { matches, more } = await findMatches(typed, (snapshot = new Snapshot()));
-  const size = `${more ? "The best " : ""}${matches.length} ${matches.length === 1 ? "match" : "matches"}`;
-  const content = card(
-    typed ? bar(size, html("span", {}, `for “${typed}”`)) : note("Type a name, a synonym or a symbol, or paste an IRI."),
-    resource && html("a", { class: "match", href: resourceAddress(resource) }, html("strong", {}, "Open it as an IRI")),
-    matches.map(entry),
-    typed && !resource && matches.length === 0 && note("No name in the stores that you may read has all of these words, or words like them."),
-  );
-  return () => show(byId("search"), content);
+  const own = (snapshot = new Snapshot());
+  const found = await findMatches(typed, own);
+  const hasProse = typed && (await describing()).predicates.length > 0;
+  const draw = (last) =>
+    show(
+      byId("search"),
+      card(
+        typed ? bar(sizeOf(found), html("span", {}, `for “${typed}”`)) : note("Type a name, a synonym or a symbol, or paste an IRI."),
+        resource && html("a", { class: "match", href: resourceAddress(resource) }, html("strong", {}, "Open it as an IRI")),
+        found.matches.map(entry),
+        typed && !resource && found.matches.length === 0 && note(NO_NAME),
+        last,
+      ),
+    );
+
+  // Prose is far larger than names, so it is not searched at every key.
+  async function lookInProse() {
+    const listed = new Set(found.matches.map((match) => match.resource));
+    const last = await findMatches(typed, own, true).then(({ matches: all, more }) => {
+      const matches = all.filter((match) => !listed.has(match.resource));
+      return [bar(sizeOf({ matches, more }), html("span", {}, "only in descriptions")), matches.map(entry)];
+    }, (failure) => failureNote(failure.message));
+    if (own === snapshot) draw(last);
+  }
+  return () => draw(hasProse && html("div", { class: "bar" }, button("Look in descriptions", lookInProse)));
 }
 
 /** The box shows what the address searches for. */

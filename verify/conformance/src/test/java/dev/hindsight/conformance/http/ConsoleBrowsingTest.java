@@ -141,6 +141,16 @@ class ConsoleBrowsingTest extends InBrowser {
   }
 
   @Test
+  void aSynonymThatOnlyADescriptionHasIsFoundOnRequest() {
+    insert("b", ":D7 rdfs:label 'Acetaminophen' ; lab:description 'Also sold as Paracetamol.' .");
+    search("warferin");
+    assertEquals(List.of(), search("paracetamol"));
+    browser.click("Look in descriptions");
+    browser.awaitText("#search", "only in descriptions");
+    assertEquals(List.of("Acetaminophen"), browser.texts(".match strong"));
+  }
+
+  @Test
   void whatIsTypedIsNeverSyntax() {
     String chemical = "(2S)-2-[[4-[(2,4-diaminopteridin-6-yl)methyl]benzoyl]amino]/".repeat(3);
     insert(
