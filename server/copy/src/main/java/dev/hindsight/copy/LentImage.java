@@ -9,7 +9,7 @@ import dev.hindsight.core.HindsightException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Reads the image that another gateway has lent. Methods block. */
 record LentImage(PatientCalls lender, long loan) implements AutoCloseable {
@@ -57,7 +57,7 @@ record LentImage(PatientCalls lender, long loan) implements AutoCloseable {
     }
   }
 
-  private record Asked(Chunk chunk, long nanos, CompletableFuture<byte[]> reply) {}
+  private record Asked(Chunk chunk, Supplier<byte[]> reply) {}
 
   void download(Arrival into) {
     into.fill(new Window(into.image)::take);
@@ -84,11 +84,10 @@ record LentImage(PatientCalls lender, long loan) implements AutoCloseable {
     ByteBuffer take() {
       for (; underWay.size() < CHUNKS_UNDER_WAY && offset < wanted.bytes(); offset += CHUNK_BYTES) {
         Chunk chunk = new Chunk(loan, offset);
-        underWay.add(new Asked(chunk, System.nanoTime(), lender.call(chunk.request())));
+        underWay.add(new Asked(chunk, lender.begin(chunk.request())));
       }
       Asked first = underWay.remove();
-      return first.chunk.checked(
-          lender.insist(first.chunk.request(), first.nanos, first.reply), wanted);
+      return first.chunk.checked(first.reply.get(), wanted);
     }
   }
 }

@@ -33,13 +33,11 @@ record PatientCalls(Network network, String node, Service service, Runnable chec
    */
   Supplier<byte[]> begin(byte[] request) {
     CompletableFuture<byte[]> reply = call(request);
-    return () ->
-        insist(
-            request, System.nanoTime(), reply.isCompletedExceptionally() ? call(request) : reply);
+    return () -> insist(request, reply.isCompletedExceptionally() ? call(request) : reply);
   }
 
-  /** The same for a request that has been sent once. */
-  byte[] insist(byte[] request, long startNanos, CompletableFuture<byte[]> first) {
+  private byte[] insist(byte[] request, CompletableFuture<byte[]> first) {
+    long startNanos = System.nanoTime();
     long sent = startNanos;
     for (CompletableFuture<byte[]> reply = first; ; reply = call(request)) {
       try {
