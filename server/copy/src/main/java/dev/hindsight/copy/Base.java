@@ -23,7 +23,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -73,7 +72,6 @@ final class Base {
   private final Room room;
   private final Executor threads;
   private final ReentrantLock staging = new ReentrantLock(true);
-  private final AtomicLong stagings = new AtomicLong();
 
   Base(Copy copy, Network network, LedgerClient ledger, Room room, Executor threads) {
     this.copy = copy;
@@ -279,16 +277,41 @@ final class Base {
   }
 
   /** Frees what earlier loads have replaced or cleared, and the bits that told their rows apart. */
-  void settle() {
+  private void settle() {
     CompactStore tables = requireNonNull(copy.tables());
     long version = tables.appliedVersion();
     Fiber.sleepNanos(Copy.HANDOVER_NANOS);
     tables.settle(version);
   }
 
-  /** How many it has begun. */
-  long stagings() {
-    return stagings.get();
+  /**
+   * Ends a copy that stays over its limit. While loads are being staged, each of them sees to it.
+   */
+  void keepWithinLimit() {
+    if (copy.bytes() > room.limitBytes() && staging.tryLock()) {
+      try {
+        shrinkOrEnd();
+      } finally {
+        staging.unlock();
+      }
+    }
+  }
+
+  /** It settles twice, since the last load may be applied during the first time. */
+  private void shrinkOrEnd() {
+    CompactStore tables = requireNonNull(copy.tables());
+    for (int round = 0; round < 2; round++) {
+      settle();
+      if (copy.loads.holdRows() || tables.bytes() - tables.retiredBytes() <= room.limitBytes()) {
+        return;
+      }
+    }
+    endAsOutgrown();
+  }
+
+  void endAsOutgrown() {
+    room.ranOutFor(copy.scope());
+    copy.end("it has outgrown its memory");
   }
 
   boolean isStaging() {
@@ -303,9 +326,9 @@ final class Base {
       staging.lock();
       try {
         if (room.usedBytes() > room.limitBytes()) {
-          settle();
+          shrinkOrEnd();
+          copy.checkOpen();
         }
-        stagings.incrementAndGet();
         return requireNonNull(copy.tables()).stage(parts, workers(threadCount));
       } finally {
         staging.unlock();

@@ -97,10 +97,16 @@ final class StagedLoads {
     discardOlderThan(KEPT_NANOS);
   }
 
-  /** Discards the loads that are overdue, and says whether none is left. */
+  /** Discards the loads that are overdue, and says whether all that are left have failed. */
   boolean giveWay() {
     discardOlderThan(PRECEDENCE_NANOS);
-    return staged.isEmpty();
+    return staged.values().stream().allMatch(each -> each.load.isCompletedExceptionally());
+  }
+
+  /** Discards the same, and says whether any that is left has its rows in the tables. */
+  boolean holdRows() {
+    discardOlderThan(PRECEDENCE_NANOS);
+    return staged.values().stream().anyMatch(each -> each.load.state() == Future.State.SUCCESS);
   }
 
   private void discardOlderThan(long nanos) {

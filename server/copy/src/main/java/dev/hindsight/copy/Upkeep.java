@@ -264,7 +264,7 @@ final class Upkeep implements AutoCloseable {
     copy.loads.expire();
     if (requireNonNull(copy.tables()).withoutRewritten(copy::bytes)
         > 2 * held.peakBytes() - settings.limitBytes()) {
-      endAsOutgrown(copy);
+      serving.base().endAsOutgrown();
     }
     if (copy.hasEnded()) {
       held.retire(serving);
@@ -276,27 +276,14 @@ final class Upkeep implements AutoCloseable {
     }
   }
 
-  private void endAsOutgrown(Copy copy) {
-    held.ranOutFor(copy.scope());
-    copy.end("it has outgrown its memory");
-  }
-
   private void maintain(Kept kept) {
     CompactStore tables = requireNonNull(kept.copy().tables());
     tables.maintain();
     indexes.review(kept.copy());
-    long stagings = kept.base().stagings();
-    if (kept.base().isStaging()) {
-      return;
+    kept.base().keepWithinLimit();
+    if (!kept.base().isStaging()) {
+      measure(kept.copy());
     }
-    if (tables.bytes() > settings.limitBytes() && kept.copy().loads.giveWay()) {
-      kept.base().settle();
-      if (kept.base().stagings() == stagings
-          && tables.bytes() - tables.retiredBytes() > settings.limitBytes()) {
-        endAsOutgrown(kept.copy());
-      }
-    }
-    measure(kept.copy());
   }
 
   /** Only a copy that holds its scope and nothing else says what that takes. */

@@ -3,6 +3,7 @@ package dev.hindsight.copy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
@@ -16,7 +17,9 @@ import dev.hindsight.query.ServingCopy;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.writer.Write;
+import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.ShardBatch;
+import dev.hindsight.writer.protocol.WritePart;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
@@ -494,6 +497,44 @@ class ServingCopiesTest {
     holder.askUntil(() -> holder.copies.status().scope().equals(scope.get()));
     assertEquals(CopyScope.NOTHING, holder.copies.status().outgrown());
     assertExact(holder.awaitCovered(P, A | B));
+  }
+
+  @Test
+  void aLoadThatWasNotTakenInKeepsNoCopyOverItsLimit() {
+    long limit = 4 << 20;
+    AtomicInteger reviews = new AtomicInteger();
+    CopyCluster.Holder holder =
+        cluster.holder(
+            "first",
+            new CopySettings(limit, Set.of()),
+            () -> {
+              reviews.incrementAndGet();
+              return CopyScope.whole(A | B);
+            });
+    write(holder, List.of(), List.of(), draw(50));
+    holder.awaitCovered(P, A | B);
+    WritePart missing =
+        new WritePart(new byte[3], List.of(), List.of(SegmentFile.sound(1, 0, 1_000)));
+    holder.copies.holders().expect(List.of(new ShardBatch(0, missing))).join();
+    assertTrue(holder.copies.status().bytes() > 0);
+
+    while (holder.copies.status().bytes() > 0) {
+      write(holder, List.of(), List.of(), noise(GRAPHS.get(1), 5));
+      int before = reviews.get();
+      holder.copies.at(holder.snapshot());
+      holder.askUntil(
+          () -> {
+            assertTrue(reviews.get() < before + 15, "it stays over its limit");
+            return holder.copies.status().bytes() <= limit;
+          });
+    }
+  }
+
+  private List<Quad> noise(Term graph, int count) {
+    return Stream.generate(() -> new String(random.ints(8_000, '0', 'z').toArray(), 0, 8_000))
+        .map(text -> new Quad(graph, P, Term.string(text), graph))
+        .limit(count)
+        .toList();
   }
 
   private List<Quad> unique(Term predicate) {
