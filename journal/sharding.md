@@ -26,11 +26,27 @@ A third checked answers throughout. During splits and moves, the first planner a
 The last three changes were not run apart. In that run three splits only evened out disks at 39%, and several rewrites found no room beside other merges and waited a minute. So a split for balance now needs a gain of 30%, and room for one more merge.
 
 With that, `hindsight faults --url` ran for five minutes beside 2.2 million triples of loads, with three kills. Every promise on answers and writes was kept, in 32,902 answers and 7,260 writes; `--url` does not judge availability.
-**It failed on another check:** the serving copy, which the data outgrew, was over its limit of 64 MiB in 131 of 278 samples, by 12% or more at worst. The cause was not looked for, so splits are not ruled out. The cores also ran a build and its tests: 18 queries timed out, 852 were refused, and three ended as `VERSION_GONE`, perhaps because full disks give old versions up.
-One small write ran out of patience with "has moved". It now gets another try after each change of the voters; no run has met that case since.
+**It failed on another check:** the serving copy, which the data outgrew, was over its limit of 64 MiB in 131 of 278 samples, by 12% or more at worst. Splits were not the cause: see below. The cores also ran a build and its tests: 18 queries timed out, 852 were refused, and three ended as `VERSION_GONE`, perhaps because full disks give old versions up.
+One small write ran out of patience with "has moved". It now gets another try after each change of the voters.
 
 One single load of 2 million triples, sent at 80,000 a second, committed whole across a split and the start of two moves. Sent at full speed with a larger heap, its files under way alone took 75% of these small disks before the hold came, and that run was given up.
 The hold is now checked before each file, not each run of them; that was not run again.
+
+## What a second look found
+
+Each has a test that failed first.
+
+| Fault | Cause and change |
+|---|---|
+| The copy over its limit | The limit was not enforced while any load was known to the copy, and one that had found no room stayed known for 30 s. So steady loads kept it off for good, and changes of scope too. Now only a load whose rows are in the tables counts, and each load checks before it adds more. |
+| A local cluster on a half-full disk held loads for five minutes | Three replicas on one disk pass a sixth of it only when their halves can no longer fit. Loads now wait only for a split that would fit once passing files are gone. |
+| A held load kept itself held | Its files kept a split shard on the disk, and it cut them only after the hold. It now cuts them while it waits. |
+| One large subject gave 21 shards in 200 s, in the model | Each split left it whole. Splits could also use up the shards' numbers, and their refusal would then stop all moves. |
+| A node fetched a split shard again after both halves had left it | A retired shard still names its old nodes. |
+| A drain whose copy takes over an hour never ended | The planner gave it up, and the drain began again. They now share one limit. |
+| A node could get a replica just after "holds nothing" | The drain's mark did not void steps chosen before it, and a planner finished moves onto a marked node. A refused drain also left its mark, which kept those shards from splitting. |
+| A salvage left its store's moves on the list | Only ordinary layout changes pruned it. |
+| The feed and rollbacks gave 503 for a second or two at each split | All voters open the halves at once. Both now wait for that, up to 10 s. |
 
 ## What is left
 

@@ -96,7 +96,7 @@ public final class Catalog {
 
   /** Version 0: a cluster with no data. */
   public static Catalog of(Layout layout) {
-    return new Catalog(new Draft()).relaid(0, layout);
+    return new Catalog(new Draft()).relaid(layout);
   }
 
   public long version() {
@@ -272,15 +272,11 @@ public final class Catalog {
     return switch (change) {
       case CommitRecord record -> edited(draft -> write(record, draft));
       case Change.RaiseLevel(int least) -> atLevel(least).skippedTo(version + 1, Map.of());
-      case LayoutChange step -> {
-        Catalog next = relaid(version + 1, new LayoutEditor(layout, this::lastCommit).apply(step));
-        Moves moves =
-            step instanceof LayoutChange.Guarded guarded ? guarded.moves() : Moves.of(this);
-        String note = moves.in(next.layout).asSetting();
-        yield note.equals(Moves.of(this).asSetting())
-            ? next
-            : next.edited(draft -> draft.settings = settings.plus(Moves.SETTING, note));
-      }
+      case LayoutChange step ->
+          relaid(
+              version + 1,
+              new LayoutEditor(layout, this::lastCommit).apply(step),
+              step instanceof LayoutChange.Guarded guarded ? guarded.moves() : Moves.of(this));
       case Change.Setting(String key, String value) ->
           edited(
               draft -> {
@@ -302,7 +298,7 @@ public final class Catalog {
 
   /** This version with a later layout of the same cluster. */
   public Catalog relaid(Layout later) {
-    return relaid(version, later);
+    return relaid(version, later, Moves.of(this));
   }
 
   /** This version with these settings and no others. */
@@ -354,7 +350,8 @@ public final class Catalog {
     }
   }
 
-  private Catalog relaid(long newVersion, Layout next) {
+  private Catalog relaid(long newVersion, Layout next, Moves moves) {
+    Moves left = moves.in(next);
     return edited(
         draft -> {
           for (Shard shard : next.shards()) {
@@ -367,6 +364,9 @@ public final class Catalog {
           draft.version = newVersion;
           draft.layout = next;
           draft.homes = homes.in(next);
+          if (!left.equals(Moves.of(this))) {
+            draft.settings = settings.plus(Moves.SETTING, left.asSetting());
+          }
         });
   }
 

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * {@link #EMPTY} and {@link #with}.
  */
 public final class Layout {
+  /** Those that were split or dropped count too. */
+  public static final int MAX_SHARDS = 4096;
+
   public static final Layout EMPTY = new Layout(0, List.of(), List.of(), Map.of());
 
   private final long epoch;

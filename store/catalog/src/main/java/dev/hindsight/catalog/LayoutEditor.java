@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /** Makes one change to a copy of a layout, or says why it is impossible. */
 final class LayoutEditor {
-  private static final int MAX_SHARDS = 4096;
+
   private static final int MAX_VOTERS = 9;
   private static final Pattern STORE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
@@ -36,7 +36,9 @@ final class LayoutEditor {
 
   Layout apply(LayoutChange change) {
     edit(change);
-    require(shards.size() <= MAX_SHARDS, "a cluster has at most " + MAX_SHARDS + " shards");
+    require(
+        shards.size() <= Layout.MAX_SHARDS,
+        "a cluster has at most " + Layout.MAX_SHARDS + " shards");
     return new Layout(epoch, stores, shards, addresses);
   }
 

@@ -154,7 +154,7 @@ final class Hosting implements AutoCloseable {
       HostedShard hosted = next[shard.id()];
       if (hosted != null) {
         hosted.place(layout);
-      } else if (!shard.retired() || folders.has(shard.id()) || !hasHeirHere(layout, shard)) {
+      } else if (!shard.retired() || folders.has(shard.id()) || isSourceOfHeirs(layout, shard)) {
         hosted = new HostedShard(world, folders, layout, shard.id());
         hosted.start();
 
@@ -165,6 +165,11 @@ final class Hosting implements AutoCloseable {
 
     ids = IntStream.range(0, next.length).filter(id -> next[id] != null).toArray();
     followed = layout;
+  }
+
+  /** A split shard still names the nodes that its heirs have left. */
+  private boolean isSourceOfHeirs(Layout layout, Shard shard) {
+    return layout.heirsOf(shard).stream().anyMatch(this::isHere) && !hasHeirHere(layout, shard);
   }
 
   private boolean hasHeirHere(Layout layout, Shard shard) {

@@ -1,17 +1,37 @@
 package dev.hindsight.replica;
 
+import static dev.hindsight.replica.LocalCluster.LEFT;
 import static dev.hindsight.replica.LocalCluster.RIGHT;
 import static dev.hindsight.replica.LocalCluster.VOTERS;
+import static dev.hindsight.replica.LocalCluster.await;
 import static dev.hindsight.replica.LocalCluster.insert;
 import static dev.hindsight.replica.LocalCluster.quads;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.ShardingSettings;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.Quad;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
+import dev.hindsight.writer.Committer;
+import dev.hindsight.writer.CopyHolders;
 import dev.hindsight.writer.Write;
+import dev.hindsight.writer.protocol.ShardBatch;
+import dev.hindsight.writer.protocol.Timers;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +53,116 @@ class LoadAcrossSplitTest {
       for (String node : VOTERS) {
         assertEquals(new HashSet<>(quads(RIGHT, 500, 21_000)), cluster.content(node));
       }
+    }
+  }
+
+  /** Otherwise the old shard stays for it, and takes the room that it waits for. */
+  @Test
+  void aLoadThatIsHeldTakesItsFilesOutOfASplitShard(@TempDir Path folder) {
+    try (LocalCluster cluster = new LocalCluster(folder)) {
+      cluster.amend(new LayoutChange.AddFollower(0, "d"));
+      cluster.start("d");
+      Fiber.await(
+          cluster.ledger.amend(
+              new ShardingSettings(cluster.ledger.latest()).holding(List.of("d"))));
+      BulkLoad load = Fiber.await(cluster.writer.beginLoad(Write.EMPTY));
+      List<Quad> all =
+          Stream.of(LEFT, RIGHT).flatMap(graph -> quads(graph, 0, 300).stream()).toList();
+      try (BulkLoad.Feed inserts = load.inserter()) {
+        all.forEach(inserts::add);
+      }
+      CompletableFuture<Long> commit = load.commit();
+      await(() -> hasUploads(cluster, 2));
+      // The sender of that file looks for a split once more.
+      Fiber.sleepNanos(500_000_000);
+      cluster.amend(new LayoutChange.SplitShard(2));
+      await(
+          () -> {
+            Fiber.await(
+                cluster.ledger.amend(
+                    new ShardingSettings(cluster.ledger.latest()).holding(List.of("d"))));
+            return hasUploads(cluster, 3) && hasUploads(cluster, 4);
+          });
+      assertFalse(commit.isDone());
+      Fiber.await(
+          cluster.ledger.amend(new ShardingSettings(cluster.ledger.latest()).holding(List.of())));
+      Fiber.await(commit);
+      assertEquals(new HashSet<>(all), cluster.content("a"));
+    }
+  }
+
+  private static boolean hasUploads(LocalCluster cluster, int shard) {
+    Path own = new ShardFolders(cluster.folderOf("a")).of(shard).path();
+    return SharedDisk.children(own.resolve(SegmentShelf.FOLDER)).findAny().isPresent();
+  }
+
+  @Test
+  void aSmallWriteThatIsOutOfPatienceGetsATryAfterEachSplit(@TempDir Path folder) {
+    AtomicLong lostMillis = new AtomicLong();
+    Timers timers =
+        new Timers() {
+          @Override
+          public long nowMillis() {
+            return Timers.SYSTEM.nowMillis() + lostMillis.get();
+          }
+
+          @Override
+          public Runnable after(long millis, Runnable task) {
+            return Timers.SYSTEM.after(millis, task);
+          }
+        };
+    try (LocalCluster cluster = new LocalCluster(folder)) {
+      Queue<Integer> splits = new ArrayDeque<>(List.of(2, 3, 5));
+      // Each round asks this once, after it has read the layout.
+      CopyHolders splitting =
+          new CopyHolders() {
+            @Override
+            public boolean mayCopy(Store store) {
+              if (!splits.isEmpty()) {
+                cluster.amend(new LayoutChange.SplitShard(splits.remove()));
+                lostMillis.addAndGet(4_000);
+              }
+              return true;
+            }
+
+            @Override
+            public CompletableFuture<?> expect(List<ShardBatch> load) {
+              return CompletableFuture.completedFuture(null);
+            }
+          };
+      Shard last =
+          cluster
+              .ledger
+              .latest()
+              .layout()
+              .with(new LayoutChange.SplitShard(2))
+              .with(new LayoutChange.SplitShard(3))
+              .shard(5);
+      List<Quad> own =
+          quads(RIGHT, 0, 300).stream().filter(quad -> last.owns(quad.subject().hash())).toList();
+      Fiber.await(
+          new Committer(cluster.networks.start("other"), cluster.ledger, splitting, timers, 1)
+              .commit(insert(own)));
+      assertEquals(0, splits.size());
+      assertEquals(new HashSet<>(own), cluster.content("a"));
+    }
+  }
+
+  @Test
+  void aNodeThatBothHalvesHaveLeftDoesNotFetchTheirParentAgain(@TempDir Path folder)
+      throws IOException {
+    try (LocalCluster cluster = new LocalCluster(folder)) {
+      cluster.write(insert(quads(RIGHT, 0, 300)));
+      cluster.stop("a");
+      cluster.amend(new LayoutChange.SplitShard(2));
+      cluster.amend(new LayoutChange.DropNode(3, "a"));
+      cluster.amend(new LayoutChange.DropNode(4, "a"));
+      Path parent = new ShardFolders(cluster.folderOf("a")).of(2).path();
+      Folders.delete(parent);
+      cluster.start("a");
+      cluster.write(insert(quads(LEFT, 0, 300)));
+      assertEquals(new HashSet<>(quads(LEFT, 0, 300)), cluster.content("a"));
+      assertFalse(Files.exists(parent));
     }
   }
 }

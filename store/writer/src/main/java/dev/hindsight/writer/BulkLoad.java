@@ -14,6 +14,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.storage.LoadStatistics;
 import dev.hindsight.storage.SegmentBuilder;
+import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -350,7 +351,11 @@ public final class BulkLoad {
 
   private void ship(Lane lane, SegmentBuilder.Built built) {
     for (Path path : built.files()) {
-      committer.brake.await(lane.shard, uploads::mayWait);
+      while (committer.brake.holds(lane.shard) && uploads.mayWait()) {
+        // A split shard that stays for this load's files may have the room that it waits for.
+        uploads.followSplits(committer.catalogs().layout());
+        Fiber.sleepNanos(LoadBrake.PAUSE_NANOS);
+      }
       uploads.send(lane.shard.id(), lane.deleting, path);
     }
     uploads.followSplits(committer.catalogs().layout());

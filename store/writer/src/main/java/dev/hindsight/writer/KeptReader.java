@@ -21,17 +21,22 @@ import java.util.concurrent.ThreadLocalRandom;
 record KeptReader(Network network, Shard shard, long version, Catalog now, Runnable check) {
   /** Leaves a segment in the file, or nothing for an empty shard. It blocks. */
   void fetchInto(Path file) throws IOException {
-    HindsightException failure = null;
-    for (String node : shard.nodes()) {
-      try {
-        fetch(node, file);
-        return;
-      } catch (HindsightException own) {
-        check.run();
-        // A replica that is down may have kept what the others lack.
-        failure = failure == null || failure.code() == ErrorCode.NOT_FOUND ? own : failure;
+    OpeningWait opening = new OpeningWait(shard);
+    HindsightException failure;
+    do {
+      failure = null;
+      for (String node : shard.nodes()) {
+        try {
+          fetch(node, file);
+          return;
+        } catch (HindsightException own) {
+          check.run();
+          opening.heard(node, own);
+          // A replica that is down may have kept what the others lack.
+          failure = failure == null || failure.code() == ErrorCode.NOT_FOUND ? own : failure;
+        }
       }
-    }
+    } while (opening.pause());
     throw Committer.notApplied(requireNonNull(failure));
   }
 

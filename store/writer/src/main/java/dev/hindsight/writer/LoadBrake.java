@@ -3,14 +3,12 @@ package dev.hindsight.writer;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.ShardingSettings;
-import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.protocol.Timers;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
 /** Keeps loads from taking the last room of a disk that a split or a move is about to relieve. */
 final class LoadBrake {
-  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final KnownCatalog catalogs;
   private final Timers timers;
@@ -22,14 +20,8 @@ final class LoadBrake {
     this.timers = timers;
   }
 
-  /** Blocks while loads are held for one of a shard's nodes. */
-  void await(Shard shard, BooleanSupplier mayWait) {
-    while (isHeld(shard) && mayWait.getAsBoolean()) {
-      Fiber.sleepNanos(PAUSE_NANOS);
-    }
-  }
-
-  private boolean isHeld(Shard shard) {
+  /** Whether loads are held for one of a shard's nodes. */
+  boolean holds(Shard shard) {
     catalogs.refreshLayout();
     Catalog catalog = catalogs.latest();
     ShardingSettings settings = new ShardingSettings(catalog);

@@ -4,18 +4,22 @@ import static dev.hindsight.conformance.Shell.failsWith;
 import static dev.hindsight.conformance.Shell.succeeds;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Moves;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.node.config.Role;
@@ -117,6 +121,33 @@ class OperatorCommandsTest {
       List<String> before = cluster.local().names();
       failsWith("store a", "cluster", "add-store", "b", "--dir", cluster.local().folder());
       assertEquals(before, cluster.local().names());
+    }
+  }
+
+  @Test
+  void aDrainVoidsTheStepsChosenBeforeItAndLeavesNoMarkIfItIsRefused() throws IOException {
+    try (TestCluster cluster = TestCluster.up("--stores=a", "--nodes=1", "--replicas=1")) {
+      cluster.command("add-node");
+      failsWith(
+          "no other node",
+          "cluster",
+          "drain",
+          "node-1",
+          "--on=node-1",
+          "--dir",
+          cluster.local().folder());
+      try (AdminClient operator = cluster.local().connect()) {
+        Catalog before = operator.ledger().snapshot().join();
+        LayoutChange step =
+            new MoveSteps(before, true)
+                .begin(new Moves.Move(0, "node-1", "node-2", false, "a full disk"));
+        cluster.command("drain", "node-2");
+        assertAll(
+            () -> assertFalse(new ShardingSettings(before).isDrained("node-1")),
+            () ->
+                assertThrows(
+                    HindsightException.class, () -> Fiber.await(operator.ledger().amend(step))));
+      }
     }
   }
 

@@ -3,7 +3,6 @@ package dev.hindsight.cli.admin;
 import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.node.config.Usage;
-import dev.hindsight.node.sharding.MoveSteps;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.util.List;
@@ -42,15 +41,15 @@ final class AutoShardCommand extends ChangeCommand {
     Usage.require(state.equals("on") || state.equals("off"), "say on or off");
     Usage.require(bound == null || bound == 0 || bound >= 1 << 20, "--bound is 0, or at least 1m");
     used.forEach(changer::requireReplicaNode);
-    used.forEach(node -> changer.markDrained(node, false));
+    for (String node : used) {
+      changer.markDrained(node, false);
+    }
     LedgerClient ledger = changer.operator().ledger();
     if (bound != null) {
       Fiber.await(ledger.amend(ShardingSettings.bound(bound)));
     }
     Fiber.await(ledger.amend(ShardingSettings.turn(state.equals("on"))));
-    // Planners read the settings after a change of the layout, which also voids any step that they
-    // chose before.
-    changer.amend(MoveSteps.NOTHING);
+    changer.alertPlanners();
     System.out.println("Automatic sharding is " + state + ".");
   }
 }

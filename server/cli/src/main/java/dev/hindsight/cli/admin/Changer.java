@@ -48,7 +48,7 @@ final class Changer implements AutoCloseable {
   /** For how long a node may be missing before a command that needs it refuses to begin. */
   static final Duration SPARE_LIMIT = Duration.ofSeconds(15);
 
-  private static final Duration CATCH_UP_LIMIT = Duration.ofHours(6);
+  private static final Duration CATCH_UP_LIMIT = MoveSteps.LONGEST_COPY;
   private static final long EXIT_MILLIS = 1500;
   private static final Duration SILENCE_LIMIT = Duration.ofMinutes(5);
   private static final Duration SETTLE_LIMIT = Duration.ofMinutes(10);
@@ -87,11 +87,27 @@ final class Changer implements AutoCloseable {
     return Fiber.await(operator.ledger().snapshot());
   }
 
-  /** The cluster gives a drained node nothing, and leaves its shards to the drain. */
-  void markDrained(String node, boolean drained) {
-    if (new ShardingSettings(catalog()).isDrained(node) != drained) {
+  /**
+   * The cluster gives a drained node nothing, and leaves its shards to the drain. Returns whether
+   * that has changed.
+   */
+  boolean markDrained(String node, boolean drained) throws IOException {
+    boolean changes = new ShardingSettings(catalog()).isDrained(node) != drained;
+    if (changes) {
       Fiber.await(operator.ledger().amend(ShardingSettings.drained(node, drained)));
     }
+    if (changes || drained) {
+      alertPlanners();
+    }
+    return changes;
+  }
+
+  /**
+   * They read the settings after a change of the layout, which also voids any step that they chose
+   * before.
+   */
+  void alertPlanners() throws IOException {
+    amend(MoveSteps.NOTHING);
   }
 
   /** Has every gateway follow this policy. */
@@ -166,7 +182,9 @@ final class Changer implements AutoCloseable {
     cluster.reconfigure(
         present -> {
           nodes.forEach(present::node);
-          nodes.forEach(node -> markDrained(node, false));
+          for (String node : nodes) {
+            markDrained(node, false);
+          }
           amend(change);
           return present;
         });
@@ -213,7 +231,12 @@ final class Changer implements AutoCloseable {
   void dropCopy(Shard shard, String node) throws IOException {
     requireOthers(shard, node);
     Mirrors.noteAll(operator);
-    amend(new LayoutChange.DropNode(shard.id(), node));
+    // A planner may be dropping it too.
+    amend(
+        now ->
+            shard.nodes().contains(node) && !now.layout().shard(shard.id()).nodes().contains(node)
+                ? Optional.empty()
+                : Optional.of(new LayoutChange.DropNode(shard.id(), node)));
     awaitLeaving(nameOf(shard), node);
   }
 

@@ -53,11 +53,7 @@ final class DrainCommand extends ChangeCommand {
         FileLock _ = take(turn)) {
       // The drain before may have added nodes.
       changer.cluster().reconfigure(present -> present);
-      changer.markDrained(name, true);
-      // A split may leave new shards here meanwhile.
-      while (!held(changer).isEmpty()) {
-        moveAll(changer);
-      }
+      empty(changer);
 
       // An earlier run may have been cut short after its last change.
       changer.awaitHandover(name);
@@ -75,6 +71,23 @@ final class DrainCommand extends ChangeCommand {
     return turn.lock();
   }
 
+  private void empty(Changer changer) throws IOException {
+    List<Shard> before = held(changer);
+    boolean marked = changer.markDrained(name, true);
+    try {
+      // A split may leave new shards here meanwhile.
+      while (!held(changer).isEmpty()) {
+        moveAll(changer);
+      }
+    } catch (RuntimeException refusal) {
+      // The mark of a drain that never began would keep the node's shards from being split.
+      if (marked && held(changer).equals(before)) {
+        changer.markDrained(name, false);
+      }
+      throw refusal;
+    }
+  }
+
   /** Voters first, since mirrors go where their hosts' voters have gone. */
   private void moveAll(Changer changer) throws IOException {
     for (Shard shard : held(changer)) {
@@ -88,7 +101,7 @@ final class DrainCommand extends ChangeCommand {
       // to move.
       if (!shard.voters().contains(name)
           && (shard.isMirror(name) || !move(changer, shard, Shard::nodes))) {
-        extendMirror(changer, shard);
+        Mirrors.complete(shard, changer);
         changer.dropCopy(shard, name);
       }
     }
@@ -98,23 +111,6 @@ final class DrainCommand extends ChangeCommand {
     return changer.operator().layout().shardsOn(name).stream()
         .filter(shard -> !shard.retired())
         .toList();
-  }
-
-  private static Shard current(Changer changer, Shard shard) throws IOException {
-    return changer.operator().layout().shard(shard.id());
-  }
-
-  private void extendMirror(Changer changer, Shard shard) throws IOException {
-    for (Shard.Follower follower : shard.followers()) {
-      if (follower.node().equals(name) && follower.hostStore() != shard.store()) {
-        for (String node :
-            changer.operator().layout().mirroringNodes(shard, follower.hostStore())) {
-          if (!shard.nodes().contains(node)) {
-            Mirrors.extend(follower.hostStore(), node, changer);
-          }
-        }
-      }
-    }
   }
 
   /** Goes on with a move that has begun, or else begins one. False if no node can take the copy. */
@@ -129,7 +125,11 @@ final class DrainCommand extends ChangeCommand {
         && changer.operator().report(begun.to()).state().answers()) {
       mover.finish(shard, begun);
     } else {
-      Shard now = current(changer, shard);
+      Shard now = changer.catalog().layout().shard(shard.id());
+      if (now.retired() || !now.nodes().contains(name)) {
+        // It was split or moved while others had their turn.
+        return true;
+      }
       String target = choose(changer, now, taken.apply(now));
       if (target == null) {
         return false;

@@ -9,6 +9,7 @@ import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.node.sharding.MirrorCopies;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -23,6 +24,10 @@ final class Mirrors {
     giveCopies(_ -> true, changer);
   }
 
+  static void complete(Shard shard, Changer changer) throws IOException {
+    giveCopies(copy -> copy.shard() == shard.id(), changer);
+  }
+
   /** Gives a voter of a store its part of the mirrors that the store hosts. */
   static void extend(int host, String node, Changer changer) throws IOException {
     giveCopies(copy -> copy.hostStore() == host && copy.node().equals(node), changer);
@@ -33,8 +38,12 @@ final class Mirrors {
     for (var copy : new MirrorCopies(changer.catalog()).wanted()) {
       if (which.test(copy)) {
         Shard shard = changer.catalog().layout().shard(copy.shard());
-        if (!shard.nodes().contains(copy.node())) {
-          changer.amend(copy);
+        // A planner may be adding it too.
+        if (changer.amend(
+            now ->
+                Optional.of(copy)
+                    .filter(new MirrorCopies(now)::lacks)
+                    .map(LayoutChange.class::cast))) {
           System.out.println(copy.node() + " mirrors " + changer.nameOf(shard) + ".");
         }
         if (changer.operator().report(copy.node()).state().answers()) {

@@ -15,7 +15,6 @@ import dev.hindsight.node.config.Secrets;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.node.deploy.Deployment;
 import dev.hindsight.node.deploy.Host;
-import dev.hindsight.node.sharding.MoveSteps;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
@@ -249,8 +248,7 @@ final class NodeCommands {
                 name + " is the only gateway");
             changer.awaitHandover(name);
             changer.markDrained(name, true);
-            // The cluster may have chosen to give it a shard, which it can no longer do after this.
-            changer.amend(MoveSteps.NOTHING);
+            // Until then the cluster could give it a shard.
             requireEmpty(changer);
             changer.amend(new LayoutChange.SetAddress(name, ""));
             if (cluster.isLocal()) {

@@ -11,6 +11,7 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import dev.hindsight.writer.OpeningWait;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,8 +25,10 @@ import java.util.concurrent.TimeUnit;
 
 /** Asks a shard's replicas for retained changes, one after another. For any thread. */
 final class ChangeReplicas {
-  /** For each round. The first passes quickly over a replica that is paused. */
-  private static final List<Long> PATIENCE_MILLIS = List.of(1_500L, 10_000L);
+  /** The first round passes quickly over a replica that is paused. */
+  private static final long FIRST_PATIENCE_MILLIS = 1_500;
+
+  private static final long PATIENCE_MILLIS = 10_000;
 
   private static final long SHUNNED_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -54,12 +57,19 @@ final class ChangeReplicas {
     List<String> nodes = inOrder(shard);
     String gone = "";
     String trouble = "";
-    for (long patienceMillis : PATIENCE_MILLIS) {
+    OpeningWait opening = new OpeningWait(shard);
+    for (int round = 0; round < 2 || opening.pause(); round++) {
       for (String node : List.copyOf(nodes)) {
         try {
-          return Fiber.await(network.callApart(node, Service.REPLICA, request, patienceMillis));
+          return Fiber.await(
+              network.callApart(
+                  node,
+                  Service.REPLICA,
+                  request,
+                  round == 0 ? FIRST_PATIENCE_MILLIS : PATIENCE_MILLIS));
         } catch (HindsightException failure) {
           failedNanos.put(node, System.nanoTime());
+          opening.heard(node, failure);
           if (failure.code() == ErrorCode.VERSION_GONE) {
             nodes.remove(node);
             gone = failure.getMessage();

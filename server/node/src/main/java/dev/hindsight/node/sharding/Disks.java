@@ -7,6 +7,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.replica.ShardSize;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +45,8 @@ public final class Disks {
   private final Map<String, DiskReport> reports;
   private final Map<String, Disk> disks = new TreeMap<>();
   private final long[] shardBytes;
+  private final List<Shard> live;
+  private final Map<String, List<Shard>> liveByNode = new HashMap<>();
 
   public Disks(Layout layout, Map<String, DiskReport> reports) {
     this.reports = reports;
@@ -68,10 +71,32 @@ public final class Disks {
       } else if (shard.parent() != Shard.NO_PARENT) {
         shardBytes[shard.id()] = shardBytes[shard.parent()] / 2;
       }
-      if (!shard.retired()) {
-        holders(shard).forEach(node -> of(node).dataBytes += bytes(shard));
+    }
+    live =
+        layout.shards().stream()
+            .filter(shard -> !shard.retired())
+            .sorted(Comparator.comparingLong(shard -> -bytes(shard)))
+            .toList();
+    for (Shard shard : live) {
+      for (String node : holders(shard).toList()) {
+        of(node).dataBytes += bytes(shard);
+        liveByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(shard);
       }
     }
+  }
+
+  /** The live shards. */
+  List<Shard> largestFirst() {
+    return live;
+  }
+
+  /** In the same order. */
+  List<Shard> shardsOn(String node) {
+    return liveByNode.getOrDefault(node, List.of());
+  }
+
+  Stream<Shard> shardsOn(Disk disk) {
+    return disk.nodes.stream().flatMap(node -> shardsOn(node).stream());
   }
 
   /** From 0 to about 1. A node that does not answer counts as full. */

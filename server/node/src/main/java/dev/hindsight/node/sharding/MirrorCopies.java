@@ -9,6 +9,8 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -44,7 +46,22 @@ public record MirrorCopies(Catalog catalog) {
         .toList();
   }
 
-  Stream<LayoutChange.AddMirrorCopy> present() {
+  Optional<LayoutChange.AddMirrorCopy> missing() {
+    return wanted().stream().filter(this::lacks).findFirst();
+  }
+
+  /** False too if its shard has been split. */
+  public boolean lacks(LayoutChange.AddMirrorCopy copy) {
+    Shard shard = catalog.layout().shard(copy.shard());
+    return !shard.retired() && !shard.nodes().contains(copy.node());
+  }
+
+  Optional<LayoutChange.AddMirrorCopy> unwanted() {
+    Set<LayoutChange.AddMirrorCopy> wanted = Set.copyOf(wanted());
+    return present().filter(copy -> !wanted.contains(copy)).findFirst();
+  }
+
+  private Stream<LayoutChange.AddMirrorCopy> present() {
     return catalog.layout().shards().stream()
         .filter(shard -> !shard.retired())
         .flatMap(

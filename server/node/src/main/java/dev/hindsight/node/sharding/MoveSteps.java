@@ -6,6 +6,7 @@ import dev.hindsight.catalog.Moves;
 import dev.hindsight.catalog.Moves.Move;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.node.config.Secrets;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -18,6 +19,9 @@ import java.util.stream.Stream;
 public record MoveSteps(Catalog catalog, boolean automatic) {
   /** A change that only raises the layout's epoch. */
   public static final LayoutChange NOTHING = new LayoutChange.SetAddress(Secrets.OPERATOR, "");
+
+  /** For a node that answers but does not catch up. Commands and planners must agree on it. */
+  public static final Duration LONGEST_COPY = Duration.ofHours(6);
 
   public List<Move> moves() {
     return Moves.of(catalog).all();

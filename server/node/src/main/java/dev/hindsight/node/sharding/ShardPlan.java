@@ -7,13 +7,9 @@ import dev.hindsight.catalog.Moves.Move;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.node.sharding.Disks.Disk;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -27,18 +23,6 @@ import org.jspecify.annotations.Nullable;
  * undone unless the data changes.
  */
 final class ShardPlan {
-  /** A merge needs tables for all of a shard's terms in memory. */
-  private static final int MEMORY_PER_SHARD = 4;
-
-  /** It also writes a second copy, while a state that is kept for a rollback may pin a third. */
-  private static final int DISK_PER_SHARD = 6;
-
-  /** Rows and terms are numbered in 31 bits. */
-  private static final long MOST_BOUND_BYTES = 8L << 30;
-
-  /** A split cannot be undone, so a disk that something else has filled must not cause many. */
-  private static final long LEAST_SPLIT_BYTES = 16 << 20;
-
   /** Smaller shards spread evenly enough, and each further one costs queries a request. */
   private static final int DISK_PER_SPREAD_SHARD = 8;
 
@@ -71,11 +55,9 @@ final class ShardPlan {
   private final ShardingSettings settings;
   private final Disks disks;
   private final PlacementRules rules;
+  private final SplitRules splits;
   private final List<Move> moves;
   private final List<Shard> live;
-
-  /** By node, the shards that it holds. */
-  private final Map<String, List<Shard>> held = new HashMap<>();
 
   private final Set<Disk> moving = new HashSet<>();
   private final Set<Disk> rewriting = new HashSet<>();
@@ -91,19 +73,16 @@ final class ShardPlan {
     this.rules = rules;
     layout = catalog.layout();
     settings = new ShardingSettings(catalog);
+    splits = new SplitRules(layout, disks, settings.boundBytes());
     moves = Moves.of(catalog).all();
-    live =
-        layout.shards().stream()
-            .filter(shard -> !shard.retired())
-            .sorted(Comparator.comparingLong(shard -> -disks.bytes(shard)))
-            .toList();
+    live = disks.largestFirst();
     noteWork();
     for (Shard shard : live) {
-      if (isAtRest(shard) && disks.bytes(shard) > bound(shard)) {
+      if (isAtRest(shard) && disks.bytes(shard) > splits.bound(shard)) {
         split(
             shard,
             "it takes %,d MiB, and its bound is %,d"
-                .formatted(disks.bytes(shard) >> 20, bound(shard) >> 20));
+                .formatted(disks.bytes(shard) >> 20, splits.bound(shard) >> 20));
       }
     }
     disks.fullestFirst().stream().filter(disk -> disk.fill() > FILLING).forEach(this::relieve);
@@ -138,16 +117,16 @@ final class ShardPlan {
    * A shard whose split is held up, as by a move or a dead voter, must not outgrow the room for it.
    */
   private boolean isCrowded(Disk disk) {
-    long largest = shardsOn(disk).mapToLong(disks::bytes).max().orElse(0);
+    long largest = disks.shardsOn(disk).mapToLong(disks::bytes).max().orElse(0);
     long needed = disk.capacity() / DISK_PER_SLACK + largest * (rewriting.contains(disk) ? 4 : 2);
     return (awaitingRelief.contains(disk) && disk.freeBytes < needed)
-        || (largest > disk.capacity() / DISK_PER_SHARD && largest > bound(disk.nodes.getFirst()));
+        || disks.shardsOn(disk).anyMatch(shard -> splits.isUrgent(shard, disk));
   }
 
   private void noteWork() {
     for (Shard shard : live) {
       for (String node : disks.holders(shard).toList()) {
-        held.computeIfAbsent(node, _ -> new ArrayList<>()).add(shard);
+
         if (disks.rewrites(shard, node)) {
           rewriting.add(disks.of(node));
         }
@@ -166,14 +145,6 @@ final class ShardPlan {
     }
   }
 
-  private List<Shard> shardsOn(String node) {
-    return held.getOrDefault(node, List.of());
-  }
-
-  private Stream<Shard> shardsOn(Disk disk) {
-    return disk.nodes.stream().flatMap(node -> shardsOn(node).stream());
-  }
-
   private boolean isAtRest(Shard shard) {
     return moves.stream().noneMatch(move -> move.shard() == shard.id())
         && shard.nodes().stream()
@@ -184,43 +155,14 @@ final class ShardPlan {
                         && !settings.isDrained(node));
   }
 
-  private long bound(Shard shard) {
-    return disks.holders(shard).mapToLong(this::bound).min().orElse(MOST_BOUND_BYTES);
-  }
-
-  private long bound(String node) {
-    long suited =
-        Math.min(
-            disks.report(node).memoryBytes() / MEMORY_PER_SHARD,
-            disks.of(node).capacity() / DISK_PER_SHARD);
-    return settings.boundBytes() > 0
-        ? settings.boundBytes()
-        : Math.clamp(suited, LEAST_SPLIT_BYTES, MOST_BOUND_BYTES);
-  }
-
-  /** A node whose disk could not take the halves beside the whole, while another shard merges. */
-  private Optional<String> tooFullToSplit(Shard shard) {
-    List<Disk> used = disks.holders(shard).map(disks::of).toList();
-    return disks
-        .holders(shard)
-        .filter(
-            node -> {
-              Disk disk = disks.of(node);
-              long halves = disks.bytes(shard) * Collections.frequency(used, disk);
-              long merging =
-                  shardsOn(disk)
-                      .filter(other -> other.id() != shard.id())
-                      .mapToLong(disks::bytes)
-                      .max()
-                      .orElse(0);
-              return disk.freeBytes < halves + halves / 4 + merging;
-            })
-        .findFirst();
-  }
-
   private void split(Shard shard, String reason) {
-    disks.holders(shard).map(disks::of).forEach(awaitingRelief::add);
-    Optional<String> full = tooFullToSplit(shard);
+    if (!splits.isDivisible(shard)) {
+      return;
+    }
+    if (splits.canSplit(shard)) {
+      disks.holders(shard).map(disks::of).forEach(awaitingRelief::add);
+    }
+    Optional<String> full = splits.tooFullToSplit(shard);
     if (full.isPresent()) {
       obstacle = "%s has no room to split %s".formatted(full.get(), layout.nameOf(shard));
     } else if (action == null
@@ -240,8 +182,9 @@ final class ShardPlan {
         options(disk, 1)
             .filter(
                 option ->
-                    disks.bytes(option.shard) <= bound(option.shard)
-                        || tooFullToSplit(option.shard).isPresent())
+                    disks.bytes(option.shard) <= splits.bound(option.shard)
+                        || !splits.isDivisible(option.shard)
+                        || splits.tooFullToSplit(option.shard).isPresent())
             .toList();
     if (!options.isEmpty()) {
       awaitingRelief.add(disk);
@@ -256,12 +199,12 @@ final class ShardPlan {
                     best -> new Begin(new Move(best.shard.id(), best.from, best.to, false, reason)))
                 .orElse(null);
       }
-    } else if (!awaitingRelief.contains(disk) && shardsOn(disk).allMatch(this::isAtRest)) {
-      long least = Math.max(LEAST_SPLIT_BYTES, disk.capacity() / DISK_PER_SPREAD_SHARD);
+    } else if (!awaitingRelief.contains(disk) && disks.shardsOn(disk).allMatch(this::isAtRest)) {
+      long least = Math.max(SplitRules.LEAST_SPLIT_BYTES, disk.capacity() / DISK_PER_SPREAD_SHARD);
       Optional<Shard> coarse =
           options(disk, 2)
               .map(Option::shard)
-              .filter(shard -> disks.bytes(shard) > least)
+              .filter(shard -> disks.bytes(shard) > least && splits.isDivisible(shard))
               .findFirst();
       if (coarse.isPresent() && moves.isEmpty()) {
         split(coarse.get(), reason + ", and only a half fits elsewhere");
@@ -285,7 +228,7 @@ final class ShardPlan {
             .toList();
     Stream.Builder<Option> options = Stream.builder();
     for (String from : source.nodes) {
-      for (Shard shard : shardsOn(from)) {
+      for (Shard shard : disks.shardsOn(from)) {
         long bytes = disks.bytes(shard) / parts;
         if (targets.isEmpty()
             || bytes <= source.capacity() / DISK_PER_LEAST_MOVE
@@ -311,7 +254,7 @@ final class ShardPlan {
 
   /** Of the mirrors that would follow a voter of their host. */
   private long mirroredBytes(Shard host, String from, String to) {
-    return shardsOn(from).stream()
+    return disks.shardsOn(from).stream()
         .filter(
             shard ->
                 shard.store() != host.store()

@@ -17,8 +17,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -38,9 +36,6 @@ final class Sharder {
 
   /** For a target that is silent, which may only be restarting. */
   static final Duration PATIENCE = Duration.ofMinutes(2);
-
-  /** For one that answers but does not catch up, as when its disk fails. */
-  private static final Duration LONGEST_COPY = Duration.ofHours(1);
 
   /** Without a step in this time no room seems to be coming, and loads may take what there is. */
   static final Duration LONGEST_HOLD = Duration.ofMinutes(5);
@@ -234,8 +229,9 @@ final class Sharder {
                             || voter.equals(move.to())
                             || disks.serves(shard, voter));
         boolean sourceServes = disks.serves(shard, move.from());
+        boolean inVain = hasLostTarget(move) || settings.isDrained(move.to());
         if (!steps.hasSource(move)
-            || (hasLostTarget(move) && (!move.promoted() || (othersServe && sourceServes)))) {
+            || (inVain && (!move.promoted() || (othersServe && sourceServes)))) {
           return take(steps.callOff(move), "Gave up moving " + nameOf(move));
         }
         boolean promotes = steps.needsPromotion(move);
@@ -259,23 +255,12 @@ final class Sharder {
       long answered =
           answeredNanos.merge(move, now, (before, _) -> disks.answers(move.to()) ? now : before);
       return !disks.serves(steps.shardOf(move), move.to())
-          && (hasPassed(PATIENCE, answered) || hasPassed(LONGEST_COPY, begun));
+          && (hasPassed(PATIENCE, answered) || hasPassed(MoveSteps.LONGEST_COPY, begun));
     }
 
     /** What an operator's change has left of the mirrors is meant to be so. */
     private boolean mirrorsLag() {
-      return isOwn(catalog) && (missingMirror().isPresent() || leftMirror().isPresent());
-    }
-
-    private Optional<LayoutChange.AddMirrorCopy> missingMirror() {
-      return mirrors.wanted().stream()
-          .filter(copy -> !layout.shard(copy.shard()).nodes().contains(copy.node()))
-          .findFirst();
-    }
-
-    private Optional<LayoutChange.AddMirrorCopy> leftMirror() {
-      Set<LayoutChange.AddMirrorCopy> wanted = Set.copyOf(mirrors.wanted());
-      return mirrors.present().filter(copy -> !wanted.contains(copy)).findFirst();
+      return isOwn(catalog) && (mirrors.missing().isPresent() || mirrors.unwanted().isPresent());
     }
 
     /** A mirror leaves its host's former voter only once it serves from all the present ones. */
@@ -283,14 +268,14 @@ final class Sharder {
       if (!mirrorsLag()) {
         return false;
       }
-      LayoutChange.AddMirrorCopy missing = missingMirror().orElse(null);
+      LayoutChange.AddMirrorCopy missing = mirrors.missing().orElse(null);
       if (missing != null) {
         return take(
             steps.beside(missing),
             "%s mirrors %s"
                 .formatted(missing.node(), layout.nameOf(layout.shard(missing.shard()))));
       }
-      LayoutChange.AddMirrorCopy left = leftMirror().orElseThrow();
+      LayoutChange.AddMirrorCopy left = mirrors.unwanted().orElseThrow();
       Shard shard = layout.shard(left.shard());
       return layout.mirroringNodes(shard, left.hostStore()).stream()
               .allMatch(node -> disks.serves(shard, node))

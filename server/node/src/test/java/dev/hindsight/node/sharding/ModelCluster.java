@@ -31,7 +31,7 @@ import java.util.stream.Stream;
 final class ModelCluster implements Sharder.Ledger {
   static final long GIB = 1L << 30;
   static final long DISK_BYTES = 20 * GIB;
-  private static final int COPY_SECONDS = 3;
+
   private static final int REWRITE_SECONDS = 10;
 
   final List<String> nodes;
@@ -42,6 +42,15 @@ final class ModelCluster implements Sharder.Ledger {
   Function<String, String> disk = node -> node;
   PlacementRules rules = new PlacementRules(List.of(), false);
   long memoryBytes = 32 * GIB;
+
+  /** On each node, in files that will go by themselves. */
+  long passingBytes;
+
+  /** Of one subject of each store, whose key is 0. */
+  long hubBytes;
+
+  int copySeconds = 3;
+
   Runnable beforeChange = () -> {};
   Catalog catalog;
   int snapshots;
@@ -106,9 +115,10 @@ final class ModelCluster implements Sharder.Ledger {
   }
 
   long bytes(Shard shard) {
-    return (long)
-        (storeBytes.getOrDefault(shard.store(), 0L)
-            * ((double) (shard.toKey() - shard.fromKey()) / Shard.KEY_COUNT));
+    return (shard.fromKey() == 0 ? hubBytes : 0)
+        + (long)
+            (storeBytes.getOrDefault(shard.store(), 0L)
+                * ((double) (shard.toKey() - shard.fromKey()) / Shard.KEY_COUNT));
   }
 
   long bytesOn(String node) {
@@ -117,7 +127,8 @@ final class ModelCluster implements Sharder.Ledger {
 
   private Map<String, DiskReport> reports() {
     Map<String, Long> used =
-        nodes.stream().collect(Collectors.toMap(disk, this::bytesOn, Long::sum));
+        nodes.stream()
+            .collect(Collectors.toMap(disk, node -> bytesOn(node) + passingBytes, Long::sum));
     Map<String, DiskReport> reports = new TreeMap<>();
     for (String node : nodes) {
       Map<Integer, ShardSize> sizes = new HashMap<>();
@@ -130,10 +141,7 @@ final class ModelCluster implements Sharder.Ledger {
                 sizes.put(
                     shard.id(),
                     new ShardSize(
-                        shard.id(),
-                        bytes(shard) * (inRange ? 1 : 2),
-                        age >= COPY_SECONDS,
-                        inRange));
+                        shard.id(), bytes(shard) * (inRange ? 1 : 2), age >= copySeconds, inRange));
               });
       reports.put(
           node,
@@ -141,7 +149,7 @@ final class ModelCluster implements Sharder.Ledger {
               zone.apply(node),
               disk.apply(node),
               DISK_BYTES - used.getOrDefault(disk.apply(node), 0L),
-              bytesOn(node),
+              bytesOn(node) + passingBytes,
               memoryBytes,
               sizes));
     }

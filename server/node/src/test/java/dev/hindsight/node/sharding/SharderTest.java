@@ -241,12 +241,78 @@ class SharderTest {
   @Test
   void loadsWaitForRoomButNotForGood() {
     ModelCluster cluster = new ModelCluster(3, store("a", 1, FIRST));
-    cluster.storeBytes.put(0, 12 * GIB);
+    cluster.storeBytes.put(0, 6 * GIB);
+    cluster.passingBytes = 8 * GIB;
     Sharder planner = cluster.planner();
     cluster.run(planner, 2);
     assertEquals(FIRST, new ShardingSettings(cluster.catalog).heldNodes());
     cluster.run(planner, (int) Sharder.LONGEST_HOLD.toSeconds() + 1);
     assertEquals(List.of("n0 has no room to split a/0"), planner.status());
     assertSettled(cluster);
+  }
+
+  @Test
+  void noLoadWaitsForASplitThatCanNeverFit() {
+    ModelCluster laptop = new ModelCluster(3, store("a", 1, FIRST));
+    laptop.disk = _ -> "one";
+    laptop.storeBytes.put(0, 4 * GIB);
+    Sharder planner = laptop.planner();
+    laptop.run(planner, 10);
+    assertEquals(List.of(), laptop.changes);
+    assertEquals(List.of("n0 has no room to split a/0"), planner.status());
+  }
+
+  @Test
+  void aShardThatOneSubjectFillsIsNotSplitAgainAndAgain() {
+    ModelCluster cluster = new ModelCluster(3, store("a", 1, FIRST));
+    cluster.storeBytes.put(0, GIB);
+    cluster.hubBytes = 4 * GIB;
+    cluster.run(cluster.planner(), 200);
+    assertEquals(3, cluster.live().count());
+    assertSettled(cluster);
+  }
+
+  @Test
+  void splitsLeaveShardsForOperatorsAndMovesGoOn() {
+    ModelCluster cluster =
+        new ModelCluster(
+            6,
+            store("a", 2, FIRST),
+            store("b", Layout.MAX_SHARDS - 10, List.of("n0")),
+            new LayoutChange.DropStore("b"));
+    cluster.storeBytes.put(0, 8 * GIB);
+    cluster.run(cluster.planner(), 40);
+    assertEquals(2, cluster.live().count());
+    assertEquals(4 * GIB, cluster.bytesOn("n0"));
+    assertSettled(cluster);
+  }
+
+  @Test
+  void aMoveIsGivenUpIfItsTargetIsDrained() {
+    ModelCluster cluster = lopsided();
+    Sharder planner = cluster.planner();
+    Move move = firstMove(cluster, planner);
+    cluster.operate(ShardingSettings.drained(move.to(), true));
+    cluster.run(planner, 100);
+    assertSettled(cluster);
+    assertEquals(0, cluster.bytesOn(move.to()));
+  }
+
+  @Test
+  void aDrainsCopyMayTakeHours() {
+    ModelCluster cluster = new ModelCluster(4, store("a", 1, FIRST));
+    cluster.copySeconds = 2 * 3600;
+    cluster.operate(
+        new MoveSteps(cluster.catalog, false).begin(new Move(0, "n0", "n3", false, "a drain")));
+    cluster.run(cluster.planner(), cluster.copySeconds + 10);
+    assertEquals(List.of("n1", "n2", "n3"), cluster.layout().shard(0).nodes());
+  }
+
+  @Test
+  void aSalvageEndsTheMovesOfItsStore() {
+    ModelCluster cluster = lopsided();
+    firstMove(cluster, cluster.planner());
+    assertEquals(
+        List.of(), Moves.of(cluster.catalog.relaid(cluster.layout().withNewShards(0))).all());
   }
 }

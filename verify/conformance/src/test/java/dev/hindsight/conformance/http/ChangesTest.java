@@ -1,6 +1,7 @@
 package dev.hindsight.conformance.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -132,6 +133,28 @@ class ChangesTest extends OnSmallCluster {
     }
     try (SmallCluster again = new SmallCluster(folder)) {
       follower.catchUp(again.gatewayNotCopying("b"));
+    }
+  }
+
+  @Test
+  void theFeedAndARollbackWaitForTheHalvesOfASplit(@TempDir Path folder) throws Exception {
+    try (SmallCluster own = new SmallCluster(folder)) {
+      Client through = own.gatewayNotCopying("b");
+      long since = now(through);
+      long loaded = post(through, "/load?store=b", numbered(50));
+      List<String> expected = lines(through, "since=" + since).stream().sorted().toList();
+      post(through, "/load?store=b&replace=true", numbered(5));
+      own.ledger().amend(new LayoutChange.SplitShard(2)).join();
+      assertAll(
+          () ->
+              assertEquals(
+                  expected,
+                  lines(through, "since=" + since + "&until=" + loaded).stream().sorted().toList()),
+          () -> {
+            own.ledger().amend(new LayoutChange.SplitShard(3)).join();
+            through.send("POST", "/rollback?store=b&to=" + loaded).ok();
+            assertEquals(50, new Follower(through).data.stream().count());
+          });
     }
   }
 
