@@ -46,7 +46,26 @@ Three cores of a shared machine ran the driver, the backup and one node, with th
 
 The lag is the period of polling, and was not worth shortening. `promote` took 0.9 s, with its start-up, on a standby that was up to date.
 
+## A hung gateway
+
+It held a backup up for two minutes, and a standby's follower for ever, since a load had no limit. A health probe would reach another gateway through a balancer, and a short fixed limit would starve a cluster that is only slow. So the limit begins at 3 s for the feed and 15 s for the standby, and triples for a path each time that it passes. A load gets more by its size, and a body by the time that it has taken.
+
+## What a second tester found
+
+Two clusters of three nodes ran for 130 s under 1,398 writes of all kinds, with a backup and two followers killed or paused every few seconds, and seven faults of nodes. All 286 exports of the standby, at 47 versions, and six restores equalled a replay of the feed, and none of 830 repeated writes applied twice. The bugs were elsewhere:
+
+| What happened | Now |
+|---|---|
+| `drop-store` emptied part of a standby, which still said that it was exact. `salvage` emptied a store, and its load was then refused. | The ledger refuses both. |
+| A standby followed a backup of one store, which emptied the others. | Refused. |
+| A signed-on caller whose group lost a store went on saving the rest, as a backup of all. | `all-stores=true` fails the feed. |
+| A backup went on growing after its base or an earlier file had been deleted. | The head has the earlier files' length, each round checks, and a new base is taken. |
+| One damaged base hid all earlier ones. A damaged head stopped every standby for good, even after a new base. | Readers pass over them. |
+| A follower kept the manifest of a folder that had been replaced, and waited for ever. | It is known by its checksums. |
+| Of two followers that started together, one exited. | It follows too. |
+| A killed follower left its data in the temporary folder. | The file has no name. |
+
 ## Not done
 
 - Nothing merges changes into a new base, or removes old ones. A replacement of a store costs the backup twice that store's size.
-- A gateway that hangs with its connection open holds a backup up for two minutes.
+- Only a restore or a standby finds changed bytes in a folder. A backup checks its files' lengths.

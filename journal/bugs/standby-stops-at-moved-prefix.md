@@ -6,4 +6,4 @@ Status: open
 - **How it showed.** The follower waits, and names the graph. The standby keeps the prefix of history that it had, and the backup restores into a new cluster.
 - **Cause.** A load sends each graph to the home that it has before the load, also when the load empties that store. Without a gap the standby sees the emptying as a write of its own.
 - **Fix.** None. Emptying the standby first would do it, but its readers would see no data meanwhile.
-- **Test.** `GrowingBackupTest.aStandbyFollowsAPrefixThatWentToAnotherStoreDuringAGap`, expected to fail
+- **Test.** `StandbyTest.aStandbyFollowsAPrefixThatWentToAnotherStoreDuringAGap`, expected to fail

@@ -41,6 +41,10 @@ public record Standby(boolean following, long era, long version, long keysThroug
     return parse(catalog.settings().getOrDefault(SETTING, ""));
   }
 
+  public static boolean isFollowing(Catalog catalog) {
+    return objection(catalog, null) != null;
+  }
+
   /** Why a change of the data, with this step or none, is refused; or null. */
   public static @Nullable String objection(Catalog catalog, @Nullable Step step) {
     Standby now = of(catalog);

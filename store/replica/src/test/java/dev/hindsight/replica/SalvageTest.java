@@ -16,6 +16,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.Strays;
 import dev.hindsight.catalog.WriteId;
@@ -258,6 +259,21 @@ class SalvageTest {
 
     assertEquals(Set.copyOf(quads(RIGHT, 0, 30)), cluster.content("b", "c"));
     assertTrue(Files.exists(folder.resolve("c/aside/shard-2.1")));
+  }
+
+  @Test
+  void aStandbyKeepsItsShardsSinceItWouldRefuseTheirLoad() throws IOException {
+    add(quads(GRAPH, 0, 30));
+    cluster.content("b", "c");
+    Salvage salvage = fence();
+    cluster.write(Write.EMPTY.asStep(new Standby.Step(null, new Standby(true, 1, 1, 1, 1))));
+
+    assertTrue(salvage.export().mayDiscard());
+    assertTrue(
+        assertThrows(HindsightException.class, salvage::load).getMessage().contains("standby"));
+    salvage.discard();
+
+    assertEquals(Set.copyOf(quads(RIGHT, 0, 30)), cluster.content("b", "c"));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.hindsight.cli.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -68,7 +70,7 @@ record Backup(
 
   private static final int FORMAT = 7;
   static final String DATA = "data.nq.gz";
-  private static final String MANIFEST = "backup.json";
+  static final String MANIFEST = "backup.json";
   static final String SUMS = "SHA256SUMS";
 
   /** Reads the manifest, and refuses one that is unfinished or damaged. */
@@ -90,13 +92,20 @@ record Backup(
     return checked(folder, DATA);
   }
 
-  private static Path checked(Path folder, String name) throws IOException {
-    for (String needed : List.of(SUMS, name)) {
-      if (!Files.exists(folder.resolve(needed))) {
-        throw new Damaged(folder + " is not a finished backup: it has no " + needed, -1);
-      }
+  /** The text of its checksums, however damaged. */
+  static String sums(Path folder) throws IOException {
+    return new String(Files.readAllBytes(present(folder, SUMS)), UTF_8);
+  }
+
+  private static Path present(Path folder, String name) {
+    if (!Files.exists(folder.resolve(name))) {
+      throw new Damaged(folder + " is not a finished backup: it has no " + name, -1);
     }
-    if (!TextFiles.read(folder.resolve(SUMS)).lines().toList().contains(sumLine(folder, name))) {
+    return folder.resolve(name);
+  }
+
+  private static Path checked(Path folder, String name) throws IOException {
+    if (!sums(folder).lines().toList().contains(sumLine(folder, name))) {
       throw new Damaged(
           folder.resolve(name) + " is cut short or damaged: it does not match " + SUMS, -1);
     }
@@ -104,7 +113,7 @@ record Backup(
   }
 
   private static String sumLine(Path folder, String name) throws IOException {
-    try (InputStream file = Files.newInputStream(folder.resolve(name))) {
+    try (InputStream file = Files.newInputStream(present(folder, name))) {
       return DigestUtils.sha256Hex(file) + "  " + name;
     }
   }

@@ -2,10 +2,10 @@ package dev.hindsight.cli.backup;
 
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.GatewayOptions;
-import dev.hindsight.core.HindsightException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -19,6 +19,9 @@ import picocli.CommandLine.Parameters;
     description =
         "Save all stores, while the cluster serves, or add to a backup what has changed since.")
 public final class BackupCommand implements Callable<Integer> {
+  /** A round is cheap to repeat, and a balancer then finds another gateway. */
+  private static final Duration FOLLOWING_SILENCE = Duration.ofSeconds(3);
+
   @Mixin GatewayOptions gateway = new GatewayOptions();
 
   @Parameters(
@@ -37,7 +40,9 @@ public final class BackupCommand implements Callable<Integer> {
     BackupFolder folder = new BackupFolder(path);
     try (GatewayClient client = gateway.connect();
         Closeable _ = folder.lock()) {
-      Saver saver = new Saver(client, folder, store);
+      Saver saver =
+          new Saver(
+              client.givingUpAfter(follow ? FOLLOWING_SILENCE : Saver.LONG_SILENCE), folder, store);
       if (follow) {
         System.out.println("Saving every write in " + folder + ", until stopped.");
         Following.run(
@@ -45,7 +50,7 @@ public final class BackupCommand implements Callable<Integer> {
               saver.save();
               return true;
             },
-            failure -> failure instanceof HindsightException known && Transfers.mayPass(known));
+            Transfers::mayPass);
       } else if (Transfers.withRetries("Starting again", saver::save)) {
         System.out.printf("Added the changes: %s has %s.%n", folder, folder.newest().span());
       }

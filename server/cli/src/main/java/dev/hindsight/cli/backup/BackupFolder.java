@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
 
 /**
@@ -28,7 +29,10 @@ final class BackupFolder {
   private static final String BASE = "base-";
 
   private final Path folder;
-  private final Map<Path, Chain> known = new HashMap<>();
+  private final Map<Path, Known> known = new HashMap<>();
+
+  /** The sums tell it from a later backup that has taken its place. */
+  private record Known(String sums, Chain chain) {}
 
   BackupFolder(Path folder) {
     this.folder = folder;
@@ -56,32 +60,65 @@ final class BackupFolder {
     return places().values().stream().noneMatch(BackupFolder::wasFinished);
   }
 
-  /** The newest first, each read only when it is reached. It refuses a folder that has none. */
-  Iterable<Chain> chains() throws IOException {
+  /** The newest first. It refuses a folder that has none. */
+  private List<Path> finished() throws IOException {
     List<Path> finished =
         places().descendingMap().values().stream().filter(BackupFolder::wasFinished).toList();
     if (finished.isEmpty()) {
       throw new Damaged(folder + " is not a finished backup: it has no " + Backup.SUMS, -1);
     }
-    return () -> finished.stream().map(this::chainIn).iterator();
+    return finished;
   }
 
-  private Chain chainIn(Path place) {
-    return known.computeIfAbsent(
-        place, _ -> new Chain(place, Uncheck.get(() -> Backup.read(place))));
+  /** Those whose manifest is whole, the newest first, each read only when it is reached. */
+  Iterable<Chain> chains() throws IOException {
+    List<Path> finished = finished();
+    return () -> finished.stream().flatMap(this::unlessDamaged).iterator();
   }
 
+  private Stream<Chain> unlessDamaged(Path place) {
+    try {
+      return Stream.of(Uncheck.get(() -> chainIn(place)));
+    } catch (Damaged _) {
+      return Stream.empty();
+    }
+  }
+
+  private Chain chainIn(Path place) throws IOException {
+    String sums = Backup.sums(place);
+    Known last = known.get(place);
+    if (last == null || !last.sums.equals(sums)) {
+      last = new Known(sums, new Chain(place, Backup.read(place)));
+      known.put(place, last);
+    }
+    return last.chain;
+  }
+
+  /** No earlier one stands in for it, if it is damaged. */
   Chain newest() throws IOException {
-    return chains().iterator().next();
+    return chainIn(finished().getFirst());
   }
 
-  /** What each chain spans, the oldest first. */
+  /** The newest, which must be one that changes can be added to. */
+  Chain growing() throws IOException {
+    Chain newest = newest();
+    Usage.require(
+        !newest.base().eras().isEmpty(),
+        folder + " is a backup of an earlier release, which cannot grow; give a new folder");
+    return newest;
+  }
+
+  /** What each chain spans, or how it is damaged, the oldest first. */
   List<String> spans() throws IOException {
     List<String> spans = new ArrayList<>();
-    for (Chain chain : chains()) {
-      spans.add(chain.span());
+    for (Path place : finished().reversed()) {
+      try {
+        spans.add(chainIn(place).span());
+      } catch (Damaged damage) {
+        spans.add("a damaged part (" + damage.getMessage() + ")");
+      }
     }
-    return spans.reversed();
+    return spans;
   }
 
   /** Where the next base goes. An unfinished one may be there. */
@@ -100,9 +137,7 @@ final class BackupFolder {
           Folders.list(folder).isEmpty() || Files.exists(file),
           folder + " is not empty, and is no backup");
     } else {
-      Usage.require(
-          !newest().base().eras().isEmpty(),
-          folder + " is a backup of an earlier release, which cannot grow; give a new folder");
+      growing();
     }
     FileChannel channel =
         FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);

@@ -9,7 +9,6 @@ import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.config.Usage;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
@@ -26,8 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> eras) {
   static JsonNode listing(GatewayClient client) {
-    return Transfers.remote(
-        () -> client.json(client.request("/stores").timeout(SilenceLimit.LONGEST)));
+    return Transfers.remote(() -> client.json(client.request("/stores")));
   }
 
   /** Replicas give rows in different orders, so nothing of a broken export can be used again. */
@@ -48,12 +46,12 @@ record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> 
     Export export = Transfers.remote(() -> new Export(client, store));
     long millis = System.currentTimeMillis();
     long version = export.version();
-    try (InputStream body = new SilenceLimit(export, SilenceLimit.LONGEST);
+    try (export;
         Progress progress = new Progress();
         OutputStream out =
             new Gzip(Channels.newOutputStream(BackupFolder.openPrivate(data).truncate(0)))) {
       byte[] buffer = new byte[Gzip.BUFFER_BYTES];
-      IOSupplier<Integer> read = () -> body.read(buffer);
+      IOSupplier<Integer> read = () -> export.read(buffer);
       for (int count = Transfers.remote(read); count >= 0; count = Transfers.remote(read)) {
         out.write(buffer, 0, count);
         progress.show(() -> "Saved %,.1f MB".formatted(data.toFile().length() / 1e6));
@@ -65,10 +63,7 @@ record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> 
             () ->
                 Transfers.remote(
                     () ->
-                        client.json(
-                            client
-                                .request("/keys", "version", version, "store", store)
-                                .timeout(SilenceLimit.LONGEST))));
+                        client.json(client.request("/keys", "version", version, "store", store))));
     // A later list covers every graph in the data, unless a store has left it or given up its
     // prefixes.
     JsonNode listing = Transfers.withRetries("Asking again", () -> listing(client));

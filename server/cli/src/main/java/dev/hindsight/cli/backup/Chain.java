@@ -65,7 +65,7 @@ record Chain(Path folder, Backup base) {
   Head head() throws IOException {
     // A head is written before the first file.
     if (!Files.exists(headFile()) && files().isEmpty()) {
-      return new Head(base.version(), base.millis(), base.version(), 0, base.eras());
+      return new Head(base.version(), base.millis(), base.version(), 0, 0, base.eras());
     }
     try {
       return Head.read(headFile());
@@ -75,12 +75,36 @@ record Chain(Path folder, Backup base) {
     }
   }
 
+  /** False if that is lost or damaged. */
+  boolean hasHead() throws IOException {
+    try {
+      head();
+      return true;
+    } catch (Damaged _) {
+      return false;
+    }
+  }
+
   /** With a damaged head, only reading the changes can tell. */
   boolean mayHave(long version) throws IOException {
-    try {
-      return version >= base.version() && version <= head().through();
-    } catch (Damaged _) {
-      return true;
+    return version >= base.version() && (!hasHead() || version <= head().through());
+  }
+
+  /** Throws {@link Damaged} if any of its files is missing, or shorter than it was. */
+  void requireFiles(Head head) throws IOException {
+    requireLength(folder.resolve(Backup.SUMS), 1);
+    requireLength(folder.resolve(Backup.MANIFEST), 1);
+    requireLength(folder.resolve(Backup.DATA), base.bytes());
+    requireLength(file(head.file()), head.bytes());
+    if (files().headSet(head.file()).stream().mapToLong(each -> file(each).toFile().length()).sum()
+        < head.earlierBytes()) {
+      throw new Damaged("a file of " + changesIn(folder) + " is missing or cut short", -1);
+    }
+  }
+
+  private static void requireLength(Path file, long bytes) {
+    if (file.toFile().length() < bytes) {
+      throw new Damaged(file + " is missing or cut short", -1);
     }
   }
 

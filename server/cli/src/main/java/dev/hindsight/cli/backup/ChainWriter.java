@@ -5,7 +5,7 @@ import java.io.BufferedWriter;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
+import java.nio.file.Files;
 import org.apache.commons.io.output.CloseShieldOutputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,20 +19,13 @@ final class ChainWriter {
   private final Chain chain;
   private Head head;
 
-  /** It throws {@link Damaged} if the chain's files are shorter than they were. */
+  /** It adds nothing to a chain that has lost files, now or later, but throws {@link Damaged}. */
   ChainWriter(Chain chain) throws IOException {
     this.chain = chain;
     head = chain.head();
-    requireLength(chain.folder().resolve(Backup.DATA), chain.base().bytes());
-    requireLength(chain.file(head.file()), head.bytes());
+    chain.requireFiles(head);
     Folders.create(Chain.changesIn(chain.folder()));
     head.write(chain.headFile());
-  }
-
-  private static void requireLength(Path file, long bytes) {
-    if (file.toFile().length() < bytes) {
-      throw new Damaged(file + " is missing or cut short", -1);
-    }
   }
 
   Head head() {
@@ -46,13 +39,14 @@ final class ChainWriter {
 
   /** Saves an answer to its end. */
   void append(FeedAnswer feed) throws IOException {
+    chain.requireFiles(head);
     String line = feed.nextLine();
     while (line != null || head.through() < feed.through()) {
       appendBatch(line, feed);
       line = feed.nextLine();
     }
     if (head.millis() < feed.askedMillis()) {
-      move(new Head(head.through(), feed.askedMillis(), head.file(), head.bytes(), head.eras()));
+      move(head.asOf(feed.askedMillis()));
     }
   }
 
@@ -60,7 +54,11 @@ final class ChainWriter {
     boolean full = head.bytes() >= FILE_BYTES;
     long file = full ? head.through() : head.file();
     long start = full ? 0 : head.bytes();
-    requireLength(chain.file(file), start);
+    long earlierBytes = head.earlierBytes() + head.bytes() - start;
+    // A copy that was made while the folder grew may have files past its head.
+    for (long later : chain.files().tailSet(head.file(), false)) {
+      Files.delete(chain.file(later));
+    }
     try (FileChannel channel = BackupFolder.openPrivate(chain.file(file))) {
       channel.truncate(start).position(start);
       long through;
@@ -75,7 +73,7 @@ final class ChainWriter {
         Folders.sync(Chain.changesIn(chain.folder()));
       }
       long millis = Math.max(head.millis(), through == feed.through() ? feed.askedMillis() : 0);
-      move(new Head(through, millis, file, channel.position(), head.eras()));
+      move(new Head(through, millis, file, channel.position(), earlierBytes, head.eras()));
     }
   }
 

@@ -21,10 +21,17 @@ final class FeedAnswer implements AutoCloseable {
         Transfers.remote(
             () ->
                 client.send(
-                    client
-                        .request("/changes", "since", since, "store", store, "end-mark", true)
-                        .timeout(SilenceLimit.LONGEST)));
-    lines = Gzip.reader(new SilenceLimit(response.body(), SilenceLimit.LONGEST));
+                    client.request(
+                        "/changes",
+                        "since",
+                        since,
+                        "store",
+                        store,
+                        "all-stores",
+                        store == null,
+                        "end-mark",
+                        true)));
+    lines = Gzip.reader(response.body());
   }
 
   /** It has every write that was acknowledged by this time of day. */

@@ -6,12 +6,7 @@ import dev.hindsight.cli.client.Progress;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.config.Usage;
 import java.io.IOException;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a standby up with a backup. Each step reads the standby's state, and writes only if that
@@ -24,12 +19,13 @@ final class Follower {
   private final GatewayClient client;
   private final StandbyClient standby;
   private final BackupFolder folder;
-  private @Nullable ChainReader reader;
+  private final StandbySteps steps;
 
   Follower(GatewayClient client, BackupFolder folder) {
     this.client = client;
     this.folder = folder;
     standby = new StandbyClient(client);
+    steps = new StandbySteps(standby);
   }
 
   /** Returns once the standby has been promoted. */
@@ -50,20 +46,37 @@ final class Follower {
     System.out.println("The standby has been promoted.");
   }
 
-  private void attach() throws IOException {
-    Standby state = standby.state();
-    if (state != null) {
-      Usage.require(
-          state.following(), "this cluster has been promoted; only a new one can be a standby");
-      requireSamePrimary(state);
-      return;
-    }
-    Backup base = folder.newest().base();
+  /** The newest chain. One store's would leave the others behind, or empty them. */
+  private Chain followed() throws IOException {
+    Chain chain = folder.growing();
     Usage.require(
-        !base.eras().isEmpty(), folder + " is a backup of an earlier release, which cannot grow");
+        chain.base().store() == null,
+        folder + " is a backup of one store, and a standby needs one of all");
+    return chain;
+  }
+
+  private void attach() throws IOException {
+    Backup base = followed().base();
+    if (standby.state() == null) {
+      try {
+        makeStandby(base);
+      } catch (HindsightException failure) {
+        // Otherwise another follower was first.
+        if (standby.state() == null) {
+          throw failure;
+        }
+      }
+    }
+    Standby state = state();
+    Usage.require(
+        state.following(), "this cluster has been promoted; only a new one can be a standby");
+    requireSamePrimary(state);
+  }
+
+  private void makeStandby(Backup base) throws IOException {
     Restore restore = new Restore(client, null, new Progress());
     restore.requireStores(base);
-    requireEmpty(restore);
+    StandbySteps.requireEmpty(restore);
     Usage.require(
         !Backup.areOfOneCluster(
             folder.newest().head().eras(), Backup.eras(BaseBackup.listing(client))),
@@ -71,13 +84,10 @@ final class Follower {
     standby.move(null, new Standby(true, 0, Standby.NOTHING, Standby.NOTHING, 0));
   }
 
-  private static void requireEmpty(Restore restore) throws IOException {
-    Usage.require(!restore.findsData(), "the cluster is not empty, so it cannot become a standby");
-  }
-
   private void requireSamePrimary(Standby state) throws IOException {
     for (Chain chain : folder.chains()) {
-      if (state.version() == Standby.NOTHING || chain.head().eras().containsKey(state.era())) {
+      if (state.version() == Standby.NOTHING
+          || (chain.hasHead() && chain.head().eras().containsKey(state.era()))) {
         return;
       }
     }
@@ -87,7 +97,7 @@ final class Follower {
 
   /** Applies all that the backup has now, and gives the standby's state. */
   Standby catchUp() throws IOException {
-    Head goal = folder.newest().head();
+    Head goal = followed().head();
     for (Standby state = state(); ; state = state()) {
       try {
         if (!state.following() || !step(state, goal)) {
@@ -120,17 +130,20 @@ final class Follower {
         && state.keysThrough() == state.version()
         && goal.includes(state.era(), state.version())) {
       if (state.version() == goal.through() && goal.millis() > state.millis() + IDLE_MILLIS) {
-        standby.move(state, at(goal, state.version(), state.version(), goal.millis()));
+        steps.noteTime(state, goal);
       }
       return false;
     }
     for (Chain chain : folder.chains()) {
+      if (!chain.hasHead()) {
+        continue;
+      }
       Head head = chain.head();
       if (head.includes(state.era(), state.version())
           && chain.base().version() <= state.version()
           && state.version() <= head.through()) {
         if (state.keysThrough() != state.version()) {
-          addKeys(state, missingKeys(chain, state));
+          steps.addMissingKeys(chain, state);
           return true;
         }
         if (state.version() < head.through() && applyIntact(chain, head, state)) {
@@ -149,46 +162,14 @@ final class Follower {
           "The backup has a gap after version %d. The standby is given version %d whole.%n",
           state.version(), newest.base().version());
     }
-    replace(
-        newest, state, at(head, newest.base().version(), Standby.NOTHING, newest.base().millis()));
+    steps.giveBase(newest, head, state);
     return true;
-  }
-
-  private static Standby at(Head head, long version, long keysThrough, long millis) {
-    return new Standby(true, head.era(), version, keysThrough, millis);
-  }
-
-  private ChainReader readerOf(Chain chain) {
-    if (reader == null || !reader.chain.folder().equals(chain.folder())) {
-      reader = new ChainReader(chain);
-    }
-    return reader;
-  }
-
-  /** Puts one version in the place of all that the standby holds. */
-  private void replace(Chain chain, Standby state, Standby next) throws IOException {
-    try (SavedVersion saved = new SavedVersion(chain, next.version(), Instant.MAX);
-        Spool spool = new Spool("nq");
-        Progress progress = new Progress()) {
-      Restore before = new Restore(standby.stepping(state, state), null, progress);
-      List<Object> parameters = new ArrayList<>(List.of("restore", true));
-      Set<String> stores = before.requireStores(saved.manifest());
-      if (state.version() == Standby.NOTHING) {
-        // A write may have come just before the cluster began to refuse them.
-        requireEmpty(before);
-      } else {
-        stores.forEach(store -> parameters.addAll(List.of("empty", store)));
-      }
-      new Restore(standby.stepping(state, next), null, progress)
-          .load(before.prepare(saved, spool), parameters);
-      addKeys(next, saved.manifest());
-    }
   }
 
   /** Says no if the next write is damaged, and a later base leads past it. */
   private boolean applyIntact(Chain chain, Head head, Standby state) throws IOException {
     try {
-      apply(chain, head, state, head.through());
+      steps.apply(chain, head, state, head.through());
     } catch (Damaged damage) {
       if (damage.intactThrough <= state.version()) {
         if (folder.newest().base().version() > state.version()) {
@@ -196,80 +177,8 @@ final class Follower {
         }
         throw damage;
       }
-      apply(chain, head, state, damage.intactThrough);
+      steps.apply(chain, head, state, damage.intactThrough);
     }
     return true;
-  }
-
-  /** Applies some writes as one patch. */
-  private void apply(Chain chain, Head head, Standby state, long through) throws IOException {
-    ManifestEditor news = new ManifestEditor(Backup.ofHomes(Map.of()));
-    try (Spool patch = new Spool("rdfp");
-        Progress progress = new Progress()) {
-      long version =
-          readerOf(chain)
-              .read(
-                  state.version(),
-                  through,
-                  new ChainReader.Visitor() {
-                    @Override
-                    public boolean takes(Instant time) {
-                      return !news.hasFreedNames();
-                    }
-
-                    @Override
-                    public void line(String line) throws IOException {
-                      if (!news.takes(line)) {
-                        patch.add(line);
-                      }
-                    }
-                  });
-      long millis = version == head.through() ? head.millis() : state.millis();
-      if (news.hasFreedNames()) {
-        // A store gives up a prefix only by being emptied, which no patch can say.
-        replace(chain, state, at(head, version, Standby.NOTHING, millis));
-        return;
-      }
-      Backup manifest = news.at(version);
-      if (news.hasChangedHomes()) {
-        giveHomes(state, manifest);
-      }
-      Standby next =
-          at(head, version, manifest.keys().length == 0 ? version : state.version(), millis);
-      if (patch.isEmpty()) {
-        standby.move(state, next);
-      } else {
-        new Restore(standby.stepping(state, next), null, progress).load(patch.finish(), List.of());
-      }
-      if (next.keysThrough() != version) {
-        addKeys(next, manifest);
-      }
-    }
-  }
-
-  private void giveHomes(Standby state, Backup manifest) throws IOException {
-    try (Progress progress = new Progress()) {
-      new RestoredHomes(manifest, standby.stepping(state, state), null, progress).give();
-    }
-  }
-
-  /** For a step whose follower has died between its quads and its keys. */
-  private Backup missingKeys(Chain chain, Standby state) throws IOException {
-    Backup base = chain.base();
-    ManifestEditor keys =
-        new ManifestEditor(state.keysThrough() < base.version() ? base : Backup.ofHomes(Map.of()));
-    return keys.at(
-        readerOf(chain)
-            .read(Math.max(state.keysThrough(), base.version()), state.version(), keys::takes));
-  }
-
-  private void addKeys(Standby state, Backup manifest) throws IOException {
-    if (state.keysThrough() == Standby.NOTHING) {
-      // A replacement has given up the prefixes that have no quads.
-      giveHomes(state, manifest);
-    }
-    new Restore(standby.stepping(state, state), null, new Progress()).keys(manifest);
-    standby.move(
-        state, new Standby(true, state.era(), state.version(), state.version(), state.millis()));
   }
 }

@@ -17,10 +17,12 @@ import java.util.stream.Collectors;
  * @param millis it has all writes that were acknowledged by this time of day
  * @param file the last file of changes, by the version that it follows
  * @param bytes that file's length
+ * @param earlierBytes that of all the files before it
  * @param eras those of the cluster, each with the last version that it took over. They tell it from
  *     others, and from itself after it lost writes
  */
-record Head(long through, long millis, long file, long bytes, Map<Long, Long> eras) {
+record Head(
+    long through, long millis, long file, long bytes, long earlierBytes, Map<Long, Long> eras) {
   private static final SealedFile FILE = new SealedFile("backup head", 1);
 
   static Head read(Path path) throws IOException {
@@ -28,7 +30,7 @@ record Head(long through, long millis, long file, long bytes, Map<Long, Long> er
     Map<Long, Long> eras =
         in.list(_ -> Map.entry(in.number(), in.number())).stream()
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-    return new Head(in.number(), in.number(), in.number(), in.number(), eras);
+    return new Head(in.number(), in.number(), in.number(), in.number(), in.number(), eras);
   }
 
   void write(Path path) throws IOException {
@@ -39,7 +41,8 @@ record Head(long through, long millis, long file, long bytes, Map<Long, Long> er
                 .number(through)
                 .number(millis)
                 .number(file)
-                .number(bytes));
+                .number(bytes)
+                .number(earlierBytes));
   }
 
   /** The present one. Their numbers rise. */
@@ -59,6 +62,10 @@ record Head(long through, long millis, long file, long bytes, Map<Long, Long> er
   }
 
   Head in(Map<Long, Long> later) {
-    return new Head(through, millis, file, bytes, later);
+    return new Head(through, millis, file, bytes, earlierBytes, later);
+  }
+
+  Head asOf(long laterMillis) {
+    return new Head(through, laterMillis, file, bytes, earlierBytes, eras);
   }
 }

@@ -34,7 +34,7 @@ public final class PromoteCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (GatewayClient client = gateway.connect()) {
+    try (GatewayClient client = gateway.connect().givingUpAfter(StandbyClient.FIRST_SILENCE)) {
       Standby state =
           Transfers.withRetries("Trying again", () -> promote(new StandbyClient(client)));
       if (state.keysThrough() != state.version()) {

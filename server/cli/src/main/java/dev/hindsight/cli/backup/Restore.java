@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 record Restore(GatewayClient client, @Nullable String store, Progress progress) {
   private static final int KEY_BYTES_AT_ONCE = 16_384 * KeyTable.BARE_KEY_BYTES;
 
+  /** A packed file to load. */
+  record Data(Upload.Part file, long bytes) {}
+
   /** Gives the names of the cluster's stores. */
   Set<String> requireStores(Backup backup) throws IOException {
     Set<String> present = Backup.stores(client, store).keySet();
@@ -44,7 +47,7 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress) 
   }
 
   /** Checks every quad's graph, gives the graphs their homes, and returns the file to load. */
-  Path prepare(SavedVersion saved, Spool spool) throws IOException {
+  Data prepare(SavedVersion saved, Spool spool) throws IOException {
     RestoredHomes homes = new RestoredHomes(saved.manifest(), client, store, progress);
     Path whole = store != null && saved.manifest().graphs().size() > 1 ? null : saved.file();
     saved.quads(
@@ -57,16 +60,16 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress) 
           }
         });
     homes.give();
-    return whole == null ? spool.finish() : whole;
+    return whole == null ? spool.finish() : new Data(Upload.Part.of(whole), Files.size(whole));
   }
 
   /** Loads a file with these further parameters, and gives the number of its quads. */
-  long load(Path data, List<?> namesAndValues) throws IOException {
-    long bytes = Files.size(data);
+  long load(Data data, List<?> namesAndValues) throws IOException {
+    long bytes = data.bytes();
     AtomicLong sent = new AtomicLong();
     Upload upload =
         new Upload(
-            List.of(data),
+            List.of(data.file()),
             more -> {
               long all = sent.addAndGet(more);
               progress.show(() -> "Sent %,.1f of %,.1f MB".formatted(all / 1e6, bytes / 1e6));
@@ -75,7 +78,10 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress) 
         () -> sent.get() < bytes ? null : "Sent everything; the stores are taking it in");
     Object[] parameters =
         Stream.concat(Stream.of("keep-labels", true), namesAndValues.stream()).toArray();
-    return client.json(upload.into(client.request("/load", parameters))).path("triples").asLong();
+    return client
+        .json(upload.into(client.request("/load", parameters)), bytes)
+        .path("triples")
+        .asLong();
   }
 
   /**

@@ -57,11 +57,11 @@ public final class RestoreCommand implements Callable<Integer> {
     BackupFolder folder = new BackupFolder(path);
     if (list) {
       folder.spans().forEach(System.out::println);
-      return 0;
+      return folder.newest().hasHead() ? 0 : 1;
     }
     try (GatewayClient client = gateway.connect()) {
       if (follow) {
-        new Follower(client, folder).follow();
+        new Follower(client.givingUpAfter(StandbyClient.FIRST_SILENCE), folder).follow();
       } else {
         try (SavedVersion saved = chosen(folder);
             Progress progress = new Progress()) {
@@ -83,6 +83,7 @@ public final class RestoreCommand implements Callable<Integer> {
         return new SavedVersion(chain, Long.parseLong(to), Instant.MAX);
       }
       if (time != null
+          && chain.hasHead()
           && !time.isBefore(Instant.ofEpochMilli(chain.base().millis()))
           && !time.isAfter(Instant.ofEpochMilli(chain.head().millis()))) {
         return new SavedVersion(chain, chain.head().through(), time);

@@ -7,6 +7,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.config.Usage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Brings a locked {@link BackupFolder} up to its cluster's present. */
 final class Saver {
+  /** For what is dear to repeat, or is tried only a few times. */
+  static final Duration LONG_SILENCE = Duration.ofMinutes(2);
+
   /** A cluster that keeps no changes would otherwise have the disk filled with bases. */
   private static final int MOST_BASES_AN_HOUR = 3;
 
@@ -108,17 +112,17 @@ final class Saver {
 
   private Map<Long, Long> erasOfOwnCluster() throws IOException {
     Map<Long, Long> eras = presentEras();
-    Chain chain = folder.newest();
     Usage.require(
-        Backup.areOfOneCluster(eras, chain.base().eras())
-            || Backup.areOfOneCluster(eras, chain.head().eras()),
+        (writer != null && Backup.areOfOneCluster(eras, writer.head().eras()))
+            || Backup.areOfOneCluster(eras, folder.newest().base().eras())
+            || Backup.areOfOneCluster(eras, folder.newest().head().eras()),
         folder + " is a backup of another cluster; give a new folder");
     return eras;
   }
 
   private void takeBase(Map<Long, Long> eras) throws IOException {
     Path place = folder.nextPlace();
-    Backup base = new BaseBackup(client, store, eras).takeInto(place);
+    Backup base = new BaseBackup(client.givingUpAfter(LONG_SILENCE), store, eras).takeInto(place);
     writer = null;
     basesNanos.add(System.nanoTime());
     System.out.printf(

@@ -2,16 +2,25 @@ package dev.hindsight.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.cli.client.Upload;
 import java.io.BufferedWriter;
 import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.CloseShieldInputStream;
+import org.apache.commons.io.output.CloseShieldOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Lines that wait in a temporary file, so that none is sent before all have been checked. */
+/**
+ * Lines that wait in a temporary file, so that none is sent before all have been checked. The file
+ * loses its name as it is opened, so no kill leaves the data behind.
+ */
 final class Spool implements AutoCloseable {
   private final String suffix;
-  private @Nullable Path file;
+  private @Nullable FileChannel file;
   private @Nullable BufferedWriter out;
   private boolean empty = true;
 
@@ -22,8 +31,13 @@ final class Spool implements AutoCloseable {
 
   private BufferedWriter writer() throws IOException {
     if (out == null) {
-      file = Files.createTempFile("hindsight-", suffix);
-      out = Gzip.writer(Files.newOutputStream(file));
+      file =
+          FileChannel.open(
+              Files.createTempFile("hindsight-", suffix),
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.DELETE_ON_CLOSE);
+      out = Gzip.writer(CloseShieldOutputStream.wrap(Channels.newOutputStream(file)));
     }
     return out;
   }
@@ -37,18 +51,18 @@ final class Spool implements AutoCloseable {
     return empty;
   }
 
-  Path finish() throws IOException {
+  Restore.Data finish() throws IOException {
     writer().close();
-    return requireNonNull(file);
+    FileChannel written = requireNonNull(file);
+    return new Restore.Data(
+        new Upload.Part(
+            "backup" + suffix,
+            () -> CloseShieldInputStream.wrap(Channels.newInputStream(written.position(0)))),
+        written.size());
   }
 
   @Override
-  public void close() throws IOException {
-    if (file != null) {
-      Files.deleteIfExists(file);
-    }
-    if (out != null) {
-      out.close();
-    }
+  public void close() {
+    IOUtils.closeQuietly(out, file);
   }
 }

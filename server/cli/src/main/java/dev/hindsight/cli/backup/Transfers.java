@@ -5,6 +5,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
+import java.net.http.HttpTimeoutException;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.function.IOSupplier;
@@ -30,8 +31,10 @@ final class Transfers {
         ErrorCode.STORE_UNREACHABLE, "the backup broke off: " + Usage.describe(cause), cause);
   }
 
-  static boolean mayPass(HindsightException failure) {
-    return Set.of(429, 502, 503, 504).contains(failure.code().httpStatus());
+  static boolean mayPass(Exception failure) {
+    return failure instanceof HttpTimeoutException
+        || (failure instanceof HindsightException known
+            && Set.of(429, 502, 503, 504).contains(known.code().httpStatus()));
   }
 
   /** Repeats a step a few times while its fault may pass. */
@@ -39,7 +42,7 @@ final class Transfers {
     for (int attempt = 1; ; attempt++) {
       try {
         return step.get();
-      } catch (HindsightException failure) {
+      } catch (HindsightException | HttpTimeoutException failure) {
         if (attempt == ATTEMPTS || !mayPass(failure)) {
           throw failure;
         }

@@ -20,6 +20,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodySubscribers;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Duration;
@@ -38,6 +40,7 @@ public final class GatewayClient implements AutoCloseable {
   private final String token;
   private final HttpClient http;
   private final Map<String, String> headers;
+  private final @Nullable SilenceLimit silence;
 
   public GatewayClient(String url, @Nullable String token, @Nullable Path authority)
       throws IOException {
@@ -60,18 +63,26 @@ public final class GatewayClient implements AutoCloseable {
     }
     this.http = builder.build();
     headers = Map.of();
+    silence = null;
   }
 
-  private GatewayClient(GatewayClient other, Map<String, String> headers) {
+  private GatewayClient(
+      GatewayClient other, Map<String, String> headers, @Nullable SilenceLimit silence) {
     base = other.base;
     token = other.token;
     http = other.http;
     this.headers = headers;
+    this.silence = silence;
   }
 
   /** One whose requests have these headers. It shares this one's connections, and its end. */
   public GatewayClient with(Map<String, String> given) {
-    return new GatewayClient(this, given);
+    return new GatewayClient(this, given, silence);
+  }
+
+  /** Likewise, one with a {@link SilenceLimit}, for requests that are safe to send again. */
+  public GatewayClient givingUpAfter(Duration firstSilence) {
+    return new GatewayClient(this, headers, new SilenceLimit(firstSilence));
   }
 
   /** Starts a request. Parameters whose value is null are left out. */
@@ -94,9 +105,24 @@ public final class GatewayClient implements AutoCloseable {
 
   /** The caller reads and closes the body. One that is cut short fails when read. */
   public HttpResponse<InputStream> send(HttpRequest.Builder request) throws IOException {
+    return send(request, 0);
+  }
+
+  private HttpResponse<InputStream> send(HttpRequest.Builder request, long bytes)
+      throws IOException {
+    String path = request.build().uri().getPath();
+    if (silence != null) {
+      request.timeout(silence.of(path, bytes));
+    }
     HttpResponse<InputStream> response;
     try {
-      response = http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+      response =
+          http.send(
+              request.build(),
+              _ ->
+                  BodySubscribers.mapping(
+                      BodySubscribers.ofInputStream(),
+                      body -> silence == null ? body : silence.watch(path, body)));
     } catch (ConnectException | HttpConnectTimeoutException failure) {
       throw new IOException("no gateway answers at " + base, failure);
     } catch (SSLHandshakeException failure) {
@@ -107,6 +133,9 @@ public final class GatewayClient implements AutoCloseable {
               : "the handshake with %s failed: %s";
       throw new IOException(problem.formatted(base, failure.getMessage()), failure);
     } catch (IOException failure) {
+      if (silence != null && failure instanceof HttpTimeoutException) {
+        throw silence.passed(path);
+      }
       throw new IOException(
           "the request to %s broke off, with its outcome unknown: %s"
               .formatted(base, failure.getMessage()),
@@ -131,7 +160,12 @@ public final class GatewayClient implements AutoCloseable {
 
   /** An empty body is a missing node. */
   public JsonNode json(HttpRequest.Builder request) throws IOException {
-    try (InputStream body = send(request.setHeader("Accept", "application/json")).body()) {
+    return json(request, 0);
+  }
+
+  /** The same for a load of so many bytes, which takes its time. */
+  public JsonNode json(HttpRequest.Builder request, long bytes) throws IOException {
+    try (InputStream body = send(request.setHeader("Accept", "application/json"), bytes).body()) {
       // Closing a body before its end would close a connection that the next request may have.
       return ConfigJson.MAPPER.readTree(body.readAllBytes());
     }

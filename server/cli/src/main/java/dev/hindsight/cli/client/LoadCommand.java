@@ -194,7 +194,8 @@ public final class LoadCommand implements Callable<Integer> {
     String syntax = (format == null && piped) ? (skipBad ? "nq" : "trig") : format;
     for (int attempt = 0; ; attempt++) {
       AtomicLong sent = new AtomicLong();
-      Upload upload = new Upload(files, bytes -> advance(sent, bytes));
+      Upload upload =
+          new Upload(files.stream().map(Upload.Part::of).toList(), bytes -> advance(sent, bytes));
       try {
         return client.json(
             upload.into(

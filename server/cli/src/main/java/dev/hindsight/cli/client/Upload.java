@@ -15,16 +15,26 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
+import org.apache.commons.io.function.IOSupplier;
 
 /** Files as one {@code multipart/form-data} body, streamed as they are on disk. */
 public final class Upload {
   static final Path STANDARD_INPUT = Path.of("-");
 
+  /** A file's name tells its syntax. */
+  public record Part(String name, IOSupplier<InputStream> content) {
+    public static Part of(Path file) {
+      return file.equals(STANDARD_INPUT)
+          ? new Part("standard input", () -> System.in)
+          : new Part(file.toString(), () -> Files.newInputStream(file));
+    }
+  }
+
   private final String boundary = "hindsight-" + UUID.randomUUID();
-  private final List<Path> files;
+  private final List<Part> files;
   private final java.util.function.LongConsumer progress;
 
-  public Upload(List<Path> files, java.util.function.LongConsumer progress) {
+  public Upload(List<Part> files, java.util.function.LongConsumer progress) {
     this.files = files;
     this.progress = progress;
   }
@@ -38,7 +48,7 @@ public final class Upload {
 
   @SuppressWarnings("JdkObsolete") // SequenceInputStream takes nothing newer.
   private InputStream open() {
-    Iterator<Path> left = files.iterator();
+    Iterator<Part> left = files.iterator();
     InputStream parts =
         new SequenceInputStream(
             new java.util.Enumeration<InputStream>() {
@@ -55,14 +65,13 @@ public final class Upload {
     return new SequenceInputStream(parts, text("--" + boundary + "--\r\n"));
   }
 
-  private InputStream part(Path file) {
-    boolean piped = file.equals(STANDARD_INPUT);
-    String name = piped ? "standard input" : file.toString().replaceAll("[\\p{Cc}\"\\\\]", "_");
+  private InputStream part(Part file) {
+    String name = file.name().replaceAll("[\\p{Cc}\"\\\\]", "_");
     String head =
         "--%s\r\nContent-Disposition: form-data; name=\"file\"; filename=\"%s\"\r\n\r\n"
             .formatted(boundary, name);
     try {
-      InputStream content = counted(piped ? System.in : Files.newInputStream(file));
+      InputStream content = counted(file.content().get());
       return new SequenceInputStream(
           Collections.enumeration(List.of(text(head), content, text("\r\n"))));
     } catch (IOException failure) {

@@ -30,7 +30,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** Answers {@code GET /changes}. One serves a gateway. */
 public final class ChangeFeed {
   private static final List<String> PARAMETERS =
-      List.of("since", "until", "store", "wait", "end-mark", "timeout");
+      List.of("since", "until", "store", "all-stores", "wait", "end-mark", "timeout");
   private static final long LONGEST_WAIT_MILLIS = 300_000;
 
   /** A reader who waits is answered no more often, so that each answer has many writes. */
@@ -89,6 +89,9 @@ public final class ChangeFeed {
   }
 
   private static Range range(Call call, long since, long until) {
+    if (call.parameters().flag("all-stores")) {
+      call.rights().require(call.rights().read() == Rights.ALL, "read every store");
+    }
     Catalog catalog = call.catalog();
     return new Range(
             catalog,

@@ -35,7 +35,7 @@ public final class StandbyGate {
     Standby to = state(call, TO);
     Catalog known = call.backend().ledger().latest();
     // Most writes take no snapshot.
-    if (to == null && known != null && Standby.objection(known, null) == null) {
+    if (to == null && known != null && !Standby.isFollowing(known)) {
       return null;
     }
     Standby.Step step = to == null ? null : new Standby.Step(state(call, FROM), to);

@@ -4,6 +4,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LastingSettings;
@@ -103,6 +104,10 @@ final class Recovery {
     }
     if (!books.keeping.fenced().containsKey(store)) {
       return Outcome.Refused.invalid("that store is not fenced");
+    }
+    if (salvage.replace() && Standby.isFollowing(books.catalog)) {
+      return Outcome.Refused.invalid(
+          "this cluster is a standby; use --discard, and its follower sends those writes again");
     }
     Layout layout = books.catalog.layout();
     if ((books.isSalvaging(store) && !salvage.replace())

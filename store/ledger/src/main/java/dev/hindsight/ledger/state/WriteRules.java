@@ -209,6 +209,9 @@ final class WriteRules {
         && key.length() + value.length() > MAX_SETTING_CHARACTERS) {
       return Refused.invalid("a setting has at most " + MAX_SETTING_CHARACTERS + " characters");
     }
+    if (change instanceof LayoutChange.DropStore && Standby.isFollowing(books.catalog)) {
+      return abort(id, Refused.invalid(Standby.REFUSAL));
+    }
     Catalog next;
     try {
       next = books.catalog.apply(change);

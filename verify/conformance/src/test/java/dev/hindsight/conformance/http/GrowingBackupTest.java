@@ -2,15 +2,12 @@ package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.catalog.Standby;
-import dev.hindsight.cli.Main;
 import dev.hindsight.core.Folders;
-import dev.hindsight.core.Term;
-import dev.hindsight.writer.Write;
-import dev.hindsight.writer.Writer;
+import dev.hindsight.gateway.access.Grant;
+import dev.hindsight.gateway.access.Policy;
+import dev.hindsight.gateway.access.SignOn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,118 +15,15 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.FutureTask;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Backups that grow, restores to their versions, and a standby that follows them. */
-@Timeout(90)
-class GrowingBackupTest {
-  private static final String PATCH = "application/rdf-patch";
-
-  @TempDir Path folder;
-  private SmallCluster first;
-  private SmallCluster second;
-  private Client primary;
-  private Client other;
-  private Path saved;
-  private final List<FutureTask<Integer>> followers = new ArrayList<>();
-
-  @BeforeEach
-  void start() {
-    first = new SmallCluster(folder.resolve("first"));
-    second = new SmallCluster(folder.resolve("second"));
-    primary = first.gateway();
-    other = second.gateway();
-    saved = folder.resolve("saved");
-  }
-
-  @AfterEach
-  void stop() throws Exception {
-    followers.forEach(follower -> follower.cancel(true));
-    first.close();
-    second.close();
-  }
-
-  private static int run(Client at, Object... arguments) {
-    return Main.run(
-        Stream.concat(Stream.of(arguments), Stream.of("--url", at.url()))
-            .map(Object::toString)
-            .toArray(String[]::new));
-  }
-
-  private FutureTask<Integer> follow(Client at, String command) {
-    FutureTask<Integer> follower = new FutureTask<>(() -> run(at, command, "--follow", saved));
-    followers.add(follower);
-    Thread.ofPlatform().daemon().start(follower);
-    return follower;
-  }
-
-  private static List<String> export(Client client) {
-    return client
-        .with("Accept", "application/n-quads")
-        .get("/data")
-        .ok()
-        .body()
-        .lines()
-        .sorted()
-        .toList();
-  }
-
-  private static long version(Client.Reply reply) {
-    return Long.parseLong(reply.ok().header("Hindsight-Version"));
-  }
-
-  private static Client.Reply write(Client client, int number) {
-    return client
-        .with("Idempotency-Key", "w" + number)
-        .update(
-            "INSERT DATA { GRAPH <urn:store:a> { _:x <urn:p> %d } GRAPH <urn:store:b> { _:x <urn:q> ' <_:x> ' } }"
-                .formatted(number));
-  }
-
-  private void save() {
-    assertEquals(0, run(primary, "backup", saved));
-  }
-
-  private Path firstChanges() throws IOException {
-    return Folders.list(saved.resolve("changes")).getFirst();
-  }
-
-  private void assertSameHomes() {
-    for (String kind : List.of("graphs", "prefixes")) {
-      assertEquals(
-          primary.get("/stores").json().findValues(kind),
-          other.get("/stores").json().findValues(kind));
-    }
-  }
-
-  private void awaitStandby() {
-    long version = primary.get("/stores").json().get("version").asLong();
-    SmallCluster.await(() -> other.get("/standby").json().path("through").asLong(-1) >= version);
-    assertEquals(export(primary), export(other));
-  }
-
-  /** Makes the other cluster a standby whose follower is dead. */
-  private void attach() throws InterruptedException {
-    save();
-    Thread follower = Thread.ofPlatform().start(() -> run(other, "restore", "--follow", saved));
-    SmallCluster.await(() -> other.get("/standby").json().has("through"));
-    follower.interrupt();
-    follower.join();
-  }
-
+/** Backups that grow, and restores to their versions. */
+class GrowingBackupTest extends OnTwoClusters {
   @Test
   void anyVersionOrTimeOfABackupRestoresWithItsHomesAndKeys() {
     write(primary, 1).ok();
@@ -236,176 +130,77 @@ class GrowingBackupTest {
   }
 
   @Test
-  void aForcedStartGetsANewBaseWhichTheStandbyTakesAndTheOldVersionsStay()
-      throws InterruptedException {
-    attach();
-    long early = version(write(primary, 1));
-    List<String> then = export(primary);
+  void aBackupThatLosesFilesTakesANewBaseAndDoesNotAddToWhatCannotBeRestored() throws IOException {
     save();
-    follow(other, "restore");
-    SmallCluster.await(() -> then.equals(export(other)));
-    primary.update("CLEAR ALL").ok();
-    write(primary, 2).ok();
-    first.isolate("b");
-    first.waive("b");
-    first.networks.heal();
-    SmallCluster.await(() -> primary.get("/ready").status() == 200);
+    fillAFile();
+    save();
+    Files.delete(firstChanges());
     save();
     assertTrue(Files.exists(saved.resolve("base-2/SHA256SUMS")));
-    write(primary, 3).ok();
-    save();
-    assertEquals(0, run(other, "promote", saved));
-    assertEquals(export(primary), export(other));
-    other.update("CLEAR ALL").ok();
-    assertEquals(0, run(other, "restore", saved, "--to", early));
-    assertEquals(then, export(other));
-  }
 
-  @Test
-  void aStandbyFollowsPrefixesThatWidenOrGoToAnotherStore() {
     follow(primary, "backup");
-    SmallCluster.await(() -> Files.exists(saved.resolve("changes")));
-    follow(other, "restore");
-    String insert = "INSERT DATA { GRAPH <urn:doc:x:%d> { <urn:s> <urn:p> 1 } }";
-    primary.send("POST", "/claim?store=b&prefix=urn:doc:x:").ok();
-    primary.update(insert.formatted(1)).ok();
-    write(primary, 1).ok();
-    awaitStandby();
-    primary.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
-    awaitStandby();
-    assertSameHomes();
-    primary
-        .send(
-            "POST",
-            "/load?store=b&replace=true",
-            "application/n-triples",
-            OnSmallCluster.numbered(2))
-        .ok();
-    primary.update(insert.formatted(1)).ok();
-    awaitStandby();
-    assertSameHomes();
+    SmallCluster.await(() -> Files.exists(saved.resolve("base-2/changes/head")));
+    // As a job does that deletes all files of some age.
+    for (String name : List.of("SHA256SUMS", "backup.json", "data.nq.gz")) {
+      Files.delete(saved.resolve("base-2").resolve(name));
+    }
+    SmallCluster.await(() -> Files.exists(saved.resolve("base-3/SHA256SUMS")));
+    assertEquals(0, run(other, "restore", saved));
+    assertEquals(primary.rows(DIGESTS), other.rows(DIGESTS));
   }
 
   @Test
-  void aStandbyRefusesOthersWritesUntilItIsPromotedAndThenItsFollowers() throws Exception {
-    write(primary, 1).ok();
-    attach();
-    for (Client.Reply refused :
-        List.of(
-            write(other, 2),
-            other.update("CLEAR ALL"),
-            other.update("CREATE GRAPH <urn:g>"),
-            other.send("POST", "/load", "application/n-triples", OnSmallCluster.numbered(5000)),
-            other.send("DELETE", "/data?store=a"),
-            other.send("POST", "/claim?store=b&prefix=urn:doc:"),
-            other.send("POST", "/rollback?store=a&to=1"),
-            other.send("POST", "/keys", new byte[32]))) {
-      assertEquals("409 STANDBY", refused.problem());
-    }
-    // As from a gateway that has not heard of the standby yet.
-    try (Writer unaware =
-        new Writer(second.networks.start("unaware"), second.ledger(), folder.resolve("scratch"))) {
-      Write clear = Write.of(List.of(Term.iri("urn:store:a")), List.of(), List.of());
-      assertLedgerRefuses("is a standby", unaware, clear);
-      Standby early = Standby.parse(other.get("/standby").json().get("state").asText());
-      Standby later =
-          new Standby(true, early.era(), early.version(), early.keysThrough(), early.millis() + 1);
-      unaware.write(Write.EMPTY.asStep(new Standby.Step(early, later))).join();
-      assertLedgerRefuses("not where", unaware, clear.asStep(new Standby.Step(early, later)));
-
-      write(primary, 2).ok();
-      save();
-      assertEquals(0, run(other, "promote", saved));
-      assertLedgerRefuses("promoted", unaware, clear.asStep(new Standby.Step(later, later)));
-    }
-    write(other, 1).ok();
-    write(other, 2).ok();
-    assertEquals(export(primary), export(other));
-    write(other, 3).ok();
-    assertEquals(1, run(other, "restore", "--follow", saved));
-    assertEquals(1, run(primary, "restore", "--follow", saved));
-    assertEquals(1, run(primary, "promote"));
-    assertEquals(0, run(other, "promote"));
-    assertEquals(6, export(other).size());
-  }
-
-  private static void assertLedgerRefuses(String words, Writer writer, Write write) {
-    String reason = assertThrows(CompletionException.class, writer.write(write)::join).getMessage();
-    assertTrue(reason.contains(words), reason);
-  }
-
-  @Test
-  void aLongAnswerIsSavedInSeveralFilesOfWhichNoneMayBeMissing() throws Exception {
-    attach();
-    Random random = new Random(1);
-    byte[] noise = new byte[3 << 20];
-    for (int i = 0; i < 10; i++) {
-      random.nextBytes(noise);
-      primary
-          .send(
-              "POST",
-              "/load",
-              PATCH,
-              "A <urn:s> <urn:p> \"" + Base64.getEncoder().encodeToString(noise) + "\" .")
-          .ok();
-    }
+  void aDamagedBaseDoesNotHideTheVersionsOfAnother() throws IOException {
     save();
-    assertEquals(3, Folders.list(saved.resolve("changes")).size());
-    Path changes = firstChanges();
-    Path aside = Files.move(changes, folder.resolve("aside"));
-    assertEquals(1, run(primary, "restore", "--store=a", saved));
-    assertEquals(1, run(other, "promote", saved));
-    Files.move(aside, changes);
-    assertEquals(0, run(other, "promote", saved));
-    String digests = "SELECT (MD5(?o) AS ?d) { ?s ?p ?o }";
-    assertEquals(primary.rows(digests), other.rows(digests));
+    long early = version(write(primary, 1));
+    save();
+    // As a copy of the folder leaves it that breaks off in a later base.
+    Files.copy(
+        saved.resolve("SHA256SUMS"), Folders.create(saved.resolve("base-2")).resolve("SHA256SUMS"));
+    assertEquals(1, run(other, "restore", saved));
+    assertEquals(1, run(other, "restore", "--list", saved));
+    assertEquals(0, run(other, "restore", saved, "--to", early));
+    assertEquals(export(primary), export(other));
   }
 
   @Test
-  void aPromotionAddsTheKeysOfAStepWhoseFollowerDiedAfterItsQuads() throws Exception {
-    attach();
+  void aCopyWithAFilePastItsHeadGoesOnGrowing() throws IOException {
+    save();
     long version = version(write(primary, 1));
     save();
-    String from = other.get("/standby").json().get("state").asText();
-    Standby state = Standby.parse(from);
-    other
-        .with("Hindsight-Standby-From", from)
-        .with(
-            "Hindsight-Standby-To",
-            Standby.text(new Standby(true, state.era(), version, state.keysThrough(), 0)))
-        .send("POST", "/load", PATCH, primary.get("/changes?since=" + state.version()).ok().body())
-        .ok();
-    assertEquals(0, run(other, "promote", saved));
-    write(other, 1).ok();
+    Files.write(saved.resolve("changes/%020d.rdfp.gz".formatted(version)), new byte[] {0x1f});
+    write(primary, 2).ok();
+    save();
+    assertEquals(0, run(other, "restore", saved));
     assertEquals(export(primary), export(other));
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aStandbyFollowsAPrefixThatWentToAnotherStoreDuringAGap() throws Exception {
-    String insert = "INSERT DATA { GRAPH <urn:doc:1> { <urn:s> <urn:p> 1 } }";
-    primary.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
-    primary.update(insert).ok();
-    attach();
-    primary.update("CLEAR ALL").ok();
-    primary.update(insert).ok();
-    saved = folder.resolve("later");
-    save();
-    assertEquals(0, run(other, "promote", saved));
-    assertSameHomes();
-  }
-
-  @Test
-  void aPromotionTakesWhatIsWholeOfACopyThatBrokeOff() throws Exception {
-    attach();
-    write(primary, 1).ok();
-    save();
-    List<String> then = export(primary);
-    write(primary, 2).ok();
-    save();
-    byte[] whole = Files.readAllBytes(firstChanges());
-    Files.write(firstChanges(), Arrays.copyOf(whole, whole.length - 3));
-    assertEquals(0, run(other, "promote", saved));
-    assertEquals(then, export(other));
+  void aBackupEndsWhenItsCallerMayNoLongerReadEveryStore() throws Exception {
+    Client guarded = first.gateway("root-token", List.of(), List.of());
+    try (TestProvider provider = new TestProvider()) {
+      Consumer<String> grant =
+          store -> {
+            List<Grant> groups = List.of(new Grant("staff", List.of(store), List.of(), List.of()));
+            SignOn signOn = new SignOn(provider.issuer(), TestProvider.AUDIENCE, "groups", groups);
+            first
+                .ledger()
+                .amend(new Policy(List.of(), List.of(), List.of(), signOn).asSetting())
+                .join();
+            guarded.token("root-token").query("ASK {}").ok();
+          };
+      grant.accept("*");
+      Path token =
+          Files.writeString(
+              folder.resolve("token"), provider.sign(provider.claims("ann", "staff")));
+      FutureTask<Integer> backup =
+          follow("backup", "--url=" + guarded.url(), "--token-file=" + token);
+      SmallCluster.await(() -> Files.exists(saved.resolve("changes/head")));
+      grant.accept("a");
+      write(primary, 1).ok();
+      assertEquals(1, backup.get());
+    }
+    assertEquals(0, run(other, "restore", saved));
+    assertEquals(List.of(), export(other));
   }
 }

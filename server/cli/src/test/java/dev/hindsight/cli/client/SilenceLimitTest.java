@@ -1,12 +1,13 @@
-package dev.hindsight.cli.backup;
+package dev.hindsight.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.cli.client.GatewayClient;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -26,8 +27,10 @@ class SilenceLimitTest {
       FutureTask<byte[]> reading =
           new FutureTask<>(
               () ->
-                  new SilenceLimit(
-                          client.send(client.request("/changes")).body(), Duration.ofMillis(200))
+                  client
+                      .givingUpAfter(Duration.ofSeconds(1))
+                      .send(client.request("/changes"))
+                      .body()
                       .readAllBytes());
       Thread.ofPlatform().daemon().start(reading);
       try (Socket socket = server.accept()) {
@@ -39,5 +42,18 @@ class SilenceLimitTest {
             IOException.class, assertThrows(ExecutionException.class, reading::get).getCause());
       }
     }
+  }
+
+  @Test
+  void aSlowPathGetsMoreTimeUntilItHasAnswered() throws IOException {
+    SilenceLimit limit = new SilenceLimit(Duration.ofSeconds(1));
+    for (int seconds : new int[] {3, 9}) {
+      assertTrue(limit.passed("/load").getMessage().contains("/load"));
+      limit.watch("/standby", InputStream.nullInputStream()).readAllBytes();
+      assertEquals(Duration.ofSeconds(seconds), limit.of("/load", 0));
+    }
+    limit.watch("/load", InputStream.nullInputStream()).readAllBytes();
+    assertEquals(Duration.ofSeconds(1), limit.of("/load", 0));
+    assertTrue(limit.of("/load", 1L << 30).toHours() > 1);
   }
 }
