@@ -43,13 +43,15 @@ record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> 
   }
 
   private Backup save(Path data) throws IOException {
-    Export export = Transfers.remote(() -> new Export(client, store));
-    long millis = System.currentTimeMillis();
-    long version = export.version();
-    try (export;
-        Progress progress = new Progress();
-        OutputStream out =
-            new Gzip(Channels.newOutputStream(BackupFolder.openPrivate(data).truncate(0)))) {
+    long millis;
+    long version;
+    // The file comes first, so that a disk which refuses it costs the cluster no export.
+    try (OutputStream out =
+            new Gzip(Channels.newOutputStream(BackupFolder.openPrivate(data).truncate(0)));
+        Export export = Transfers.remote(() -> new Export(client, store));
+        Progress progress = new Progress()) {
+      millis = System.currentTimeMillis();
+      version = export.version();
       byte[] buffer = new byte[Gzip.BUFFER_BYTES];
       IOSupplier<Integer> read = () -> export.read(buffer);
       for (int count = Transfers.remote(read); count >= 0; count = Transfers.remote(read)) {
