@@ -24,6 +24,9 @@ final class Borrowing {
    */
   static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(15);
 
+  /** A large copy gets more: three times what eight slow cores took. */
+  private static final long PATIENCE_NANOS_PER_BYTE = 200;
+
   private static final long LEAST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** The builder's core is what all wait for, so the longer it takes the less it is asked. */
@@ -70,7 +73,9 @@ final class Borrowing {
     others = new ArrayList<>(holders);
     others.remove(self);
     others.removeAll(builders);
-    patienceNanos = PATIENCE_NANOS * Math.max(1, holders.indexOf(self));
+    patienceNanos =
+        Math.max(PATIENCE_NANOS, expectedBytes * PATIENCE_NANOS_PER_BYTE)
+            * Math.max(1, holders.indexOf(self));
     silenceNanos = Math.min(MOST_SILENCE_NANOS, expectedBytes * SILENCE_NANOS_PER_BYTE);
   }
 

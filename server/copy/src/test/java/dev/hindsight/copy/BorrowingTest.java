@@ -66,6 +66,13 @@ class BorrowingTest implements Borrowing.Peers {
   }
 
   @Test
+  void aLargeCopysBuilderIsWaitedForLonger() {
+    answers = node -> node.equals("g0") && seconds() >= 1_200 ? Answer.YES : Answer.LATER;
+
+    assertTrue(new Borrowing("g1", HOLDERS, 17L << 30, this, () -> {}).borrow());
+  }
+
+  @Test
   void theEndOfAChainIsFoundAndNobodyBuildsBesideIt() throws IOException {
     answers = node -> node.equals("g5") && seconds() >= 3 ? Answer.YES : Answer.BUSY;
 
