@@ -40,6 +40,7 @@ Each has a test that failed first.
 |---|---|
 | The copy over its limit | The limit was not enforced while any load was known to the copy, and one that had found no room stayed known for 30 s. So steady loads kept it off for good, and changes of scope too. Now only a load whose rows are in the tables counts, and each load checks before it adds more. |
 | A local cluster on a half-full disk held loads for five minutes | Three replicas on one disk pass a sixth of it only when their halves can no longer fit. Loads now wait only for a split that would fit once passing files are gone. |
+| Loads waited 301 s in vain on disks of 384 MiB | Kept states had 151 MiB, which counted as passing. Nodes now report them. |
 | A held load kept itself held | Its files kept a split shard on the disk, and it cut them only after the hold. It now cuts them while it waits. |
 | One large subject gave 21 shards in 200 s, in the model | Each split left it whole. Splits could also use up the shards' numbers, and their refusal would then stop all moves. |
 | A node fetched a split shard again after both halves had left it | A retired shard still names its old nodes. |
@@ -47,6 +48,7 @@ Each has a test that failed first.
 | A node could get a replica just after "holds nothing" | The drain's mark did not void steps chosen before it, and a planner finished moves onto a marked node. A refused drain also left its mark, which kept those shards from splitting. |
 | A salvage left its store's moves on the list | Only ordinary layout changes pruned it. |
 | The feed and rollbacks gave 503 for a second or two at each split | All voters open the halves at once. Both now wait for that, up to 10 s. |
+| Of 300 slow readers of one load, 268 were told that the store was unreachable | A replica has 32 scans open. The others now wait their turn in the same way, and then get a 429. |
 
 ## What is left
 

@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ChangeLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeLog.class);
-  private static final String PREFIX = "changes-";
+  static final String PREFIX = "changes-";
   private static final Duration LONGEST = Duration.ofDays(7);
 
   /** Only whole files expire. */

@@ -21,7 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
 record KeptReader(Network network, Shard shard, long version, Catalog now, Runnable check) {
   /** Leaves a segment in the file, or nothing for an empty shard. It blocks. */
   void fetchInto(Path file) throws IOException {
-    OpeningWait opening = new OpeningWait(shard);
+    ReplicaWait waiting = new ReplicaWait(shard);
     HindsightException failure;
     do {
       failure = null;
@@ -31,12 +31,12 @@ record KeptReader(Network network, Shard shard, long version, Catalog now, Runna
           return;
         } catch (HindsightException own) {
           check.run();
-          opening.heard(node, own);
+          waiting.heard(node, own);
           // A replica that is down may have kept what the others lack.
           failure = failure == null || failure.code() == ErrorCode.NOT_FOUND ? own : failure;
         }
       }
-    } while (opening.pause());
+    } while (waiting.pause());
     throw Committer.notApplied(requireNonNull(failure));
   }
 

@@ -11,7 +11,7 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
-import dev.hindsight.writer.OpeningWait;
+import dev.hindsight.writer.ReplicaWait;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,8 +57,9 @@ final class ChangeReplicas {
     List<String> nodes = inOrder(shard);
     String gone = "";
     String trouble = "";
-    OpeningWait opening = new OpeningWait(shard);
-    for (int round = 0; round < 2 || opening.pause(); round++) {
+    ErrorCode code = ErrorCode.STORE_UNREACHABLE;
+    ReplicaWait waiting = new ReplicaWait(shard);
+    for (int round = 0; round < 2 || waiting.pause(); round++) {
       for (String node : List.copyOf(nodes)) {
         try {
           return Fiber.await(
@@ -69,12 +70,13 @@ final class ChangeReplicas {
                   round == 0 ? FIRST_PATIENCE_MILLIS : PATIENCE_MILLIS));
         } catch (HindsightException failure) {
           failedNanos.put(node, System.nanoTime());
-          opening.heard(node, failure);
+          waiting.heard(node, failure);
           if (failure.code() == ErrorCode.VERSION_GONE) {
             nodes.remove(node);
             gone = failure.getMessage();
           } else {
             trouble = failure.getMessage();
+            code = failure.code() == ErrorCode.OVERLOADED ? failure.code() : code;
           }
         }
       }
@@ -83,8 +85,7 @@ final class ChangeReplicas {
       }
     }
     throw new HindsightException(
-        ErrorCode.STORE_UNREACHABLE,
-        store + " has no replica that gives its changes now: " + trouble);
+        code, store + " has no replica that gives its changes now: " + trouble);
   }
 
   /** A shard may move while a long answer is sent. */

@@ -15,9 +15,11 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -40,6 +42,7 @@ public final class DiskGauge implements Network.Handler, AutoCloseable {
   private CompletableFuture<byte[]> reading = CompletableFuture.completedFuture(new byte[0]);
   private long countedAtFreeBytes = -1;
   private long heldBytes;
+  private long keptBytes;
   private long memoryBytes;
 
   public DiskGauge(NodeConfig self, Path folder, Supplier<List<ShardSize>> shards) {
@@ -64,7 +67,7 @@ public final class DiskGauge implements Network.Handler, AutoCloseable {
     try {
       long freeBytes = folder.toFile().getUsableSpace();
       if (Math.abs(freeBytes - countedAtFreeBytes) > freeBytes / FREE_PER_TRIFLE) {
-        heldBytes = countFiles();
+        countFiles();
         countedAtFreeBytes = freeBytes;
       }
       String host = Address.parse(self.address()) instanceof Address.Tcp tcp ? tcp.host() : "";
@@ -73,6 +76,7 @@ public final class DiskGauge implements Network.Handler, AutoCloseable {
           host + "/" + Files.getAttribute(folder, "unix:dev"),
           freeBytes,
           heldBytes,
+          keptBytes,
           memoryBytes,
           shards.get().stream().collect(Collectors.toMap(ShardSize::shard, size -> size)));
     } catch (IOException failure) {
@@ -81,14 +85,19 @@ public final class DiskGauge implements Network.Handler, AutoCloseable {
   }
 
   /** A file with several names counts once. */
-  private long countFiles() throws IOException {
+  private void countFiles() throws IOException {
+    Path root = folder.toRealPath();
+    Set<Object> inUse = new HashSet<>();
     Map<Object, Long> sizes = new HashMap<>();
     Files.walkFileTree(
-        folder.toRealPath(),
+        root,
         new SimpleFileVisitor<>() {
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
             sizes.put(attributes.fileKey(), attributes.size());
+            if (!ShardSize.isKeptForDays(root.relativize(file))) {
+              inUse.add(attributes.fileKey());
+            }
             return FileVisitResult.CONTINUE;
           }
 
@@ -97,7 +106,9 @@ public final class DiskGauge implements Network.Handler, AutoCloseable {
             return FileVisitResult.CONTINUE;
           }
         });
-    return sizes.values().stream().mapToLong(Long::longValue).sum();
+    heldBytes = sizes.values().stream().mapToLong(Long::longValue).sum();
+    sizes.keySet().removeAll(inUse);
+    keptBytes = sizes.values().stream().mapToLong(Long::longValue).sum();
   }
 
   @Override

@@ -18,12 +18,14 @@ import java.util.stream.Collectors;
  * @param disk the same for nodes that share one
  * @param heldBytes all of its replicas' files, also those that will pass, or give way when room is
  *     short
+ * @param keptBytes those of them that only rollbacks and the feed of changes need
  */
 public record DiskReport(
     String zone,
     String disk,
     long freeBytes,
     long heldBytes,
+    long keptBytes,
     long memoryBytes,
     Map<Integer, ShardSize> shards) {
   private static final long ANSWER_MILLIS = 5_000;
@@ -50,6 +52,7 @@ public record DiskReport(
         .string(disk)
         .number(freeBytes)
         .number(heldBytes)
+        .number(keptBytes)
         .number(memoryBytes)
         .list(
             shards.values(),
@@ -65,6 +68,7 @@ public record DiskReport(
     return new DiskReport(
         in.string(),
         in.string(),
+        in.number(),
         in.number(),
         in.number(),
         in.number(),

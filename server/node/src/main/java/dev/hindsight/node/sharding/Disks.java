@@ -27,10 +27,17 @@ public final class Disks {
     final List<String> nodes = new ArrayList<>();
     long freeBytes;
     long heldBytes;
+    long keptBytes;
     long dataBytes;
 
     long capacity() {
       return Math.max(1, freeBytes + heldBytes);
+    }
+
+    /** Once the files that pass are gone. What is kept gives way only until as much is free. */
+    long roomToCome() {
+      long besideData = capacity() - dataBytes;
+      return besideData - Math.min(keptBytes, besideData / 2);
     }
 
     double fill() {
@@ -56,6 +63,7 @@ public final class Disks {
           disk.nodes.add(node);
           disk.freeBytes = report.freeBytes();
           disk.heldBytes += report.heldBytes();
+          disk.keptBytes += report.keptBytes();
         });
     shardBytes = new long[layout.shards().size()];
     for (Shard shard : layout.shards()) {

@@ -43,8 +43,7 @@ record SplitRules(Layout layout, Disks disks, long chosenBound) {
 
   /** Now, or once the files that pass are gone. Otherwise nothing waits for it. */
   boolean canSplit(Shard shard) {
-    return isDivisible(shard)
-        && tooFullToSplit(shard, disk -> disk.capacity() - disk.dataBytes).isEmpty();
+    return isDivisible(shard) && tooFullToSplit(shard, Disk::roomToCome).isEmpty();
   }
 
   /** A subject is never divided, so two splits that left most of the data together end it. */

@@ -46,6 +46,8 @@ final class ModelCluster implements Sharder.Ledger {
   /** On each node, in files that will go by themselves. */
   long passingBytes;
 
+  long keptBytes;
+
   /** Of one subject of each store, whose key is 0. */
   long hubBytes;
 
@@ -128,7 +130,9 @@ final class ModelCluster implements Sharder.Ledger {
   private Map<String, DiskReport> reports() {
     Map<String, Long> used =
         nodes.stream()
-            .collect(Collectors.toMap(disk, node -> bytesOn(node) + passingBytes, Long::sum));
+            .collect(
+                Collectors.toMap(
+                    disk, node -> bytesOn(node) + passingBytes + keptBytes, Long::sum));
     Map<String, DiskReport> reports = new TreeMap<>();
     for (String node : nodes) {
       Map<Integer, ShardSize> sizes = new HashMap<>();
@@ -149,7 +153,8 @@ final class ModelCluster implements Sharder.Ledger {
               zone.apply(node),
               disk.apply(node),
               DISK_BYTES - used.getOrDefault(disk.apply(node), 0L),
-              bytesOn(node) + passingBytes,
+              bytesOn(node) + passingBytes + keptBytes,
+              keptBytes,
               memoryBytes,
               sizes));
     }

@@ -315,4 +315,23 @@ class SharderTest {
     assertEquals(
         List.of(), Moves.of(cluster.catalog.relaid(cluster.layout().withNewShards(0))).all());
   }
+
+  private static ModelCluster fullOfKeptStates() {
+    ModelCluster cluster = new ModelCluster(3, store("a", 2, FIRST));
+    cluster.storeBytes.put(0, 7 * GIB);
+    cluster.keptBytes = 6 * GIB;
+    cluster.run(cluster.planner(), 100);
+    return cluster;
+  }
+
+  @Test
+  void noLoadWaitsForTheRoomOfKeptStates() {
+    assertSettled(fullOfKeptStates());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aShardIsSplitBesideKeptStates() {
+    assertEquals(4, fullOfKeptStates().live().count());
+  }
 }

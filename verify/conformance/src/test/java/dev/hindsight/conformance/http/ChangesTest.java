@@ -10,6 +10,10 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.Folders;
 import dev.hindsight.wire.Fiber;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
@@ -18,6 +22,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.jena.rdfpatch.RDFPatchOps;
 import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.RDFParser;
@@ -155,6 +161,34 @@ class ChangesTest extends OnSmallCluster {
             through.send("POST", "/rollback?store=b&to=" + loaded).ok();
             assertEquals(50, new Follower(through).data.stream().count());
           });
+    }
+  }
+
+  @Test
+  void moreReadersOfALoadThanAReplicaServesAtOnceTakeTurns() throws IOException {
+    long since = now(client);
+    long loaded =
+        post(
+            client,
+            "/load?store=b",
+            IntStream.range(0, 3_000)
+                .mapToObj(i -> "<urn:s%d> <urn:p> \"%s\" .\n".formatted(i, "x".repeat(4_000)))
+                .collect(Collectors.joining()));
+    String target = "/changes?since=" + since + "&until=" + loaded;
+    long length = client.get(target).ok().body().length();
+    var asked =
+        Stream.generate(
+                () ->
+                    Client.HTTP.sendAsync(
+                        client.request("GET", target, new byte[0]),
+                        HttpResponse.BodyHandlers.ofInputStream()))
+            .limit(40)
+            .toList();
+    for (var answer : asked.stream().map(CompletableFuture::join).toList()) {
+      try (InputStream body = answer.body()) {
+        assertEquals(200, answer.statusCode());
+        assertEquals(length, body.transferTo(OutputStream.nullOutputStream()));
+      }
     }
   }
 

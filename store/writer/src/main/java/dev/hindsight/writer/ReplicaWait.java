@@ -6,27 +6,31 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Fiber;
 import java.util.concurrent.TimeUnit;
 
-/** Lets one reader wait for a shard's voters to open it, as they all must after a split. */
-public final class OpeningWait {
+/**
+ * Lets one reader wait for voters that will soon serve it: after a split, or once others have read.
+ */
+public final class ReplicaWait {
   private static final long LONGEST_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final Shard shard;
   private final long startNanos = System.nanoTime();
-  private boolean opening;
+  private boolean hopeful;
 
-  public OpeningWait(Shard shard) {
+  public ReplicaWait(Shard shard) {
     this.shard = shard;
   }
 
   public void heard(String node, HindsightException failure) {
-    opening |= failure.code() == ErrorCode.NOT_READY && shard.voters().contains(node);
+    hopeful |=
+        (failure.code() == ErrorCode.NOT_READY || failure.code() == ErrorCode.OVERLOADED)
+            && shard.voters().contains(node);
   }
 
   /** Says whether to ask them all again, and if so, first blocks for a moment. */
   public boolean pause() {
-    boolean again = opening && System.nanoTime() - startNanos < LONGEST_NANOS;
-    opening = false;
+    boolean again = hopeful && System.nanoTime() - startNanos < LONGEST_NANOS;
+    hopeful = false;
     if (again) {
       Fiber.sleepNanos(PAUSE_NANOS);
     }
