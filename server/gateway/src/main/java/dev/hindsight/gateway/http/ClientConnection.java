@@ -245,7 +245,7 @@ final class ClientConnection extends ChannelDuplexHandler {
 
   private long unsentBytes() {
     ChannelOutboundBuffer outbound = channel.unsafe().outboundBuffer();
-    int leastBytes = parked == null || parked.isEmpty() ? 0 : ParkedAnswer.PIECE_BYTES;
+    int leastBytes = parked == null ? 0 : parked.heldBytes();
     return outbound == null ? 0 : Math.max(leastBytes, outbound.totalPendingWriteBytes());
   }
 

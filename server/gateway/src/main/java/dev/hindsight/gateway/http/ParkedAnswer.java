@@ -3,6 +3,7 @@ package dev.hindsight.gateway.http;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -24,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * the client has read it. For the connection's loop.
  */
 final class ParkedAnswer extends ChannelOutboundHandlerAdapter {
-  /** All that it keeps in memory. */
-  static final int PIECE_BYTES = 32 << 10;
+  /** All that it keeps in memory, while the disk takes the rest. */
+  private static final int PIECE_BYTES = 32 << 10;
 
   private static final Logger LOG = LoggerFactory.getLogger(ParkedAnswer.class);
 
@@ -41,6 +42,10 @@ final class ParkedAnswer extends ChannelOutboundHandlerAdapter {
   private final ArrayDeque<Mark> marks = new ArrayDeque<>();
   private @Nullable ChannelHandlerContext place;
   private @Nullable FileChannel file;
+
+  /** What the disk would not take. It follows the file, and the writer waits until it is sent. */
+  private @Nullable ByteBuf overflow;
+
   private @Nullable Future<?> watch;
   private Runnable giveBack = () -> {};
   private long written;
@@ -64,7 +69,7 @@ final class ParkedAnswer extends ChannelOutboundHandlerAdapter {
           if (stalled) {
             context.channel().close();
           }
-          stalled = !ended && !context.channel().isWritable();
+          stalled = overflow != null || (!ended && !context.channel().isWritable());
         };
     watch =
         context
@@ -76,22 +81,37 @@ final class ParkedAnswer extends ChannelOutboundHandlerAdapter {
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
     ByteBuf bytes = (ByteBuf) message;
     try {
+      if (overflow == null) {
+        store(bytes);
+      }
+      if (overflow != null) {
+        written += bytes.readableBytes();
+        overflow.writeBytes(bytes);
+      }
+      if (!promise.isVoid()) {
+        marks.add(new Mark(written, promise));
+      }
+      charge(context);
+    } finally {
+      bytes.release();
+    }
+  }
+
+  private void store(ByteBuf bytes) {
+    try {
       if (file == null) {
         file = Spool.createFile(folder);
       }
       while (bytes.isReadable()) {
         written += bytes.readBytes(file, written, bytes.readableBytes());
       }
-      if (!promise.isVoid()) {
-        marks.add(new Mark(written, promise));
-      }
-      charge(context);
-    } catch (IOException failure) {
-      breakOff(context, failure);
-      promise.tryFailure(failure);
-    } finally {
-      bytes.release();
+    } catch (IOException _) {
+      overflow = Unpooled.buffer(bytes.readableBytes());
     }
+  }
+
+  private int overflowBytes() {
+    return overflow == null ? 0 : overflow.writerIndex();
   }
 
   /** Nothing may follow a gap. */
@@ -111,7 +131,8 @@ final class ParkedAnswer extends ChannelOutboundHandlerAdapter {
       outbound.setUserDefinedWritability(
           1,
           written == 0
-              || (ClientShares.PARKED.hasRoom(client)
+              || (overflow == null
+                  && ClientShares.PARKED.hasRoom(client)
                   && 4 * ClientShares.PARKED.totalBytes() < folder.toFile().getUsableSpace()));
     }
   }
@@ -130,7 +151,9 @@ final class ParkedAnswer extends ChannelOutboundHandlerAdapter {
       } else if (ended && !context.isRemoved()) {
         context.pipeline().remove(this);
       } else if (written > 0) {
-        requireNonNull(file).truncate(0);
+        if (file != null) {
+          file.truncate(0);
+        }
         empty(context);
       }
     } catch (IOException failure) {
@@ -139,16 +162,22 @@ final class ParkedAnswer extends ChannelOutboundHandlerAdapter {
   }
 
   private void empty(ChannelHandlerContext context) {
+    overflow = null;
     written = 0;
     sent = 0;
     charge(context);
   }
 
   private void sendPiece(ChannelHandlerContext context) throws IOException {
-    int length = (int) Math.min(PIECE_BYTES, written - sent);
+    long inFile = written - overflowBytes() - sent;
+    int length = (int) Math.min(PIECE_BYTES, inFile > 0 ? inFile : written - sent);
     ByteBuf piece = context.alloc().ioBuffer(length);
     try {
-      IOUtils.readFully(requireNonNull(file).position(sent), piece.nioBuffer(0, length));
+      if (inFile > 0) {
+        IOUtils.readFully(requireNonNull(file).position(sent), piece.nioBuffer(0, length));
+      } else {
+        piece.writeBytes(requireNonNull(overflow), length);
+      }
     } catch (IOException failure) {
       piece.release();
       throw failure;
@@ -183,8 +212,9 @@ final class ParkedAnswer extends ChannelOutboundHandlerAdapter {
     }
   }
 
-  boolean isEmpty() {
-    return sent == written;
+  /** The memory that it needs for what is not yet sent. */
+  int heldBytes() {
+    return sent == written ? 0 : PIECE_BYTES + overflowBytes();
   }
 
   @Override

@@ -11,14 +11,23 @@ import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.gateway.TestServer;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.wire.Fiber;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.SelfSignedCertificate;
+import java.io.ByteArrayInputStream;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RecipientTest {
   @Test
@@ -103,6 +112,50 @@ class RecipientTest {
       }
       assertDiskComesBack();
     }
+  }
+
+  @Test
+  void anAnswerThatTheDiskFailsGoesAtItsReadersPace(@TempDir Path folder) throws Exception {
+    Path unusable = Files.createFile(folder.resolve("no-folder"));
+    try (TestServer server =
+        new TestServer(
+            exchange -> {
+              exchange.spoolIn(unusable);
+              answerPastTheShare(exchange);
+            })) {
+      assertWhole(server.send(server.request("/")).body());
+      assertEquals(200, server.send(server.request("/next")).statusCode());
+    }
+    assertDiskComesBack();
+  }
+
+  @Test
+  void aParkedAnswerIsWholeWithTlsGzipAndHttp10() throws Exception {
+    SelfSignedCertificate certificate = new SelfSignedCertificate("localhost");
+    JdkSslContext trusting =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(certificate.cert())
+                .build();
+    try (TestServer server =
+            new TestServer(
+                SslContextBuilder.forServer(certificate.key(), certificate.cert()).build(),
+                this::answerPastTheShare);
+        Socket socket =
+            trusting.context().getSocketFactory().createSocket("127.0.0.1", server.port())) {
+      socket
+          .getOutputStream()
+          .write("GET / HTTP/1.0\r\nAccept-Encoding: gzip\r\n\r\n".getBytes(US_ASCII));
+      assertTrue(answered.tryAcquire(1, TimeUnit.MINUTES));
+      assertTrue(ClientShares.PARKED.totalBytes() > 0);
+
+      byte[] all = socket.getInputStream().readAllBytes();
+      int body = new String(all, 0, 1024, ISO_8859_1).indexOf("\r\n\r\n") + 4;
+      assertWhole(
+          new GZIPInputStream(new ByteArrayInputStream(all, body, all.length)).readAllBytes());
+    }
+    assertDiskComesBack();
   }
 
   @Test
