@@ -49,6 +49,10 @@ public final class WriteGate {
   private final Gate updates = new Gate("updates of the same data", 1, false);
   private final CommitDelay delay = new CommitDelay();
   private final Map<Object, Set<Region>> admitted = new ConcurrentHashMap<>();
+
+  /** Since when some of those have waited for their turn, after a conflict. */
+  private final Map<Object, Long> queued = new ConcurrentHashMap<>();
+
   private final ArrayDeque<Heard> heard = new ArrayDeque<>();
   private volatile long lostNanos;
   private volatile long busySinceNanos;
@@ -78,6 +82,16 @@ public final class WriteGate {
     lostNanos = now;
   }
 
+  /** Runs an update's wait for its turn, which newcomers that read the same can expect too. */
+  public void queue(Object update, long now, Runnable wait) {
+    queued.put(update, now);
+    try {
+      wait.run();
+    } finally {
+      queued.remove(update);
+    }
+  }
+
   /**
    * Judges a write that has just arrived.
    *
@@ -92,8 +106,21 @@ public final class WriteGate {
     if (!reads.isEmpty()) {
       long nanos =
           ownNanos + rivalsNanos(reads, strained, commitNanos, timeoutNanos - ownNanos, now);
+      nanos = isQueueLong(reads, timeoutNanos, now) ? Long.MAX_VALUE : nanos;
       updates.judge(Gate.Outlook.ofDelay(nanos), false, timeoutNanos, now);
     }
+  }
+
+  private boolean isQueueLong(Set<Region> reads, long timeoutNanos, long now) {
+    return !queued.isEmpty()
+        && queued.entrySet().stream()
+            .filter(
+                rival ->
+                    (double) (now - rival.getValue())
+                        > Admission.WAIT_SHARE * (double) timeoutNanos)
+            .anyMatch(
+                rival ->
+                    !Collections.disjoint(reads, admitted.getOrDefault(rival.getKey(), Set.of())));
   }
 
   /** For how long rivals may keep it from winning. None is sought that it has the time for. */

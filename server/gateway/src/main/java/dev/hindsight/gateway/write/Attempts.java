@@ -3,6 +3,8 @@ package dev.hindsight.gateway.write;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.admission.Permits;
+import dev.hindsight.gateway.admission.WriteGate;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.ReadsChanged;
@@ -53,10 +55,12 @@ final class Attempts {
             ErrorCode.WRITE_NOT_APPLIED,
             "what the update reads was changed by other writes in each of 30 attempts");
       }
-      call.backend().admission().writes().lost(System.nanoTime());
+      WriteGate gate = call.backend().admission().writes();
+      gate.lost(System.nanoTime());
       // Rivals on this gateway take turns. Those on others are avoided by chance.
       if (attempt == 1) {
-        call.job().takeTurn(call.backend().admission().rivals(contentionKey));
+        Permits rivals = call.backend().admission().rivals(contentionKey);
+        gate.queue(call, System.nanoTime(), () -> call.job().takeTurn(rivals));
       } else {
         long limit = Math.min(MAX_BACK_OFF_MICROS, 2000L * attempt);
         Fiber.sleepNanos(1000 * ThreadLocalRandom.current().nextLong(limit));

@@ -66,6 +66,24 @@ class WriteGateTest {
   }
 
   @Test
+  void aRivalThatHasLongWaitedForItsTurnKeepsNewOnesOut() {
+    timeACommit(gate, 50);
+    gate.admit("old", READS);
+    gate.queue(
+        "old",
+        now,
+        () -> {
+          assertTrue(admits(gate, READS, false, TIMEOUT));
+          now += TIMEOUT / 5;
+          timeACommit(gate, 50);
+          assertFalse(admits(gate, READS, false, TIMEOUT));
+          assertTrue(admits(gate, OTHER, false, TIMEOUT));
+          assertTrue(admits(gate, READS, false, 30 * TIMEOUT));
+        });
+    assertTrue(admits(gate, READS, false, TIMEOUT));
+  }
+
+  @Test
   void aNewRivalGivesWayToAnOldUpdateUntilThatEnds() {
     timeACommit(gate, 900);
     gate.admit("old", READS);
