@@ -59,10 +59,27 @@ At a third of the peak, 20 heavy clients had light queries refused for four seco
 On one or two cores those sorts now run at a lower priority while long fibers rest, as the compiler and collector already do on a machine of the node's own.
 The next run had 1,700 refused in two seconds, against 3,400 in four from another driver. So it is not cured. Before that change, the light p99 of a second settled near 23 ms, from 8 alone.
 
-## A fault run that failed
+## Starved queries
 
-`hindsight faults --seed 7101 --writes 400 --duration 35s`, on four cores, had no wrong answer, lost write or late 429. But 11 panels got 504 with no fault under way.
-The four whose log lines were read had waited 7 to 9 s for 0.1 to 0.3 s of CPU. So they were heavy, and were let in on loops that had little left for them. The run was not made before these changes, whose longer patience may have a part in it.
+`hindsight faults --seed 7101 --writes 400 --duration 35s`, on four cores, had 11 panels get 504 with no fault under way. I guessed at the stores' permits, and traced each wait: no slow request waited for one.
+The panels stood for 5 to 9 s in the run queue's two lower levels, one of them 9 s for 63 ms of CPU. Those have a fifth of a busy loop, which itself had a fraction of a core. The loop's gate heeded only the eldest of the two light levels, and the heavy gate counted on a tenth of a core.
+Most slow panels also read the stores, since their copy lagged, so they proved heavy when too old to refuse.
+
+| Change | Why |
+|---|---|
+| A query that is not light is judged by its client's eldest of that size. | Nothing bounded that line. Look-ups are not judged so, which is why [an earlier try](scheduler.md#a-second-look) failed. |
+| After a quarter of its timeout, a modest fiber joins a line with the first level's share. | What was let in must end. With a cap of half a second, endless queries take little from light ones. |
+| The same for a replica's fragment, and an overdue query asks for whole pages. | With the first two, the slowest panels waited 2 to 4 s for their loop and 5 to 7 s for other things, mostly stores. That build also woke resting fibers late, by a bug. |
+| An update is refused if a rival has long waited for its turn. | A conflict shows too late for a refusal, and an update timed out. |
+
+One run each, beside other work that cannot be held equal. At a load average near 90, the run failed 14 queries and a write before these changes. With the first two, no logged panel took 10 s.
+With all, at a load average of 30 to 60, it kept every promise, and the slowest panel after the faults took 3.3 s. What light queries lose beside heavy ones was not measured.
+
+## Writes to a dead store, and closed loops
+
+A dead store lags like a slow one, so `CommitLags` refused its writes with 429. They now get 503 once one has failed. In the 3 s until then, 52 of 62 with `timeout=2` still got 429.
+
+On two loops, 200 clients in a closed loop had none of 147,000 look-ups refused. With queries of 0.4 ms they were shed, and had 4,800 a second answered, as many as 48 clients that were not.
 
 ## Known issues that no rule can fix
 

@@ -1,5 +1,7 @@
 package dev.hindsight.wire;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.core.Background;
 import dev.hindsight.core.HindsightException;
 import io.netty.util.concurrent.EventExecutor;
@@ -75,6 +77,12 @@ public final class Fiber extends Continuation {
   long queuedNanos;
 
   long endedBefore;
+  long slowEndedBefore;
+
+  /** From when it is overdue, and until it has computed for how long. */
+  private long dueNanos;
+
+  private long modestNanos;
 
   private boolean isLong;
   private boolean isHastened;
@@ -129,6 +137,7 @@ public final class Fiber extends Continuation {
             caller.loop,
             () -> {
               join(share);
+              requireNonNull(current()).dueAt(caller.dueNanos, caller.modestNanos);
               try {
                 return work.get();
               } finally {
@@ -150,6 +159,28 @@ public final class Fiber extends Continuation {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
       fiber.share = share;
     }
+  }
+
+  /**
+   * Says how much time the calling fiber has. After a quarter of that it is overdue, and goes
+   * before other slow work, for as long as it is modest: until it has computed for a sixteenth of
+   * that time or half a second. So an endless fiber takes little more from the light ones.
+   */
+  public static void endWithin(long nanos) {
+    if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
+      fiber.dueAt(System.nanoTime() + nanos / 4, Math.min(LONG_NANOS, nanos / 16));
+    }
+  }
+
+  private void dueAt(long nanos, long mostWorkNanos) {
+    dueNanos = nanos;
+    modestNanos = mostWorkNanos;
+  }
+
+  boolean isOverdue(long now) {
+    return level() >= RunQueue.LONG - 1
+        && usedNanos + elsewhereNanos < modestNanos
+        && now - dueNanos > 0;
   }
 
   /**
@@ -205,7 +236,7 @@ public final class Fiber extends Continuation {
       long now = System.nanoTime();
       fiber.elsewhereNanos += nanos;
       fiber.share.account.charge(nanos, now);
-      if (fiber.level() == RunQueue.LONG) {
+      if (fiber.level() == RunQueue.LONG && !fiber.isOverdue(now)) {
         RunQueue.of(fiber.loop).rest(nanos, now);
       }
     }
@@ -245,6 +276,7 @@ public final class Fiber extends Continuation {
   public static boolean isCrowded() {
     return getCurrentContinuation(SCOPE) instanceof Fiber fiber
         && fiber.isLong
+        && !fiber.isOverdue(System.nanoTime())
         && RunQueue.of(fiber.loop).hasLightWork(System.nanoTime());
   }
 
@@ -385,21 +417,21 @@ public final class Fiber extends Continuation {
     RunQueue queue = RunQueue.of(loop);
     if (share == UNPLACED) {
       share = queue.common;
-      step(queue, System.nanoTime());
+      step(queue, level(), System.nanoTime());
     } else if (isPrompt || queue.mayRunNow(this)) {
-      step(queue, System.nanoTime());
+      step(queue, level(), System.nanoTime());
     } else {
       queue.add(this);
     }
   }
 
-  void stepInTurn() {
+  void stepInTurn(int line) {
     long now = System.nanoTime();
     queuedNanos += now - readyNanos;
-    step(RunQueue.of(loop), now);
+    step(RunQueue.of(loop), line, now);
   }
 
-  private void step(RunQueue queue, long fromNanos) {
+  private void step(RunQueue queue, int line, long fromNanos) {
     int level = level();
     long coreBefore = usedNanos > METERED_NANOS ? THREADS.getCurrentThreadCpuTime() : -1;
     queue.forget(this);
@@ -417,9 +449,10 @@ public final class Fiber extends Continuation {
     if (coreBefore >= 0) {
       queue.metered(nanos, now - fromNanos);
     }
-    queue.ran(level, isBorrowed, fromNanos, now);
+    queue.ran(line, level, isBorrowed, fromNanos, now);
     if (isDone()) {
       share.learn(Math.min(heldNanos, RunQueue.LONG_NANOS), usedNanos);
+      share.slowEnded += earnedLevel() >= RunQueue.LONG - 1 ? 1 : 0;
     } else if (isGivingWay) {
       queue.add(this);
     } else if (isComingBack && earnedLevel() < RunQueue.LONG) {

@@ -27,11 +27,20 @@ import java.util.stream.Stream;
  * <p>Light queries also need cores in the kernel and in other processes. So on a machine that has
  * none idle, long fibers rest, the more so the busier the loop is with light ones.
  *
+ * <p>On a starved loop the lower levels get next to nothing, and a request that was let in must
+ * still end in time. So a modest fiber that is {@linkplain Fiber#endWithin overdue} leaves them for
+ * a line that has as much time as the first level.
+ *
  * <p>Only the loop's thread may call, unless a method says otherwise.
  */
 public final class RunQueue {
   static final int LEVELS = 4;
   static final int LONG = LEVELS - 1;
+
+  /** The lines are the levels, and then this one. */
+  static final int OVERDUE = LEVELS;
+
+  static final int LINES = OVERDUE + 1;
 
   /** A fiber that has computed for this long is at the last level. */
   public static final long LONG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -81,10 +90,10 @@ public final class RunQueue {
   private final Runnable drain = this::drain;
 
   private final List<ArrayDeque<Share>> turns =
-      Stream.generate(ArrayDeque<Share>::new).limit(LEVELS).toList();
+      Stream.generate(ArrayDeque<Share>::new).limit(LINES).toList();
 
   /** The time that each level has had, times two to the level. The lowest goes next. */
-  private final long[] virtualNanos = new long[LEVELS];
+  private final long[] virtualNanos = new long[LINES];
 
   /** That of the level that went last. One that was idle starts from here, with nothing saved. */
   private long virtualNow;
@@ -190,13 +199,34 @@ public final class RunQueue {
     long most = 0;
     for (int level = 0; level < LONG - 1 && share.pending > 0; level++) {
       Fiber eldest = share.ready.get(level).peek();
-      long waited = eldest == null ? 0 : eldest.queuedNanos + now - eldest.readyNanos;
-      if (eldest != null && waited > TELLING_WAIT_NANOS) {
-        double growth = share.pending / (1.0 + share.ended - eldest.endedBefore);
-        most = Math.max(most, (long) ((double) waited * Math.clamp(growth, 1, MOST_GROWTH)));
+      if (eldest != null) {
+        most =
+            Math.max(
+                most, waitBehind(eldest, share.pending, share.ended - eldest.endedBefore, now));
       }
     }
     return most;
+  }
+
+  /**
+   * For how long another fiber of the share would wait once it had left the two light levels. Those
+   * may be brisk while the next stands still.
+   */
+  public long slowWaitNanos(Share share, long now) {
+    PriorityQueue<Fiber> overdue = share.ready.get(OVERDUE);
+    PriorityQueue<Fiber> slow = share.ready.get(LONG - 1);
+    Fiber eldest = overdue.isEmpty() ? slow.peek() : overdue.peek();
+    return eldest == null
+        ? 0
+        : waitBehind(
+            eldest, overdue.size() + slow.size(), share.slowEnded - eldest.slowEndedBefore, now);
+  }
+
+  /** A line that holds more than have ended while its eldest waited has grown. */
+  private static long waitBehind(Fiber eldest, int inLine, long ended, long now) {
+    long waited = eldest.queuedNanos + now - eldest.readyNanos;
+    double growth = Math.clamp(inLine / (1.0 + ended), 1, MOST_GROWTH);
+    return waited > TELLING_WAIT_NANOS ? (long) ((double) waited * growth) : 0;
   }
 
   /** The part of a core that long fibers can expect just now. */
@@ -236,11 +266,14 @@ public final class RunQueue {
 
   /** Has the fiber take a step in its turn. */
   void add(Fiber fiber) {
-    int level = fiber.level();
     Share share = fiber.share;
     cameBack(fiber);
     fiber.readyNanos = System.nanoTime();
-    fiber.endedBefore = fiber.queuedNanos == 0 ? share.ended : fiber.endedBefore;
+    int level = fiber.isOverdue(fiber.readyNanos) ? OVERDUE : fiber.level();
+    if (fiber.queuedNanos == 0) {
+      fiber.endedBefore = share.ended;
+      fiber.slowEndedBefore = share.slowEnded;
+    }
     fiber.lineNanos = level == LONG ? fiber.readyNanos : fiber.bornNanos;
     if (fiber.earnedLevel() < LONG) {
       expect(fiber);
@@ -307,19 +340,20 @@ public final class RunQueue {
     pendingNanos += nanos;
   }
 
-  /** Hears of a step, in its turn or out of it. */
-  void ran(int level, boolean borrowed, long fromNanos, long untilNanos) {
+  /** Hears of a step, in its turn or out of it, by a fiber of some level in some line. */
+  void ran(int line, int level, boolean borrowed, long fromNanos, long untilNanos) {
     long nanos = untilNanos - fromNanos;
     spentNanos = (fromNanos - ranUntilNanos > GAP_NANOS ? 0 : spentNanos) + nanos;
     ranUntilNanos = untilNanos;
-    virtualNanos[level] =
-        Math.max(virtualNanos[level], virtualNow) + (Math.min(nanos, TURN_NANOS) << level);
+    virtualNanos[line] =
+        Math.max(virtualNanos[line], virtualNow)
+            + (Math.min(nanos, TURN_NANOS) << (line == OVERDUE ? 0 : line));
     // For fibers that have run out of turn, the other levels are owed one turn at most.
     virtualNow = Math.max(virtualNow, virtualNanos[0] - TURN_NANOS);
     if (level < LONG - 1) {
       lightNanos += nanos;
       lightRanNanos = untilNanos;
-    } else if (level == LONG) {
+    } else if (line == LONG) {
       rest(nanos, fromNanos);
     }
     if (level >= LONG - 1 && !borrowed) {
@@ -390,7 +424,7 @@ public final class RunQueue {
       long now = System.nanoTime();
       if (nextLevel(now) >= 0) {
         drainSoon();
-      } else if (!turns.getLast().isEmpty() && !restTimed) {
+      } else if (!turns.get(LONG).isEmpty() && !restTimed) {
         restTimed = true;
         loop.schedule(this::endRest, restUntilNanos - now, TimeUnit.NANOSECONDS);
       }
@@ -408,8 +442,11 @@ public final class RunQueue {
   /** Negative if none has work that may run. */
   private int nextLevel(long now) {
     int next = -1;
-    for (int level = 0; level < (now - restUntilNanos < 0 ? LONG : LEVELS); level++) {
-      if (!turns.get(level).isEmpty() && (next < 0 || virtualNanos[level] < virtualNanos[next])) {
+    for (int level = 0; level < LINES; level++) {
+      boolean rests = level == LONG && now - restUntilNanos < 0;
+      if (!rests
+          && !turns.get(level).isEmpty()
+          && (next < 0 || virtualNanos[level] < virtualNanos[next])) {
         next = level;
       }
     }
@@ -432,7 +469,7 @@ public final class RunQueue {
     if (!line.isEmpty()) {
       turns.get(level).add(share);
     }
-    fiber.stepInTurn();
+    fiber.stepInTurn(level);
   }
 
   private void suspend(Share share, int level, long nanos) {
@@ -443,7 +480,7 @@ public final class RunQueue {
   }
 
   private void resume(Share share) {
-    for (int level = 0; level < LEVELS; level++) {
+    for (int level = 0; level < LINES; level++) {
       if ((share.suspended >>> level & 1) != 0) {
         giveTurn(share, level);
       }

@@ -23,7 +23,7 @@ public final class Share {
 
   /** Its fibers that are ready, by level. */
   final List<PriorityQueue<Fiber>> ready =
-      Stream.generate(() -> new PriorityQueue<>(1, IN_LINE)).limit(RunQueue.LEVELS).toList();
+      Stream.generate(() -> new PriorityQueue<>(1, IN_LINE)).limit(RunQueue.LINES).toList();
 
   /** A bit for each level at which it has left its turn, because it is past its limit. */
   int suspended;
@@ -36,8 +36,10 @@ public final class Share {
   /** What one of its fibers takes before it ends or is long. */
   long usualNanos;
 
-  /** How many of its fibers have ended. */
+  /** How many of its fibers have ended, and how many of those below the light levels. */
   long ended;
+
+  long slowEnded;
 
   public Share(CpuAccount account) {
     this.account = account;

@@ -62,7 +62,10 @@ class IdleCoresTest {
     long later = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
     loops.forEach(
         loop ->
-            loop.submit(() -> RunQueue.of(loop).ran(RunQueue.LONG - 1, false, later, later))
+            loop.submit(
+                    () ->
+                        RunQueue.of(loop)
+                            .ran(RunQueue.LONG - 1, RunQueue.LONG - 1, false, later, later))
                 .syncUninterruptibly());
     assertEquals(1, share(Double.POSITIVE_INFINITY, () -> {}).size());
   }

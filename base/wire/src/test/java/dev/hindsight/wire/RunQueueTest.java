@@ -20,6 +20,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -106,6 +107,32 @@ class RunQueueTest {
     assertTrue(others.get() < 1000, others + " slices");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, true", "200, false"})
+  void anOverdueFiberGoesFirstWhileItIsModest(int usedMillis, boolean goesFirst) {
+    AtomicInteger others = new AtomicInteger();
+    AtomicInteger overdue = new AtomicInteger();
+    Share share = new Share(new CpuAccount());
+    int passed =
+        Fiber.start(
+                own.next(),
+                () -> {
+                  Fiber.join(share);
+                  Fiber.endWithin(2400 * MILLI);
+                  Fiber.charge(usedMillis * MILLI);
+                  Fiber.sleepNanos(601 * MILLI);
+                  compute(share, 10, others, () -> overdue.get() < 50);
+                  while (overdue.incrementAndGet() < 50) {
+                    Fiber.becomeLong();
+                    spin(MILLI / 5);
+                  }
+                  return others.get();
+                })
+            .join();
+    // In turns with them it sees 500.
+    assertEquals(goesFirst, passed < 250, passed + " slices");
+  }
+
   @Test
   void aClientWithALimitGetsNoMoreThanThat() {
     CpuAccount account = new CpuAccount();
@@ -129,11 +156,30 @@ class RunQueueTest {
           RunQueue queue = RunQueue.start(own.next(), _ -> contended);
           long now = System.nanoTime();
           for (int step = 0; step < 2000; step++, now += MILLI) {
-            queue.ran(0, false, now, now + lightPercent * MILLI / 100);
+            queue.ran(0, 0, false, now, now + lightPercent * MILLI / 100);
           }
           return queue.longShare(now);
         };
     assertEquals(expected, own.submit(share).syncUninterruptibly().getNow(), 0.01);
+  }
+
+  @Test
+  void aRestingFiberGoesOnThoughNothingElseWakesItsLoop() throws Exception {
+    Runnable crowd =
+        () -> {
+          RunQueue queue = RunQueue.start(own.next(), _ -> true);
+          long now = System.nanoTime();
+          queue.ran(0, 0, false, now, now + 1000 * MILLI);
+        };
+    own.submit(crowd).sync();
+    Supplier<Long> rests =
+        () -> {
+          Fiber.becomeLong();
+          Fiber.charge(5 * MILLI);
+          Fiber.pass();
+          return Fiber.queuedNanos();
+        };
+    assertTrue(Fiber.start(own.next(), rests).get(20, TimeUnit.SECONDS) > 0);
   }
 
   @Test
@@ -263,7 +309,7 @@ class RunQueueTest {
                         .mapToObj(
                             millis -> {
                               RunQueue queue = RunQueue.of(own.next());
-                              queue.ran(0, false, millis * MILLI, (millis + 1) * MILLI);
+                              queue.ran(0, 0, false, millis * MILLI, (millis + 1) * MILLI);
                               return !queue.mayRunNow(requireNonNull(Fiber.current()));
                             })
                         .toList()));

@@ -57,7 +57,7 @@ final class Backlog {
   final class Entry implements AutoCloseable {
     private final Kind kind;
     private final long startNanos = System.nanoTime();
-    private final long lateNanos;
+    final long lateNanos;
     private @Nullable Line line;
     private long quickBefore;
     private long computedNanos;

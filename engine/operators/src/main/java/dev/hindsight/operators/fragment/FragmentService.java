@@ -106,6 +106,7 @@ public final class FragmentService implements Network.Handler {
     Fiber.start(
         loop,
         () -> {
+          Fiber.endWithin(entry.lateNanos);
           if (header.longClient() != 0) {
             Fiber.join(RunQueue.of(loop).shareOf(header.longClient()));
             Fiber.becomeLong();

@@ -1,6 +1,8 @@
 package dev.hindsight.gateway.admission;
 
 import dev.hindsight.catalog.Store;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -22,6 +24,9 @@ final class CommitLags {
 
   private final long[] endedNanos = new long[Store.MAX_STORES];
 
+  /** The stores whose latest write could not be applied, since they or the ledger were away. */
+  private volatile long failing;
+
   /** {@code stores} is a mask, here and below. */
   synchronized void began(long stores, long now) {
     for (long rest = stores; rest != 0; rest &= rest - 1) {
@@ -40,6 +45,24 @@ final class CommitLags {
       reachedNanos[store] += Math.max(0, beganNanos - reachedNanos[store]);
       endedNanos[store] = now;
     }
+  }
+
+  /** Hears whether a write was applied, or failed for want of the nodes that it needs. */
+  void reached(long stores, boolean reached) {
+    if ((failing & stores) != (reached ? 0 : stores)) {
+      synchronized (this) {
+        failing = reached ? failing & ~stores : failing | stores;
+      }
+    }
+  }
+
+  /** Writes to a store that is down lag too, and that is no overload. */
+  HindsightException explain(long stores, HindsightException refusal) {
+    return (failing & stores) == 0
+        ? refusal
+        : new HindsightException(
+            ErrorCode.WRITE_NOT_APPLIED,
+            "the write was not applied: a store that it needs takes no writes just now");
   }
 
   /** The longest lag of those stores that have their probes. */

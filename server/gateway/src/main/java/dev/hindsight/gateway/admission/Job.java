@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.admission;
 
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Refusal;
 import dev.hindsight.gateway.admission.Admission.Kind;
@@ -22,6 +23,9 @@ public abstract class Job implements Congestion, AutoCloseable {
     }
   }
 
+  /** Soon after this a query leaves the light levels, and may not run again while refusable. */
+  private static final long NEARLY_SLOW_NANOS = 7_000_000;
+
   protected final Admission admission;
   private final LoopResources resources;
   private final Seat seat;
@@ -32,6 +36,7 @@ public abstract class Job implements Congestion, AutoCloseable {
   private @Nullable Timing timing;
   private @Nullable Permit heavy;
   private @Nullable StorePermits stores;
+  private boolean judgedAsSlow;
   private long reportedNanos;
   private long waitedNanos;
   private volatile boolean waiting;
@@ -75,8 +80,10 @@ public abstract class Job implements Congestion, AutoCloseable {
 
   /** Lets the request in or refuses it, runs {@code placed}, and waits for the loop. */
   public final void enter(Kind as, Runnable placed) {
-    judge(as, leftNanos(), true);
+    long leftNanos = leftNanos();
+    judge(as, leftNanos, true);
     Fiber.join(shareOf(as));
+    Fiber.endWithin(leftNanos);
     seat.client.requests.increment();
     kind = as;
     resources.count(as, false, 1);
@@ -150,10 +157,9 @@ public abstract class Job implements Congestion, AutoCloseable {
     long now = System.nanoTime();
     if (isRefusable()) {
       try {
-        resources.lag.judge(
-            new Gate.Outlook(0, 0, 0, lags.nanos(stores, now)), false, leftNanos(), now);
+        judgeWait(resources.lag, lags.nanos(stores, now), now);
       } catch (Refusal refusal) {
-        throw admission.snapshots().explain(refusal);
+        throw lags.explain(stores, refusal);
       }
     }
     return with(
@@ -162,7 +168,14 @@ public abstract class Job implements Congestion, AutoCloseable {
           long beganNanos = System.nanoTime();
           lags.began(stores, beganNanos);
           try {
-            return commit.get();
+            long version = commit.get();
+            lags.reached(stores, true);
+            return version;
+          } catch (HindsightException failure) {
+            if (failure.code() == ErrorCode.WRITE_NOT_APPLIED) {
+              lags.reached(stores, false);
+            }
+            throw failure;
           } finally {
             lags.ended(stores, beganNanos, System.nanoTime());
           }
@@ -198,7 +211,29 @@ public abstract class Job implements Congestion, AutoCloseable {
             Fiber.chargedNanos(),
             timing);
     timing = own;
+    if (own.meter.isSlow()) {
+      judgeAsSlow();
+    }
     return own.meter.isHeavy() && heavy == null && becomeHeavy(own, true);
+  }
+
+  /** Refuses it, the first time, if its client's queries that are not light wait too long. */
+  private void judgeAsSlow() {
+    boolean first = !judgedAsSlow;
+    judgedAsSlow = true;
+    if (first && kind != null && isRefusable() && !isAnswering()) {
+      long now = System.nanoTime();
+      long nanos = RunQueue.of(resources.loop).slowWaitNanos(shareOf(kind), now);
+      judgeWait(resources.slow, nanos, now);
+    }
+  }
+
+  private void judgeWait(Gate gate, long waitNanos, long now) {
+    try {
+      gate.judge(new Gate.Outlook(0, 0, 0, waitNanos), false, leftNanos(), now);
+    } catch (Refusal refusal) {
+      throw admission.snapshots().explain(refusal);
+    }
   }
 
   /** Ends the timing of the latest query. One that it ran inside of is timed on. */
@@ -229,14 +264,17 @@ public abstract class Job implements Congestion, AutoCloseable {
       return false;
     }
     long usedNanos = own.usedNanos();
-    if (own.meter.provesHeavy(usedNanos) && heavy == null) {
-      try {
-        becomeHeavy(own, false);
-      } catch (HindsightException refusal) {
-        stop(refusal);
-        throw refusal;
+    try {
+      if (Fiber.chargedNanos() > NEARLY_SLOW_NANOS) {
+        judgeAsSlow();
       }
-      return true;
+      if (own.meter.provesHeavy(usedNanos) && heavy == null) {
+        becomeHeavy(own, false);
+        return true;
+      }
+    } catch (HindsightException refusal) {
+      stop(refusal);
+      throw refusal;
     }
     if (heavy != null && usedNanos - reportedNanos > RunQueue.LONG_NANOS / 10) {
       reportedNanos = usedNanos;

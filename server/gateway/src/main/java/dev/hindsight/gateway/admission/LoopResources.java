@@ -32,6 +32,7 @@ final class LoopResources {
 
   final EventExecutor loop;
   final Gate cpu = new Gate("requests", "the ledger is too far behind", Admission.WAIT_SHARE, true);
+  final Gate slow = new Gate("slow queries", Admission.WAIT_SHARE, false);
   final Gate lag = new Gate("writes to the same store", 2 * Admission.WAIT_SHARE, false);
   final RefusalSpacing spacing = new RefusalSpacing(System.nanoTime());
   final Permits heavy;

@@ -65,6 +65,13 @@ final class ShapeCosts {
       return heavy;
     }
 
+    /** Whether it is expected to outlast the loop's light levels. */
+    boolean isSlow() {
+      return heavy
+          || predictedNanos >= QUICK_NANOS
+          || (!knownQuick && cost().meanNanos >= QUICK_NANOS);
+    }
+
     private Cost cost() {
       return costs.getOrDefault(shape, UNKNOWN);
     }

@@ -259,6 +259,16 @@ class BriefWorkTest extends Simulation {
     assertEquals(List.of(), refused);
   }
 
+  /** To a gate they look like the small pool that is always full. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void manyClientsThatEachAwaitTheirAnswerAreNotRefused() {
+    warmUp();
+    IntStream.range(0, 200).forEach(_ -> askAgainUntil(now + 5 * SECOND));
+    run();
+    assertEquals(0, refused.size());
+  }
+
   private void askAgainUntil(long endNanos) {
     if (now < endNanos) {
       arrive("a", true, () -> askAgainUntil(endNanos));

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -77,6 +78,41 @@ class CallTest extends OnOneCall {
   }
 
   @Test
+  void onlySlowQueriesAreRefusedWhileTheirClientsSlowOnesAreStarved() throws Exception {
+    CompletableFuture<Void> starved = new CompletableFuture<>();
+    steps =
+        call -> {
+          Fiber.charge(TimeUnit.MILLISECONDS.toNanos(10));
+          while (true) {
+            call.exchange().check();
+            if (Fiber.queuedNanos() < TimeUnit.MILLISECONDS.toNanos(300)) {
+              server.loops().execute(() -> Fiber.sleepNanos(50_000_000));
+            } else {
+              starved.complete(null);
+            }
+            // It ends its slice, and costs no CPU time.
+            LockSupport.parkNanos(10_000_000);
+            Fiber.breathe();
+          }
+        };
+    String sameClient = "User-Agent: Java-http-client/" + System.getProperty("java.version");
+    try (Socket _ =
+        server.open(
+            "GET /?timeout=300 HTTP/1.1\r\nHost: localhost\r\n" + sameClient + "\r\n\r\n")) {
+      starved.get(1, TimeUnit.MINUTES);
+      steps = call -> admit(call).catalog().version();
+      awaitStatus(200);
+      predictedMicros = 20_000;
+      awaitStatus(429);
+      assertEquals(200, server.send(server.request("/?timeout=300")).statusCode());
+
+      predictedMicros = 1;
+      steps = call -> admit(call).congestion().worked(TimeUnit.MILLISECONDS.toNanos(8));
+      awaitStatus(429);
+    }
+  }
+
+  @Test
   void aRequestThatWaitedForAStalledLoopIsTooOldToRefuse() throws Exception {
     steps = Call::mayRefuse;
     CompletableFuture<Void> stalled = new CompletableFuture<>();
@@ -106,6 +142,35 @@ class CallTest extends OnOneCall {
     assertEquals("parsed", ask(call -> call.parse("", () -> "parsed")));
     String answer = askYoung(call -> call.parse(text, () -> "parsed"));
     assertTrue(answer.contains("too many long texts"), answer);
+  }
+
+  @Test
+  void aStoreThatLagsBecauseItIsDownGivesA503() throws Exception {
+    long store = 1;
+    CompletableFuture<Long> stuck = new CompletableFuture<>();
+    CompletableFuture<Long> eldest = new CompletableFuture<>();
+    ask(
+        call -> {
+          for (var outcome : List.of(eldest, stuck, stuck, stuck, stuck)) {
+            Fiber.start(
+                server.loops().next(),
+                () -> call.job().committing(store, () -> Fiber.await(outcome)));
+          }
+          return "";
+        });
+    // One that is let in must not end, or the store would seem to have caught up.
+    steps =
+        call -> {
+          CompletableFuture<Long> write =
+              Fiber.start(
+                  server.loops().next(),
+                  () -> call.job().committing(store, () -> Fiber.await(stuck)));
+          return Fiber.await(write.completeOnTimeout(0L, 50, TimeUnit.MILLISECONDS));
+        };
+    awaitStatus(429);
+
+    eldest.completeExceptionally(new HindsightException(ErrorCode.WRITE_NOT_APPLIED, "it is down"));
+    awaitStatus(503);
   }
 
   @Test
