@@ -22,8 +22,6 @@ final class BestMatches {
   /** Weights are multiples of a sixteenth. Lucene rounds a much smaller difference away. */
   private static final float HALF_A_STEP = 1f / 32;
 
-  private static final int OFFERS_BETWEEN_PAUSES = 16;
-
   private record Match(int id, float score, int rows) {}
 
   private final Search search;
@@ -37,7 +35,6 @@ final class BestMatches {
   private final Slice other = new Slice();
   private final PriorityQueue<Match> worstFirst = new PriorityQueue<>(this::compare);
   private long rows;
-  private long offers;
 
   BestMatches(Search search, int wanted, IntUnaryOperator rowsOf, TermReader terms, Effort effort) {
     this.search = search;
@@ -77,7 +74,7 @@ final class BestMatches {
       if (hasChance) {
         offer(id);
       } else {
-        pauseAtTimes();
+        words.pauseAtTimes();
       }
       float needed = Math.max(leastWeight(length), hasChance ? 0 : weight + HALF_A_STEP);
       if (needed > least) {
@@ -88,7 +85,7 @@ final class BestMatches {
   }
 
   void offer(int id) {
-    pauseAtTimes();
+    words.pauseAtTimes();
     int own = rowsOf.applyAsInt(id);
     if (own == 0) {
       return;
@@ -101,12 +98,6 @@ final class BestMatches {
       while (rows - worstFirst.element().rows >= wanted) {
         rows -= worstFirst.remove().rows;
       }
-    }
-  }
-
-  private void pauseAtTimes() {
-    if (++offers % OFFERS_BETWEEN_PAUSES == 0) {
-      effort.pause();
     }
   }
 

@@ -85,7 +85,7 @@ final class SegmentQuery {
   }
 
   private Part part(Clause clause, long mostWords) throws IOException {
-    WordUnion found = new WordUnion(segment);
+    WordUnion found = words.newUnion(segment);
     return switch (clause) {
       case Clause.Everything all -> anything(all, true);
       case Clause.CutWord cut -> marked(Segment.CUT, cut);
@@ -146,7 +146,7 @@ final class SegmentQuery {
     long mostMatches = Long.MAX_VALUE;
     Occur occur = Occur.MUST;
     for (String word : phrase.words()) {
-      WordUnion found = new WordUnion(segment);
+      WordUnion found = words.newUnion(segment);
       words.exactly(segment, word, found);
       Part part = part(found, phrase.weight());
       if (phrase.words().size() == 1 || part.mostMatches == 0) {
@@ -161,7 +161,7 @@ final class SegmentQuery {
 
   private Part fuzzy(Clause.Fuzzy fuzzy) throws IOException {
     WordUnion[] byEdits = new WordUnion[fuzzy.mostEdits() + 1];
-    Arrays.setAll(byEdits, _ -> new WordUnion(segment));
+    Arrays.setAll(byEdits, _ -> words.newUnion(segment));
     words.near(segment, fuzzy, byEdits);
     List<Part> parts = new ArrayList<>();
     for (int edits = 0; edits < byEdits.length; edits++) {

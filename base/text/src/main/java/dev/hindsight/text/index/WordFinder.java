@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the words of a segment that a clause stands for. For one search. */
 final class WordFinder {
-  private static final int WORDS_BETWEEN_PAUSES = 32;
+  private static final int STEPS_BETWEEN_PAUSES = 32;
 
   /** Of the words with a substring's rarest trigram, about one in so many has all of it. */
   private static final int TRIED_PER_FOUND = 8;
@@ -42,6 +42,10 @@ final class WordFinder {
 
   private static TermsEnum tokensOf(LeafReader reader) throws IOException {
     return Terms.getTerms(reader, Segment.TOKENS).iterator();
+  }
+
+  WordUnion newUnion(Segment segment) {
+    return new WordUnion(segment, this::pauseAtTimes);
   }
 
   void exactly(Segment segment, String word, WordUnion into) throws IOException {
@@ -129,8 +133,9 @@ final class WordFinder {
     }
   }
 
-  private void pauseAtTimes() {
-    if (++tried % WORDS_BETWEEN_PAUSES == 0) {
+  /** For each word or document that the search looks at. */
+  void pauseAtTimes() {
+    if (++tried % STEPS_BETWEEN_PAUSES == 0) {
       effort.pause();
     }
   }

@@ -15,6 +15,7 @@ import org.apache.lucene.search.DisiWrapper;
 import org.apache.lucene.search.DisjunctionDISIApproximation;
 import org.apache.lucene.search.DocIdSet;
 import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.FilterDocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
@@ -37,6 +38,7 @@ final class WordUnion extends Query {
   private record Postings(BytesRef word, TermState place, int length) {}
 
   private final Segment segment;
+  private final Runnable onStep;
   private final PriorityQueue<Postings> longest =
       new PriorityQueue<>(Comparator.comparingInt(Postings::length));
   private @Nullable DocIdSetBuilder gathered;
@@ -45,8 +47,10 @@ final class WordUnion extends Query {
   private DocIdSet ofShort = DocIdSet.EMPTY;
   private long mostMatches;
 
-  WordUnion(Segment segment) {
+  /** It calls {@code onStep} whenever it is moved, since one step of a query may move it far. */
+  WordUnion(Segment segment, Runnable onStep) {
     this.segment = segment;
+    this.onStep = onStep;
   }
 
   /** Adds the word on which an enumeration stands. */
@@ -92,7 +96,8 @@ final class WordUnion extends Query {
       public @Nullable ScorerSupplier scorerSupplier(LeafReaderContext context) throws IOException {
         return mostMatches == 0
             ? null
-            : new DefaultScorerSupplier(new ConstantScoreScorer(score(), mode, documents()));
+            : new DefaultScorerSupplier(
+                new ConstantScoreScorer(score(), mode, new Steps(documents())));
       }
 
       @Override
@@ -100,6 +105,24 @@ final class WordUnion extends Query {
         return false;
       }
     };
+  }
+
+  private final class Steps extends FilterDocIdSetIterator {
+    Steps(DocIdSetIterator documents) {
+      super(documents);
+    }
+
+    @Override
+    public int nextDoc() throws IOException {
+      onStep.run();
+      return in.nextDoc();
+    }
+
+    @Override
+    public int advance(int target) throws IOException {
+      onStep.run();
+      return in.advance(target);
+    }
   }
 
   private DocIdSetIterator documents() throws IOException {

@@ -299,6 +299,30 @@ class TextIndexesTest {
     }
   }
 
+  /** One step of Lucene's may pass millions of documents. A deadline is noticed only in a pause. */
+  @Test
+  void pausesWhileItPassesOverDocuments() {
+    IntStream.range(10_000, 30_000)
+        .forEach(number -> labels.intern(Term.string(number + (number % 2 == 0 ? " a" : " b"))));
+    build(0);
+    AtomicInteger pauses = new AtomicInteger();
+    Effort counted =
+        new Effort() {
+          @Override
+          public void pause() {
+            pauses.incrementAndGet();
+          }
+
+          @Override
+          public void reserve(long bytes) {}
+        };
+    try (IndexSnapshot index = indexes.snapshot(LABEL, 7)) {
+      assertEquals(
+          Set.of(), read(index.best(Search.of(Term.string("a AND b")), 5, _ -> 1, counted)));
+    }
+    assertTrue(pauses.get() >= 20, pauses + " pauses");
+  }
+
   @Test
   void writeIsFoundWhileALoadWithTheSameObjectIsIndexed() {
     build(1_000);
