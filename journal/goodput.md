@@ -18,6 +18,18 @@ Runs 1 to 6 used seed 7 and only one or two million draws, which flatters the ca
 
 In the hold of run 7, p99.9 was 40 and 0.009% were refused. Writes had a p50 of 48. Gateways took 0.213 ms, replicas 0.025, the ledger 0.012 and planners 0.002; the driver took 0.072 more. `copies=off` was not run; run 1 is the nearest.
 
+## Against 0.3.0
+
+[Figures](../docs/figures.md#this-release-against-earlier-ones) has the method, and each run of the second comparison. These are ms of CPU a query, 49d115d8's and then the build's, as medians of three runs.
+
+| Build | Seed | `standin` | `hostile` | `hubs` | Real data | Seconds that a run's cores waited for the host |
+|---|---|---|---|---|---|---|
+| 99cb621c | 8849 | 0.435, 0.260 | 0.283, 0.221 | 0.519, 0.294 | 0.603, 0.336 | 2 to 21 |
+| c6b34611 | 9173 | 0.542, 0.264 | 0.424, 0.190 | 0.639, 0.279 | 0.727, 0.297 | 279, 94, 119 for 49d115d8; 288, 73, 19 |
+
+The second is under half everywhere, but mostly because 49d115d8 took 20 to 50% more than in the first, also on the real data, whose command was the same. In the first pair of runs, where the host took alike from both, the shares were 0.67, 0.63, 0.52 and 0.50.
+One `hubs` query of 49d115d8 failed, for a reason that was not kept.
+
 ## What each change gained
 
 - **A driver loop for each four cores, in huge pages.** Six were 83% busy at 90,000. Eight sent 100,000. The two were not measured apart.
