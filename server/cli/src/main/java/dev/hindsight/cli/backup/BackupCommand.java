@@ -2,6 +2,7 @@ package dev.hindsight.cli.backup;
 
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.GatewayOptions;
+import dev.hindsight.cli.client.Transfers;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;

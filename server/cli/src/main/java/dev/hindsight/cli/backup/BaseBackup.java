@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.cli.client.Export;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.Progress;
+import dev.hindsight.cli.client.Transfers;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;

@@ -1,5 +1,6 @@
 package dev.hindsight.cli.backup;
 
+import dev.hindsight.cli.client.FeedAnswer;
 import dev.hindsight.core.Folders;
 import java.io.BufferedWriter;
 import java.io.IOException;

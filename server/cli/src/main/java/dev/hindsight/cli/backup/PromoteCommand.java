@@ -3,6 +3,7 @@ package dev.hindsight.cli.backup;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.GatewayOptions;
+import dev.hindsight.cli.client.Transfers;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.wire.Fiber;

@@ -1,6 +1,7 @@
 package dev.hindsight.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hindsight.cli.client.FeedAnswer;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -74,7 +75,15 @@ final class Saver {
 
   private void addChanges(ChainWriter chain) throws IOException {
     while (true) {
-      try (FeedAnswer feed = new FeedAnswer(client, store, chain.head().through())) {
+      try (FeedAnswer feed =
+          new FeedAnswer(
+              client,
+              "since",
+              chain.head().through(),
+              "store",
+              store,
+              "all-stores",
+              store == null)) {
         if (feed.era() == chain.head().era()) {
 
           chain.append(feed);

@@ -5,16 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.rdf.EndMark;
 import dev.hindsight.wire.Fiber;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
-import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -61,11 +55,15 @@ public final class ChangesCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (GatewayClient client = gateway.connect()) {
+    try (GatewayClient client =
+        gateway
+            .connect()
+            .givingUpAfter(
+                follow ? Duration.ofSeconds(WAIT_SECONDS + 10) : Duration.ofMinutes(5))) {
       do {
         try {
           read(client);
-        } catch (IOException | HindsightException failure) {
+        } catch (HindsightException failure) {
           abandonWrite();
           if (!follow || !answered || !mayPass(failure)) {
             throw new IOException(
@@ -83,46 +81,25 @@ public final class ChangesCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static boolean mayPass(Exception failure) {
-    return !(failure instanceof HindsightException refusal)
-        || (refusal.code() != ErrorCode.VERSION_GONE
-            && Set.of(429, 502, 503, 504).contains(refusal.code().httpStatus()));
+  private static boolean mayPass(HindsightException failure) {
+    return failure.code() != ErrorCode.VERSION_GONE && Transfers.mayPass(failure);
   }
 
   private void read(GatewayClient client) throws IOException {
-    HttpResponse<InputStream> response =
-        client.send(
-            client
-                .request(
-                    "/changes",
-                    "since",
-                    since,
-                    "until",
-                    until,
-                    "store",
-                    store,
-                    "wait",
-                    follow && answered ? WAIT_SECONDS : 0,
-                    "end-mark",
-                    true)
-                .timeout(Duration.ofMinutes(5)));
-    answered = true;
-    try (var lines = new BufferedReader(new InputStreamReader(response.body(), UTF_8))) {
-      long through = response.headers().firstValueAsLong("Hindsight-Version").orElseThrow();
+    int wait = follow && answered ? WAIT_SECONDS : 0;
+    try (FeedAnswer feed =
+        new FeedAnswer(client, "since", since, "until", until, "store", store, "wait", wait)) {
+      answered = true;
       long version = since;
-      String line = lines.readLine();
-      for (; line != null && !line.startsWith("#"); line = lines.readLine()) {
+      for (String line = feed.nextLine(); line != null; line = feed.nextLine()) {
         version =
             line.startsWith("H version ")
                 ? Long.parseLong("0" + line.replaceAll("\\D", ""))
                 : version;
         add(line, version);
       }
-      if (!EndMark.ofChanges(through).strip().equals(line)) {
-        throw new IOException("the answer lacks the gateway's end mark");
-      }
       print(whole);
-      since = through;
+      since = feed.through();
     }
   }
 

@@ -1,55 +1,46 @@
-package dev.hindsight.cli.backup;
+package dev.hindsight.cli.client;
 
-import dev.hindsight.cli.client.GatewayClient;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.hindsight.rdf.EndMark;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.net.http.HttpResponse;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One answer of {@code /changes}. Reading fails unless it ends with its mark. */
-final class FeedAnswer implements AutoCloseable {
+public final class FeedAnswer implements AutoCloseable {
   private final long askedMillis = System.currentTimeMillis();
   private final HttpResponse<InputStream> response;
   private final BufferedReader lines;
   private boolean ended;
 
-  /** Of one store, or for null of all. */
-  FeedAnswer(GatewayClient client, @Nullable String store, long since) {
-    response =
-        Transfers.remote(
-            () ->
-                client.send(
-                    client.request(
-                        "/changes",
-                        "since",
-                        since,
-                        "store",
-                        store,
-                        "all-stores",
-                        store == null,
-                        "end-mark",
-                        true)));
-    lines = Gzip.reader(response.body());
+  public FeedAnswer(GatewayClient client, @Nullable Object... namesAndValues) {
+    Object[] parameters =
+        Stream.concat(Stream.of(namesAndValues), Stream.of("end-mark", true)).toArray();
+    response = Transfers.remote(() -> client.send(client.request("/changes", parameters)));
+    lines = new BufferedReader(new InputStreamReader(response.body(), UTF_8));
   }
 
   /** It has every write that was acknowledged by this time of day. */
-  long askedMillis() {
+  public long askedMillis() {
     return askedMillis;
   }
 
-  long through() {
+  public long through() {
     return response.headers().firstValueAsLong("Hindsight-Version").orElseThrow();
   }
 
   /** That of the cluster which has answered. */
-  long era() {
+  public long era() {
     return response.headers().firstValueAsLong("Hindsight-Era").orElseThrow();
   }
 
   /** Null at the end. */
-  @Nullable String nextLine() {
+  public @Nullable String nextLine() {
     try {
       String line = ended ? null : lines.readLine();
       if (ended || (line != null && !line.startsWith("#"))) {

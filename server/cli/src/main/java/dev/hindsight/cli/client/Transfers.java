@@ -1,4 +1,4 @@
-package dev.hindsight.cli.backup;
+package dev.hindsight.cli.client;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -10,15 +10,15 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.function.IOSupplier;
 
-/** Tells the faults of a cluster or a network, which may pass, from those of the backup's disk. */
-final class Transfers {
+/** Tells the faults of a cluster or a network, which may pass, from those of the command's disk. */
+public final class Transfers {
   private static final int ATTEMPTS = 5;
   private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private Transfers() {}
 
   /** Runs a step that only talks to a gateway. */
-  static <T> T remote(IOSupplier<T> step) {
+  public static <T> T remote(IOSupplier<T> step) {
     try {
       return step.get();
     } catch (IOException failure) {
@@ -28,17 +28,17 @@ final class Transfers {
 
   static HindsightException brokeOff(IOException cause) {
     return new HindsightException(
-        ErrorCode.STORE_UNREACHABLE, "the backup broke off: " + Usage.describe(cause), cause);
+        ErrorCode.STORE_UNREACHABLE, "the transfer broke off: " + Usage.describe(cause), cause);
   }
 
-  static boolean mayPass(Exception failure) {
+  public static boolean mayPass(Exception failure) {
     return failure instanceof HttpTimeoutException
         || (failure instanceof HindsightException known
             && Set.of(429, 502, 503, 504).contains(known.code().httpStatus()));
   }
 
   /** Repeats a step a few times while its fault may pass. */
-  static <T> T withRetries(String notice, IOSupplier<T> step) throws IOException {
+  public static <T> T withRetries(String notice, IOSupplier<T> step) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
         return step.get();
