@@ -297,16 +297,23 @@ final class Base {
     }
   }
 
-  /** It settles twice, since the last load may be applied during the first time. */
-  private void shrinkOrEnd() {
+  /**
+   * Says whether the copy is within its limit now. It settles twice, since the last load may be
+   * applied or discarded during the first time.
+   */
+  private boolean shrinkOrEnd() {
     CompactStore tables = requireNonNull(copy.tables());
     for (int round = 0; round < 2; round++) {
       settle();
-      if (copy.loads.holdRows() || tables.bytes() - tables.retiredBytes() <= room.limitBytes()) {
-        return;
+      if (tables.bytes() - tables.retiredBytes() <= room.limitBytes()) {
+        return true;
+      }
+      if (copy.loads.holdRows()) {
+        return false;
       }
     }
     endAsOutgrown();
+    return false;
   }
 
   void endAsOutgrown() {
@@ -325,9 +332,8 @@ final class Base {
       List<Part> parts = borrower.apply(segments);
       staging.lock();
       try {
-        if (room.usedBytes() > room.limitBytes()) {
-          shrinkOrEnd();
-          copy.checkOpen();
+        if (room.usedBytes() > room.limitBytes() && !shrinkOrEnd()) {
+          throw new NoRoom();
         }
         return requireNonNull(copy.tables()).stage(parts, workers(threadCount));
       } finally {

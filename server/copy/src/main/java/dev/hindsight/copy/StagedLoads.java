@@ -103,9 +103,12 @@ final class StagedLoads {
     return staged.values().stream().allMatch(each -> each.load.isCompletedExceptionally());
   }
 
-  /** Discards the same, and says whether any that is left has its rows in the tables. */
+  /**
+   * Discards the same, and says whether any that is left has its rows in the tables. In a copy that
+   * lags all are overdue, since they may wait behind one that needs their room.
+   */
   boolean holdRows() {
-    discardOlderThan(PRECEDENCE_NANOS);
+    discardOlderThan(copy.lagging() == 0 ? PRECEDENCE_NANOS : 0);
     return staged.values().stream().anyMatch(each -> each.load.state() == Future.State.SUCCESS);
   }
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.compact.CompactStore;
@@ -500,7 +501,7 @@ class ServingCopiesTest {
   }
 
   @Test
-  void aLoadThatWasNotTakenInKeepsNoCopyOverItsLimit() {
+  void loadsThatItCannotApplyKeepNoCopyOverItsLimit() {
     long limit = 4 << 20;
     AtomicInteger reviews = new AtomicInteger();
     CopyCluster.Holder holder =
@@ -513,6 +514,29 @@ class ServingCopiesTest {
             });
     write(holder, List.of(), List.of(), draw(50));
     holder.awaitCovered(P, A | B);
+    List<ShardBatch> loaded = new CopyOnWriteArrayList<>();
+    holder.ledger.listen(
+        new CommitListener() {
+          @Override
+          public void changed(Change change, Catalog after) {
+            if (change instanceof CommitRecord record && loaded.isEmpty()) {
+              loaded.addAll(ShardBatch.decode(record.carried()));
+            }
+          }
+
+          @Override
+          public void jumped(Catalog to) {}
+        });
+    write(holder, List.of(), List.of(), unique(P));
+    holder.awaitCovered(P, A | B);
+    // One that is ready, in a store that then lags, and one that fails.
+    holder.copies.holders().expect(loaded).join();
+    cluster.refuseSegments("a");
+    holder.missing(
+        () -> {
+          write(holder, List.of(), List.of(), draw(50));
+          holder.ledger.amend(new LayoutChange.SplitShard(1)).join();
+        });
     WritePart missing =
         new WritePart(new byte[3], List.of(), List.of(SegmentFile.sound(1, 0, 1_000)));
     holder.copies.holders().expect(List.of(new ShardBatch(0, missing))).join();
