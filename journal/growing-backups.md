@@ -52,7 +52,7 @@ It held a backup up for two minutes, and a standby's follower for ever, since a 
 
 ## What a second tester found
 
-Two clusters of three nodes ran for 130 s under 1,398 writes of all kinds, with a backup and two followers killed or paused every few seconds, and seven faults of nodes. All 286 exports of the standby, at 47 versions, and six restores equalled a replay of the feed, and none of 830 repeated writes applied twice. The bugs were elsewhere:
+Two clusters of three nodes ran for 130 s under 1,398 writes of all kinds, with a backup and two followers killed or paused every few seconds, and seven faults of nodes. All 286 exports of the standby, at 47 versions, and six restores equalled a replay of the feed, and none of 830 repeated writes applied twice. A run after the fixes, with 1,098 writes, 209 exports and five faults, held too. The bugs were elsewhere:
 
 | What happened | Now |
 |---|---|
