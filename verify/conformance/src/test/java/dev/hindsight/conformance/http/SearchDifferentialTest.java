@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -80,7 +81,6 @@ class SearchDifferentialTest {
       }
       cluster.stopGateways();
       startGateway(cluster);
-      awaitIndexAfterTwoSearchesThatEndEarly();
       awaitIndex();
       compare("a restart");
     }
@@ -136,12 +136,23 @@ class SearchDifferentialTest {
   }
 
   /** After a restart under load, most searches time out before they have read much. */
-  private void awaitIndexAfterTwoSearchesThatEndEarly() {
-    String query = "SELECT * { ?s text:query (:label '*') } LIMIT 1";
-    for (int search = 0; search < 2; search++) {
-      SmallCluster.await(() -> "copy".equals(ask(ROOT, query, "").header("Hindsight-Served")));
+  @Test
+  void twoSearchesThatEndEarlyBuildAnIndex(@TempDir Path folder) throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      startGateway(cluster);
+      load(
+          "a",
+          "",
+          IntStream.range(0, 60_000)
+              .mapToObj("<urn:s%1$d> <urn:label> \"w%1$d\" .\n"::formatted)
+              .collect(Collectors.joining()));
+      String query = "ASK { ?s text:query (:label '*') }";
+      for (int search = 0; search < 2; search++) {
+        SmallCluster.await(
+            () -> "copy".equals(ask(ROOT, query, "").ok().header("Hindsight-Served")));
+      }
+      SmallCluster.await(() -> metric("hindsight_text_indexes") == 1);
     }
-    SmallCluster.await(() -> metric("hindsight_text_indexes") == 1);
   }
 
   private void awaitIndex() {
