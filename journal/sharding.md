@@ -50,6 +50,12 @@ Each has a test that failed first.
 | The feed and rollbacks gave 503 for a second or two at each split | All voters open the halves at once. Both now wait for that, up to 10 s. |
 | Of 300 slow readers of one load, 268 were told that the store was unreachable | A replica has 32 scans open. The others now wait their turn in the same way, and then get a 429. |
 
+The first change for the copy was not enough: the same five minutes then had 70 of 278 samples over the limit. The log suggests that ready loads waited behind one that had found no room. Now a copy over its limit stages no further load, and one that also lags discards the ready ones. One run with that had none over.
+The three cores were overloaded in both runs, with about 2,600 queries refused and 60 timed out; 2 and then 14 ended as `VERSION_GONE`, which was not traced.
+
+Three runs of four to seven minutes mixed loads, clears, replacements, patches and rollbacks with splits, drains, emptied replicas and a lost ledger. In one, a foreign file filled each disk in turn, and the moves met a paused planner, an emptied target, a dead source, `drain`, `remove-node` and `drop-store`.
+The feed gave the next export in all 486 checks and in 126 replays from older ones; one replay was gone by the disk's share. The store whose acknowledged quads were tracked lost none.
+
 ## What is left
 
 - Loads spend most of such a run waiting, mainly for the minute that a split shard stays. Moves and rewrites took seconds. The roofline is the load's own speed, about 40 s here; with disks of real size the minute should matter little. That was not run.
