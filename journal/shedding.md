@@ -75,6 +75,12 @@ Most slow panels also read the stores, since their copy lagged, so they proved h
 One run each, beside other work that cannot be held equal. At a load average near 90, the run failed 14 queries and a write before these changes. With the first two, no logged panel took 10 s.
 With all, at a load average of 30 to 60, it kept every promise, and the slowest panel after the faults took 3.3 s. What light queries lose beside heavy ones was not measured.
 
+Heavy queries at four times the capacity, with `cache=off`, had 84 answered and 8 timed out before. The overdue line made those 32 in one run and 17 in another: a query was overdue as soon as it got its permit, and passed its elders.
+Its time now counts from the permit, which gave 96 and 7.
+
+`--seed 3 --duration 110s --nodes 5 --gateways 5 --faults kill,pause` still failed on four cores, at a load average of 67: 56 queries, 41 writes and one late 429. All began in the first 25 s of load, when even look-ups waited 9 s for their loop.
+That is the known cold start. 21 of the writes got the quick 503 below, after starved replicas had been taken for dead.
+
 ## Writes to a dead store, and closed loops
 
 A dead store lags like a slow one, so `CommitLags` refused its writes with 429. They now get 503 once one has failed. In the 3 s until then, 52 of 62 with `timeout=2` still got 429.

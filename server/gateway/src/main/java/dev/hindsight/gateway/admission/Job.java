@@ -315,6 +315,10 @@ public abstract class Job implements Congestion, AutoCloseable {
     }
     boolean waits = !permit.granted().isDone();
     heavy = awaited(permit);
+    if (waits) {
+      // It would be overdue at once, and go before those that are nearer their deadlines.
+      Fiber.endWithin(leftNanos());
+    }
     reportedNanos = 0;
     Fiber.becomeLong();
     return waits;

@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QueriesTest extends OnSmallCluster {
   private static final String FORM = "application/x-www-form-urlencoded; charset=UTF-8";
@@ -170,6 +171,33 @@ class QueriesTest extends OnSmallCluster {
           assertTrue(
               client.get("/metrics").body().contains("hindsight_store_readable{store=\"b\"} 0"));
           client.get("/health").ok();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void impatientWritesToAStoreThatHasJustGoneAreNotToldOfOverload() {
+    load("b", "<urn:x> <urn:in-b> \"2\" .");
+    String insert = "INSERT DATA { GRAPH <urn:store:b> { <urn:x> <urn:in-b> 3 } }";
+    whileStoreIsCutOff(
+        () -> {
+          List<CompletableFuture<Client.Reply>> replies =
+              IntStream.range(0, 12)
+                  .mapToObj(
+                      at ->
+                          CompletableFuture.supplyAsync(
+                              () ->
+                                  client.send(
+                                      "POST",
+                                      "/update?timeout=2",
+                                      "application/sparql-update",
+                                      insert),
+                              CompletableFuture.delayedExecutor(
+                                  100L * at, TimeUnit.MILLISECONDS, Thread::startVirtualThread)))
+                  .toList();
+          assertEquals(
+              List.of(503),
+              replies.stream().map(reply -> reply.join().status()).distinct().toList());
         });
   }
 
