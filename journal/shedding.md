@@ -73,7 +73,8 @@ Most slow panels also read the stores, since their copy lagged, so they proved h
 | An update is refused if a rival has long waited for its turn. | A conflict shows too late for a refusal, and an update timed out. |
 
 One run each, beside other work that cannot be held equal. At a load average near 90, the run failed 14 queries and a write before these changes. With the first two, no logged panel took 10 s.
-With all, at a load average of 30 to 60, it kept every promise, and the slowest panel after the faults took 3.3 s. What light queries lose beside heavy ones was not measured.
+With all, at a load average of 30 to 60, it kept every promise, and the slowest panel after the faults took 3.3 s.
+With a build and tests on the same four cores, it failed again: two queries of the cold start timed out, and none later. What light queries lose beside heavy ones was not measured.
 
 Heavy queries at four times the capacity, with `cache=off`, had 84 answered and 8 timed out before. The overdue line made those 32 in one run and 17 in another: a query was overdue as soon as it got its permit, and passed its elders.
 Its time now counts from the permit, which gave 96 and 7.
