@@ -2,3 +2,40 @@
 
 **The question.** No machine at hand holds a whole copy of 34 GB, so gateways form groups. Do builds of 20 GB finish, how many queries are left to the stores, and do 15,000 a second stay within 40 ms?
 One machine has neither the disk for 400 GiB of replicas nor the memory for several such copies.
+
+**The answer.** On 280 cores, 15,000 a second ran for ten minutes with nothing refused, failed or wrong, at a **p99 of 46 ms, where 40 is the target.** The same cores answered 100,000 a second for 10 s, at 140. Release 0.2.0 peaked at 6,000.
+
+This is one run of 1959ec67, with a new seed (23), TLS, 3 million draws and 5% writes. 33 virtual machines of eight cores and 32 GB were gateways and replicas, and five members and three relays had two cores each.
+There were 108 shards, made beforehand: automatic sharding came later, and has not run at this size. Six drivers had machines of their own.
+
+| Step | Took |
+|---|---|
+| Loading 6.42 billion triples | 10.5 minutes |
+| Choosing eleven groups, at 360 queries a second | 14 s |
+| Their builds, side by side, of 15.8 to 18.2 GiB against a limit of 20.2 | 10 to 12 minutes for eight of them, and about 18 for the last |
+| Passing a copy on, to one gateway or a chain of ten | 2 to 5 minutes |
+
+| Rate | Seconds | p50 | p99 | p99.9 | Failed |
+|---|---|---|---|---|---|
+| 15,000 | 600 | 14.5 | 46 | 105 | 0 |
+| 30,000 | 10 | 16 | 63 | 156 | 0 |
+| 50,000 | 10 | 18 | 70 | 203 | 9 had no answer in 3 s, not traced |
+| 75,000 | 10 | 21 | 98 | 215 | 1 |
+| 100,000 | 10 | 23 | 140 | 224 | 0 |
+
+At 100,000 the processes used 77 cores, or 0.77 ms a query, and most machines were half idle. So more gateways were not added: cores are not what is short.
+
+## What sets the tail
+
+- **1.1% of the queries need a store, and that is the hundredth.** Such a query asks up to 19 shards on other machines, and from the stores alone the median was about 60 ms. They can hardly be any but the 3% of shapes that never recur.
+  The planner had expected 0.2%, since it judged its groups on the 5,000 queries that it had packed them for. I first took that for the fault. But a group holds half of the bytes, so by a rough reckoning it covers a tenth of new shapes, and eleven leave a third.
+  More history would gain little. The cure is to read a missing pattern from another gateway's copy, in one request, or machines of 64 GB. Neither was tried.
+- **The hosts took 15 cores in the mean, while the processes used 24.** Eight loops that each wake for a few dozen queries a second wait for the host at each wake-up. Fewer loops were not tried.
+- **One gateway built its copy during most of the ten minutes.** It had given its builder up after a fixed 15 minutes, three before that ended. The wait now grows with the copy.
+
+## Builds and disks
+
+A builder read 55 to 60 GB. While it merged terms it used 3.5 of its 8 cores, a quarter of that in searching for each wanted term's place, which is now gone. Tables used 6.5.
+[Reading all segments ahead](large-copies.md#a-build-under-overload) came after this run. Copies turned out from 5% smaller to 29% larger than planned, and all fitted.
+
+The disks had 23 GB each, and the data took 12. Kept states, merges and the segments that builds had borrowed left 0 to 4 GB free, and one merge was put off for lack of room. No copy could be saved, so a full restart would have cost the builds again.
