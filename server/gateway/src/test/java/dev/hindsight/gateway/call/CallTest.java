@@ -228,10 +228,17 @@ class CallTest extends OnOneCall {
   @Test
   void aClientsBacklogOfQueriesRefusesMoreOfThemButNotItsWrites() throws Exception {
     CompletableFuture<Boolean> snapshot = new CompletableFuture<>();
-    steps = _ -> Fiber.await(Fiber.soon(snapshot));
     List<Socket> open = new ArrayList<>();
     try {
       String request = "GET /?timeout=%s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+      // Queries that wait for a snapshot are a backlog only if they take longer than it does.
+      steps =
+          _ -> {
+            compute(20_000_000);
+            return "dear";
+          };
+      assertTrue(awaitAnswer(request.formatted("300"), "dear"));
+      steps = _ -> Fiber.await(Fiber.soon(snapshot));
       while (open.size() < 200) {
         open.add(server.open(request.formatted("300")));
       }
