@@ -40,6 +40,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** A ledger, stores a and b on a node each, and gateways' copies, in the test's process. */
 final class CopyCluster implements AutoCloseable {
@@ -71,7 +72,12 @@ final class CopyCluster implements AutoCloseable {
       copies =
           keep(
               ServingCopies.start(
-                  network, muffled, GATEWAYS, settings, placement, folder.resolve(name)));
+                  toPeers.apply(network),
+                  muffled,
+                  GATEWAYS,
+                  settings,
+                  placement,
+                  folder.resolve(name)));
       ledger.listen(
           new CommitListener() {
             @Override
@@ -132,6 +138,9 @@ final class CopyCluster implements AutoCloseable {
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private final Set<String> refusing = ConcurrentHashMap.newKeySet();
   final Path folder;
+
+  /** How later holders' copies reach other nodes. */
+  UnaryOperator<Network> toPeers = UnaryOperator.identity();
 
   private volatile Semaphore lending = new Semaphore(Integer.MAX_VALUE);
 

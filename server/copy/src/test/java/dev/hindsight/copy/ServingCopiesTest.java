@@ -11,12 +11,17 @@ import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.compact.CompactStore;
 import dev.hindsight.compact.memory.Workers;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardView;
+import dev.hindsight.wire.LocalNetworks;
+import dev.hindsight.wire.Service;
 import dev.hindsight.writer.Write;
 import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.ShardBatch;
@@ -134,6 +139,26 @@ class ServingCopiesTest {
     cluster.refuseSegments("a", "b");
 
     assertExact(cluster.holder("second", CopyCluster.SETTINGS).awaitCovered(P, A | B));
+  }
+
+  @Test
+  void andBuildsItsOwnIfTheTransferFails() {
+    CopyCluster.Holder first = cluster.holder("first", CopyCluster.SETTINGS);
+    write(first, List.of(), List.of(), unique(P));
+    first.awaitCovered(P, A | B);
+    AtomicInteger lost = new AtomicInteger();
+    LocalNetworks.Filter failing =
+        (_, service, request) -> {
+          if (service == Service.COPY && new Decoder(request).natural() == LentImage.READ) {
+            lost.incrementAndGet();
+            throw new HindsightException(ErrorCode.NOT_READY, "damaged");
+          }
+          return true;
+        };
+    cluster.toPeers = network -> LocalNetworks.filtered(network, failing);
+
+    assertExact(cluster.holder("second", CopyCluster.SETTINGS).awaitCovered(P, A | B));
+    assertTrue(lost.get() > 0);
   }
 
   @Test

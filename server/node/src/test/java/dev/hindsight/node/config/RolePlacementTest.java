@@ -134,7 +134,7 @@ class RolePlacementTest {
   @Test
   void theThreeRelaysThatANodeUsesAreSharedOutAndNotAllInItsZone() {
     ClusterConfig config =
-        place(new Topology(STORES, 1, Map.of(), 3, 240, null, null, 15, 0, List.of()), 300, 3);
+        place(new Topology(STORES, 1, Map.of(), 3, 240, null, null, null, 0, List.of()), 300, 3);
     Map<String, Integer> users = new HashMap<>();
     for (NodeConfig gateway : config.nodesWith(Role.GATEWAY)) {
       List<String> used = config.relaysOf(gateway).subList(0, 3);
@@ -143,7 +143,7 @@ class RolePlacementTest {
           List.of(true, true, false),
           used.stream().map(relay -> config.node(relay).zone().equals(gateway.zone())).toList());
     }
-    assertEquals(15, users.size());
+    assertEquals(16, users.size());
     assertTrue(Collections.max(users.values()) <= 54, users.toString());
   }
 
