@@ -683,3 +683,45 @@ The model's checker held with all faults on three packed nodes, with five member
 
 This checker, with seed 5304, its default kinds and three minutes, had 117,324 answers, none wrong, and **broke two checks.** "No plan is learned" fails in the same way on 0.3.0.
 The other is not traced: during and after `misleading`, the join's median was 1,085 to 1,129 µs, against the baseline's 1,001 to 1,018. That ran beside other clusters on other cores; 0.3.0, alone on the machine, kept the promise.
+
+## After the feed of changes, batches and placed views
+
+A tester who wrote none of these held them to the promises of [the kept log](#the-kept-log), and to these:
+
+| About | Promise | Under faults |
+|---|---|---|
+| Views and copies | Their answers are as exact and fresh as the stores'. A copy keeps within its memory | Checked |
+| Changes | Applied to an export they give a later one, in whole writes. Only a drop or a forced start ends them | Checked |
+| Changes | The lines for homes, keys and times; `store`; a token's rights; seven days | Not checked here |
+| Sharding | The cluster splits and moves by itself | Hardly: with `auto-shard on --bound 1m` and 60,000 more triples, 8812 and 8814 had 14 and 17 splits, all after their last fault. No move |
+| Text search, the standby | | Not checked here |
+
+### What changed in the tests
+
+- **"No plan is learned" was the checker's fault.** Its plan saved 77 of 383 µs of work. So narrow a winner must also win a timed duel, which noise decides, and a loser is seldom tried again: 5 of 10 such shapes were learned in 12 s.
+  A longer hub alone turned the baseline around. With a decoy on the other side, it or a `UNION` needed 0.59 of the work, just at the edge of a clear win. A path needs 0.53: 8 of 8 were learned within a second, and were 1.3 to 2 times slower than the baseline once misled, where the old plan was 1.0 to 1.5. A guard that always renews was not planted again.
+- Every run whose copies hold all must have answers from views, unless `--served` says otherwise.
+- `OutlastedFeedTest` demands a jump in the gateway's log.
+- Of the tests that had been ported, two had lost something, which is restored: a holder's own build after a failed transfer, and the sharing of the default number of relays.
+
+### Runs
+
+On four cores (8801 on eight) of a machine at a load average of 20 to 75, with heaps of about 1 GB. **No answer was wrong or stale, and no acknowledged write was lost.**
+
+| Seed | Commit | What | Answers | Result |
+|---|---|---|---|---|
+| 7101 | 531c91b3 | The old `misleading`, three nodes | 55,041 | **11 Available, 1 Quick** |
+| 8813 | a9f57cab | The new one, at 60 reads a second | 21,311 | Held |
+| 8801 | c6b34611 | Nine kinds, four nodes | 12,115 | Held |
+| 8811 | a9f57cab | All kinds and clients, four nodes | 72,439 | Held |
+| 8812 | a9f57cab | All kinds and clients, a process for each role | | **No verdict:** stopped for lack of time, in its fifth episode |
+| 8814 | 274cf0d3 | `kill,pause,partition`, three nodes | 5,659 | **1 Writable; only 46 answers from views** |
+| 3 | 88fff6bd | `--duration 110s --nodes 5 --gateways 5 --faults kill,pause`, here with `--settle 0` | 47,478 | **87 Available, 5 Writable** |
+| 3 | c6b34611 | The same | 67,693 | **106 Available, 6 Writable, 1 Quick** |
+| 3 | c6b34611 | With a gate for queries of 10 to 100 ms, not kept | 84,686 | **80 Available, 5 Writable, 2 Quick** |
+| 3 | a9f57cab | With such a gate and the line for overdue fibers | 68,305 | **39 Available, 7 Writable** |
+
+The failures of 7101 and 3 fit [the cold start](bugs/cold-start-gives-timeouts.md): the last run's all began in the load's first 32 s. Its writes got 503 while one node was paused, since a starved voter counted as a second that was away.
+
+8814 shared its cores with a build. Its last episode counted as recovered only after 115 s, while shards split one after another, and a load then ran past its deadline. Neither is traced.
+In 8811 a node that was stopping logged an error, since `DiskGauge` was asked after its thread had ended.
