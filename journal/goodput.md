@@ -1,9 +1,9 @@
 # Goodput on 32 cores
 
-The target is 120,000 stand-in queries a second at 300 million edges, for 0.15 ms of CPU each. **It is missed: 70,000 were held for 268 s, at 0.252 ms.**
+The target is 120,000 stand-in queries a second at 300 million edges, for 0.15 ms of CPU each. **It is missed: 70,000 were held for 386 s, at 0.237 ms.**
 
 Each run had a fresh virtual machine of 32 Zen 3 cores, the default layout, 5% writes and the driver beside it. Hosts differed, and each figure is one run. No answer was wrong.
-Runs 1 to 6 used seed 7 and only one or two million draws, which flatters the caches. Run 7 used seed 11 and the usual six million. Times are in ms.
+Runs 1 to 6 used seed 7 and only one or two million draws, which flatters the caches. Run 7 used seed 11 and the usual six million, and run 8 seed 9173, which nothing was tuned on. Times are in ms.
 
 | Run | Edges | What was new | Closed loop | At a rate: p50, p99 | CPU a query |
 |---|---|---|---|---|---|
@@ -15,8 +15,13 @@ Runs 1 to 6 used seed 7 and only one or two million draws, which flatters the ca
 | | | Then ZGC, with warmer replicas | 85,000 | 90,000: 2.5% refused, then 8.1, 50 with 0.2% | 0.21 |
 | 6 | 100M | ZGC. The host stole 2 to 7 cores. | 43,000 | 80,000: 18% refused | 0.29 |
 | 7 | 300M | Fewer recounts | 67,000 from 512 | 60,000: 4.5, 16. **70,000: 4.3, 16.** 80,000: 2% refused. 100,000: 86,000 answered | 0.252 |
+| 8 | 300M | fe3c7925, with [batches](query-batches.md) | 56,000, 59,000 and 64,000 from 512, while warming up | 60,000: 7.7, 20. **70,000: 7.2, 22.** 80,000: 16, 79. 90,000: 4% refused | 0.237 |
 
-In the hold of run 7, p99.9 was 40 and 0.009% were refused. Writes had a p50 of 48. Gateways took 0.213 ms, replicas 0.025, the ledger 0.012 and planners 0.002; the driver took 0.072 more. `copies=off` was not run; run 1 is the nearest.
+In the hold of run 7, p99.9 was 40 and 0.009% were refused. Writes had a p50 of 48. Gateways took 0.213 ms, replicas 0.025, the ledger 0.012 and planners 0.002; the driver took 0.072 more.
+
+In the hold of run 8, p99.9 was 47 and none of 27,020,810 was refused. Gateways took 0.199 ms, replicas 0.026, the ledger 0.010 and planners 0.002; the driver took 0.063. So CPU time fell by 6% from run 7, but goodput did not rise, and the p50 rose from 4.3 to 7.2.
+Overload now builds a queue: from 100,000 to 130,000, each step of 9 s refused about 72,000 queries, and the p50 was 0.7, 1.6, 3.4 and 5.8 s. Whether they waited in the server or for one of the driver's 3,400 connections was not traced.
+With `copies=off` the peak was 16,000 at 1.59 ms: 0.62 on gateways and 0.93 on replicas. That is worse than run 1's 19,700 at 1.32, which had fewer draws, and 140 s on the stores where this had 35. Release 0.3.0 was not run beside it, so it is not shown that this figure held.
 
 ## Against 0.3.0
 
@@ -47,7 +52,7 @@ Recounts set most of those, so none shows a gain. Sixteen loops for eleven, with
 ## The copy
 
 At 321 million triples it takes 1,698 MB, or **5.3 bytes a triple**. The gateway's memory outside the heap grew by 1.2 times that during the build, and nothing was written before it ended.
-It served **45 s** after the first of 300 queries a second, against a target of 30; for over ten of those, one or two threads wrote the largest tables. In run 2, at 4,000 a second, it took 66 s.
+It served **45 s** after the first of 300 queries a second, against a target of 30; for over ten of those, one or two threads wrote the largest tables. In run 2, at 4,000 a second, it took 66 s. In run 8 the first copy served at 26 s, and copies served everything from 29.
 In run 1 a closed loop filled the machine, and no copy came in 140 s. That was not tried again.
 
 ## The roofline

@@ -46,6 +46,9 @@ Three cores of a shared machine ran the driver, the backup and one node, with th
 
 The lag is the period of polling, and was not worth shortening. `promote` took 0.9 s, with its start-up, on a standby that was up to date.
 
+On a quiet machine of 32 cores (fe3c7925), a default cluster with 10 million edges served 15,000 queries a second for 15 s with `backup --follow` and then without, twice. It took 0.479 against 0.443 ms of CPU a query, and 0.502 against 0.481.
+That is 8% and 4% more, so the aim of under 5% is not shown; a run without it just before, still warming up, took 0.557. The backup's own process took 0.02 to 0.03 cores, and it was at most 1.1 s behind. Queries' p99 rose from 5.3 ms to 7.3 and 8.0.
+
 ## A hung gateway
 
 It held a backup up for two minutes, and a standby's follower for ever, since a load had no limit. A health probe would reach another gateway through a balancer, and a short fixed limit would starve a cluster that is only slow. So the limit begins at 3 s for the feed and 15 s for the standby, and triples for a path each time that it passes. A load gets more by its size, and a body by the time that it has taken.

@@ -30,7 +30,10 @@ One node on three cores of a shared machine, with 20 million triples. The patch 
 | With a copy: time | 21.7 s | 2.3 to 2.8 s | 12% |
 | CPU | 76 s | 5.5, 5.7 and 15.8 s | 12% |
 
-With a copy, the aim of a tenth is missed. Four fifths of the time is the copy's: it rewrites every chunk that a load touches, and an even spread touches all. The patch waits for that, so the next query was served by the copy. After the replacement it was not, and the node took up to 13 s more to settle. 100 million triples were not measured.
+With a copy, the aim of a tenth is missed. Four fifths of the time is the copy's: it rewrites every chunk that a load touches, and an even spread touches all. The patch waits for that, so the next query was served by the copy. After the replacement it was not, and the node took up to 13 s more to settle.
+
+At 100 million triples, with `--nodes 3 --gateways 1` on a quiet machine of 32 cores (fe3c7925, a single run), three patches in a row each deleted 500,000 and added 500,000. They took 18.5, 4.8 and 5.1 s, and 117, 41 and 46 s of the server's CPU, counted until 6 s after each.
+Replacing the store took 43.7 s, and 477 of CPU. So the later two cost just under a tenth in CPU and just over in time, and the first cost a quarter and two fifths. A copy served every probe, about nine a second, throughout all four.
 
 ## What failed
 
