@@ -85,11 +85,21 @@ final class HeldCopies implements CommitListener, Room {
     return kept;
   }
 
-  /** Puts the successor in service. */
-  void promote(Kept kept) {
+  /**
+   * Puts the successor in service, and says whether it did.
+   *
+   * @param anyhow even if it lags where the copy in service does not, or would after a staged load
+   */
+  boolean promote(Kept kept, boolean anyhow) {
     Kept replaced;
     synchronized (this) {
       replaced = current;
+      if (!anyhow
+          && replaced != null
+          && ((kept.copy.lagging() & ~replaced.copy.lagging()) != 0
+              || !replaced.copy.loads.isEmpty())) {
+        return false;
+      }
       current = kept;
 
       next = null;
@@ -99,6 +109,7 @@ final class HeldCopies implements CommitListener, Room {
     if (replaced != null) {
       retire(replaced);
     }
+    return true;
   }
 
   /** Its memory is freed once the queries that are reading it have ended. */

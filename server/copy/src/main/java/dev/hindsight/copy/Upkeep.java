@@ -48,6 +48,7 @@ final class Upkeep implements AutoCloseable {
 
   private static final long CATCH_UP_MILLIS = 2_000;
 
+  private static final int MOST_HANDOVERS = 100;
   private static final long MOST_REST_SECONDS = 64;
 
   /** When the next rest is this long, building anew has not helped several times in a row. */
@@ -386,14 +387,7 @@ final class Upkeep implements AutoCloseable {
 
       base.lay();
       indexes.passOn(kept.copy());
-      CompletableFuture<Boolean> caughtUp = kept.catchUp().start().thenApply(_ -> true);
-      // With no other, it serves what it can. Only a copy in service is told of loads.
-      Fiber.await(
-          held.current() == null
-              ? caughtUp.completeOnTimeout(false, CATCH_UP_MILLIS, TimeUnit.MILLISECONDS)
-              : caughtUp);
-      Fiber.sleepNanos(held.current() == null ? 0 : Copy.HANDOVER_NANOS);
-      kept.copy().checkOpen();
+      putInService(kept);
     } catch (IOException | RuntimeException | OutOfMemoryError failure) {
       LOG.info(
           "No serving copy was built: {}",
@@ -408,7 +402,6 @@ final class Upkeep implements AutoCloseable {
     lending.end();
     lastBuildFailed = false;
     stalled = false;
-    held.promote(kept);
     measure(kept.copy());
     LOG.info(
         "A serving copy of {} MiB was built in {} ms: {}",
@@ -416,6 +409,24 @@ final class Upkeep implements AutoCloseable {
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start),
         why);
     save();
+  }
+
+  /** Only the copy in service is told of loads, so a successor takes over between two. */
+  private void putInService(Kept kept) {
+
+    for (int tries = 1; ; tries++) {
+      CompletableFuture<Boolean> caughtUp = kept.catchUp().start().thenApply(_ -> true);
+      // With no other, it serves what it can.
+      Fiber.await(
+          held.current() == null
+              ? caughtUp.completeOnTimeout(false, CATCH_UP_MILLIS, TimeUnit.MILLISECONDS)
+              : caughtUp);
+      Fiber.sleepNanos(held.current() == null ? 0 : Copy.HANDOVER_NANOS);
+      kept.copy().checkOpen();
+      if (held.promote(kept, tries == MOST_HANDOVERS)) {
+        return;
+      }
+    }
   }
 
   /** Saves the copy in service. */

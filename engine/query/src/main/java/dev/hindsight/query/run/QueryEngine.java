@@ -123,6 +123,10 @@ public final class QueryEngine {
       PreparedPlan.Compiled compiled =
           plan.compiled(query.catalog(), query.stores(), mode, copy.coverage());
       ShardView view = open(copy, compiled.built(), query);
+      if (view == null && attempt == 1 && !query.copy().at(query.catalog()).equals(copy)) {
+        // A successor has just taken over.
+        return run(query, plan, budget, sink, watch);
+      }
       if (view == null) {
         compiled = plan.compiled(query.catalog(), query.stores(), mode, Coverage.NONE);
         view = ShardView.empty();
