@@ -20,6 +20,7 @@ import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardView;
+import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.Write;
@@ -37,6 +38,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -219,6 +221,31 @@ class ServingCopiesTest {
         .map(text -> new Quad(P, P, Term.string(text), GRAPHS.getFirst()))
         .limit(700)
         .toList();
+  }
+
+  @Test
+  void aSuccessorThatMissedALoadWaitsUntilItHasIt() {
+    CopyCluster.Holder holder = cluster.holder("first", CopyCluster.SETTINGS);
+    write(holder, List.of(), List.of(), draw(200));
+    holder.awaitCovered(P, A | B);
+    write(holder, List.of(), List.of(), wearingTexts());
+
+    CompletableFuture<?> loads =
+        CompletableFuture.runAsync(
+            () -> {
+              while (holder.copies.status().builds() == 1) {
+                write(holder, List.of(), List.of(), draw(LOADED));
+                Fiber.sleepNanos(random.nextLong(4 * Copy.HANDOVER_NANOS));
+              }
+            },
+            Thread::startVirtualThread);
+    holder.askUntil(
+        () -> {
+          assertEquals(A | B, holder.copies.at(holder.snapshot()).coverage().stores(P) & (A | B));
+          return loads.isDone();
+        });
+    loads.join();
+    assertExact(holder.copies.at(holder.snapshot()));
   }
 
   @Test
