@@ -25,7 +25,8 @@ class OutlastedFeedTest {
             "--seed=1",
             "--episodes=1",
             "--settle=0",
-            "--nodes=3",
+            // A ledger member in the gateway's process could catch up first, and replay it all.
+            "--nodes=5",
             "--shards=1",
             "--reads=30",
             "--writes=10",
