@@ -76,3 +76,8 @@ Saving 1.6 GB took 3 to 5 s, and a restart served from disk after 10 to 14 s, wh
 
 At 2,400 writes a second, applying one took a gateway **17 to 19 µs, where the aim was 8.** Decoding is 5% of that. The rest is cache misses: 35% finding terms, 26% reading terms again when their index grows, and 31% finding each row in its chunk.
 Applying a block of commits at once would gain nothing by itself, unless it overlapped those misses.
+
+## A load during the handover
+
+Two differential tests failed on a busy machine, with right answers that came from the stores or from scans. Only the copy in service is told of a load. If one committed in the 100 ms between a successor's catching up and its taking over, it took over lagging.
+It now takes over only if it lags nowhere else than the old copy and no load is staged, and anyhow at the hundredth try. A new test failed 3 times in 10 before, and never in 10 after. That this was the two tests' cause is inferred.
