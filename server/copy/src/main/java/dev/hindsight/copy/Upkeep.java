@@ -399,7 +399,6 @@ final class Upkeep implements AutoCloseable {
 
       return;
     }
-    lending.end();
     lastBuildFailed = false;
     stalled = false;
     measure(kept.copy());
@@ -423,6 +422,7 @@ final class Upkeep implements AutoCloseable {
               : caughtUp);
       Fiber.sleepNanos(held.current() == null ? 0 : Copy.HANDOVER_NANOS);
       kept.copy().checkOpen();
+      lending.end();
       if (held.promote(kept, tries == MOST_HANDOVERS)) {
         return;
       }
