@@ -725,3 +725,5 @@ The failures of 7101 and 3 fit [the cold start](bugs/cold-start-gives-timeouts.m
 
 8814 shared its cores with a build. Its last episode counted as recovered only after 115 s, while shards split one after another, and a load then ran past its deadline. Neither is traced.
 In 8811 a node that was stopping logged an error, since `DiskGauge` was asked after its thread had ended.
+
+**The new `misleading` is not shown to be as strict as the old.** With a guard planted that always renews (seed 9009, 60 reads a second), P4 failed none of 389 checks: the bad plan's median was 55 ms against the baseline's 61. The cores were full, so queueing may have hidden it. It needs a run on idle ones.

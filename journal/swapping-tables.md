@@ -80,4 +80,5 @@ Applying a block of commits at once would gain nothing by itself, unless it over
 ## A load during the handover
 
 Two differential tests failed on a busy machine, with right answers that came from the stores or from scans. Only the copy in service is told of a load. If one committed in the 100 ms between a successor's catching up and its taking over, it took over lagging.
-It now takes over only if it lags nowhere else than the old copy and no load is staged, and anyhow at the hundredth try. A new test failed 3 times in 10 before, and never in 10 after. That this was the two tests' cause is inferred.
+It now takes over only if it lags nowhere else than the old copy and no load is staged, and anyhow at the hundredth try. A new test failed 3 times in 10 before, and never in 10 after. That this was the search test's cause is inferred.
+Of the other I guessed it wrongly: it failed again, because every 97th of its background writes had 82 KB, which a copy fetches only after the commit.

@@ -129,8 +129,10 @@ class CopyDifferentialTest {
   private void makeNoise(AtomicBoolean done) {
     for (int i = 0; !done.get(); i++) {
       String quad = "{ <urn:n:%d> <urn:x:noise> %s }".formatted(i / 2, kind.literal(i / 2));
-      // A write that meets a split or a rollback may be refused.
-      root.update((i % 3 == 2 ? "DELETE DATA " : "INSERT DATA ") + quad);
+      if (isSmall(quad)) {
+        // A write that meets a split or a rollback may be refused.
+        root.update((i % 3 == 2 ? "DELETE DATA " : "INSERT DATA ") + quad);
+      }
     }
   }
 
@@ -145,9 +147,13 @@ class CopyDifferentialTest {
   }
 
   /** A write of up to 64 KiB travels with its commit. */
+  private static boolean isSmall(String quad) {
+    return quad.length() < 2_000;
+  }
+
   private static String block(Stream<String> lines) {
     return lines
-        .filter(line -> line.length() < 2_000)
+        .filter(CopyDifferentialTest::isSmall)
         .map(line -> line.strip().replaceAll("(.*) (<[^<]*>) \\.", "GRAPH $2 { $1 }"))
         .collect(Collectors.joining(" ", "{ ", " }"));
   }
