@@ -129,10 +129,8 @@ class CopyDifferentialTest {
   private void makeNoise(AtomicBoolean done) {
     for (int i = 0; !done.get(); i++) {
       String quad = "{ <urn:n:%d> <urn:x:noise> %s }".formatted(i / 2, kind.literal(i / 2));
-      if (isSmall(quad)) {
-        // A write that meets a split or a rollback may be refused.
-        root.update((i % 3 == 2 ? "DELETE DATA " : "INSERT DATA ") + quad);
-      }
+      // A write that meets a split or a rollback may be refused.
+      root.update((i % 3 == 2 ? "DELETE DATA " : "INSERT DATA ") + quad);
     }
   }
 
@@ -147,13 +145,9 @@ class CopyDifferentialTest {
   }
 
   /** A write of up to 64 KiB travels with its commit. */
-  private static boolean isSmall(String quad) {
-    return quad.length() < 2_000;
-  }
-
   private static String block(Stream<String> lines) {
     return lines
-        .filter(CopyDifferentialTest::isSmall)
+        .filter(line -> line.length() < 2_000)
         .map(line -> line.strip().replaceAll("(.*) (<[^<]*>) \\.", "GRAPH $2 { $1 }"))
         .collect(Collectors.joining(" ", "{ ", " }"));
   }
@@ -210,6 +204,14 @@ class CopyDifferentialTest {
         String where =
             "after %s, %s: %s".formatted(after, token.equals(ROOT) ? "root" : "limited", query);
         Client.Reply copied = ask(gateway.token(token), query, "");
+        // Some of this noise is too long to travel with its commit, so the copy fetches it later.
+        while (kind == DataKind.LONG_AND_REPEATED_TEXT
+            && shape.contains(":noise")
+            && copied.status() == 200
+            && !"copy".equals(copied.header("Hindsight-Served"))) {
+          awaitCopy(gateway);
+          copied = ask(gateway.token(token), query, "");
+        }
         Client.Reply stored = ask(gateway.token(token), query, "&copies=off");
         assertEquals(stored.status(), copied.status(), where);
         if (stored.status() != 403) {
