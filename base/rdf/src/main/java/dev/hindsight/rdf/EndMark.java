@@ -12,7 +12,7 @@ public final class EndMark {
     return "# End of " + quads + " quads.\n";
   }
 
-  /** The line that closes an answer of the feed of changes. */
+  /** The line that closes an answer of the change stream. */
   public static String ofChanges(long through) {
     return "# End of changes through version " + through + ".\n";
   }

@@ -146,7 +146,7 @@ public sealed interface Algebra {
       this(value, descending ? Direction.DESCENDING : Direction.ASCENDING);
     }
 
-    /** The planner adds these, and no shape holds one. */
+    /** The optimizer adds these, and no shape holds one. */
     public static SortKey tieBreak(int slot) {
       return new SortKey(new Operand.Variable(slot), Direction.TIE_BREAK);
     }

@@ -37,6 +37,6 @@ public sealed interface Expression permits Operand, Expression.Call, Expression.
    */
   record Call(String function, List<Expression> arguments) implements Expression {}
 
-  /** The planner turns this into a variable, so the evaluator never sees it. */
+  /** The optimizer turns this into a variable, so the evaluator never sees it. */
   record Exists(Algebra pattern) implements Expression {}
 }

@@ -7,7 +7,7 @@ import dev.hindsight.learning.history.ClassHistory;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
-import dev.hindsight.query.plan.Planner;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayDeque;
@@ -41,7 +41,7 @@ final class BestPlanSearch {
   private static final double BASELINE_CUT_OFF = 200;
 
   /** A class as it stood when the search was asked for. */
-  private record Subject(Cell cell, Selection selection, long queries) {
+  private record Subject(KnownClass knownClass, Selection selection, long queries) {
     double micros() {
       return queries * selection.forecast().mean();
     }
@@ -76,9 +76,11 @@ final class BestPlanSearch {
     endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
     remaining =
         shapes.stream()
-            .flatMap(shape -> shape.cells.values().stream())
-            .filter(cell -> !cell.study.panel.isEmpty())
-            .map(cell -> new Subject(cell, cell.selected(), cell.study.queries))
+            .flatMap(shape -> shape.knownClasses.values().stream())
+            .filter(knownClass -> !knownClass.study.panel.isEmpty())
+            .map(
+                knownClass ->
+                    new Subject(knownClass, knownClass.selected(), knownClass.study.queries))
             .sorted(Comparator.comparingDouble(Subject::micros).reversed())
             .collect(Collectors.toCollection(ArrayDeque::new));
     allQueries = remaining.stream().mapToLong(Subject::queries).sum();
@@ -96,12 +98,12 @@ final class BestPlanSearch {
     if (subject == null || System.nanoTime() - endNanos > 0) {
       return CompletableFuture.completedFuture(true);
     }
-    Cell cell = subject.cell();
-    List<QuerySample.Recent> panel = cell.study.panel.shuffled();
-    List<Choices> proven = Candidates.proven(cell, cell.selected()).toList();
+    KnownClass knownClass = subject.knownClass();
+    List<QuerySample.Recent> panel = knownClass.study.panel.shuffled();
+    List<Choices> proven = Candidates.proven(knownClass, knownClass.selected()).toList();
     return laboratory
         .measure(
-            cell,
+            knownClass,
             Deadline.afterMillis(MAX_CLASS_MILLIS),
             trial -> search(trial, subject, proven, panel))
         .thenCompose(
@@ -113,7 +115,7 @@ final class BestPlanSearch {
 
   private Finding search(
       Trial trial, Subject subject, List<Choices> proven, List<QuerySample.Recent> panel) {
-    Cell cell = subject.cell();
+    KnownClass knownClass = subject.knownClass();
     Selection selection = subject.selection();
     double chosen = total(trial, selection.plan(), panel, Double.POSITIVE_INFINITY);
     double baseline =
@@ -130,15 +132,16 @@ final class BestPlanSearch {
     for (int attempt = 0; attempt < ATTEMPTS + proven.size(); attempt++) {
       trial.samples().listIterator(absorbed).forEachRemaining(history::add);
       absorbed = trial.samples().size();
-      Beliefs beliefs = selector.beliefs(cell).given(List.copyOf(history.steps().values()));
+      Beliefs beliefs = selector.beliefs(knownClass).given(List.copyOf(history.steps().values()));
       int turn = attempt - proven.size();
       Choices plan =
           turn < 0
               ? proven.get(attempt)
-              : selector.plan(cell, () -> propose(cell, selection.catalog(), beliefs, turn));
+              : selector.plan(
+                  knownClass, () -> propose(knownClass, selection.catalog(), beliefs, turn));
       if (tried.add(plan.id())) {
-        Choices costed = cell.cost(selection.catalog(), beliefs.likeliest(), plan);
-        double micros = total(trial, selector.prepare(cell, costed), panel, best);
+        Choices costed = knownClass.cost(selection.catalog(), beliefs.likeliest(), plan);
+        double micros = total(trial, selector.prepare(knownClass, costed), panel, best);
         winner = micros < best ? plan : winner;
         best = Math.min(best, micros);
       }
@@ -146,24 +149,25 @@ final class BestPlanSearch {
     }
     int runs = panel.size();
     Estimates learned =
-        selector.beliefs(cell).given(List.copyOf(history.steps().values())).likeliest();
+        selector.beliefs(knownClass).given(List.copyOf(history.steps().values())).likeliest();
     return new Finding(
         subject,
         chosen / runs,
         baseline / runs,
         best / runs,
         tried.size(),
-        cell.cost(selection.catalog(), learned, selection.plan().choices()),
-        cell.cost(selection.catalog(), learned, winner));
+        knownClass.cost(selection.catalog(), learned, selection.plan().choices()),
+        knownClass.cost(selection.catalog(), learned, winner));
   }
 
   /** In turn: the model's best, a plan for a far-fetched world, and a plan that owes it nothing. */
-  private static Choices propose(Cell cell, Catalog catalog, Beliefs beliefs, int turn) {
+  private static Choices propose(
+      KnownClass knownClass, Catalog catalog, Beliefs beliefs, int turn) {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     return switch (turn % 5) {
-      case 0 -> cell.choose(catalog, beliefs.likeliest());
-      case 1 -> Planner.random(cell.shape.outline, catalog, random);
-      default -> cell.choose(catalog, beliefs.draw(random.nextLong(), turn % 5 - 1));
+      case 0 -> knownClass.choose(catalog, beliefs.likeliest());
+      case 1 -> Optimizer.random(knownClass.shape.outline, catalog, random);
+      default -> knownClass.choose(catalog, beliefs.draw(random.nextLong(), turn % 5 - 1));
     };
   }
 
@@ -203,9 +207,9 @@ final class BestPlanSearch {
                 found ->
                     Reports.object(
                         "shape",
-                        found.subject().cell().shape.id,
+                        found.subject().knownClass().shape.id,
                         "class",
-                        Cell.describe(found.subject().cell().key),
+                        KnownClass.describe(found.subject().knownClass().key),
                         "queries",
                         found.subject().queries(),
                         "chosenMicros",
@@ -221,9 +225,11 @@ final class BestPlanSearch {
                         "bestPredictedMicros",
                         Math.round(found.winner().costMicros()),
                         "chosenSteps",
-                        Reports.steps(found.subject().cell().shape.outline, found.inUse(), null),
+                        Reports.steps(
+                            found.subject().knownClass().shape.outline, found.inUse(), null),
                         "bestSteps",
-                        Reports.steps(found.subject().cell().shape.outline, found.winner(), null)))
+                        Reports.steps(
+                            found.subject().knownClass().shape.outline, found.winner(), null)))
             .toList());
     return report;
   }

@@ -25,23 +25,24 @@ final class Candidates {
   private Candidates() {}
 
   /** The most promising plan that has not lost a trial, if the model sees any. */
-  static @Nullable Choices next(Cell cell, Selection selection, Beliefs beliefs) {
-    Study study = cell.study;
+  static @Nullable Choices next(KnownClass knownClass, Selection selection, Beliefs beliefs) {
+    Study study = knownClass.study;
     Catalog catalog = selection.catalog();
     Choices incumbent = selection.plan().choices();
     Predicate<Choices> isNew =
         plan -> plan.id() != incumbent.id() && !study.verdicts.containsKey(plan.id());
     Estimates likeliest = beliefs.likeliest();
-    double bar = cell.cost(catalog, likeliest, incumbent).costMicros();
+    double bar = knownClass.cost(catalog, likeliest, incumbent).costMicros();
 
-    Choices best = cell.choose(catalog, study.misses % 2 == 0 ? beliefs.cautious() : likeliest);
+    Choices best =
+        knownClass.choose(catalog, study.misses % 2 == 0 ? beliefs.cautious() : likeliest);
     if (isNew.test(best) && best.costMicros() < Contest.MARGIN * bar) {
-      return cell.cost(catalog, likeliest, best);
+      return knownClass.cost(catalog, likeliest, best);
     }
     Optional<Choices> proven =
-        proven(cell, selection)
+        proven(knownClass, selection)
             .filter(isNew)
-            .map(plan -> cell.cost(catalog, likeliest, plan))
+            .map(plan -> knownClass.cost(catalog, likeliest, plan))
             .filter(plan -> plan.costMicros() < MODEL_ERROR * bar)
             .min(Comparator.comparingDouble(Choices::costMicros));
     if (proven.isPresent()) {
@@ -53,7 +54,7 @@ final class Candidates {
           neighbours(incumbent, random)
               .filter(isNew)
               .limit(NEIGHBOURS)
-              .flatMap(plan -> ifLegal(cell, catalog, likeliest, plan))
+              .flatMap(plan -> ifLegal(knownClass, catalog, likeliest, plan))
               .filter(
                   plan ->
                       plan.costMicros() < MODEL_ERROR * bar
@@ -65,11 +66,11 @@ final class Candidates {
     }
     for (int draw = 0; draw < DRAWS; draw++) {
       Estimates world = beliefs.draw(random.nextLong(), 1 + 0.5 * draw);
-      Choices plan = cell.choose(catalog, world);
+      Choices plan = knownClass.choose(catalog, world);
       if (isNew.test(plan)
           && plan.costMicros()
-              < Contest.MARGIN * cell.cost(catalog, world, incumbent).costMicros()) {
-        return cell.cost(catalog, likeliest, plan);
+              < Contest.MARGIN * knownClass.cost(catalog, world, incumbent).costMicros()) {
+        return knownClass.cost(catalog, likeliest, plan);
       }
     }
     return null;
@@ -112,9 +113,9 @@ final class Candidates {
   }
 
   private static Stream<Choices> ifLegal(
-      Cell cell, Catalog catalog, Estimates estimates, Choices plan) {
+      KnownClass knownClass, Catalog catalog, Estimates estimates, Choices plan) {
     try {
-      return Stream.of(cell.cost(catalog, estimates, plan));
+      return Stream.of(knownClass.cost(catalog, estimates, plan));
     } catch (IllegalArgumentException illegal) {
       return Stream.empty();
     }
@@ -124,13 +125,13 @@ final class Candidates {
    * Plans that have done well for this shape: in a rescue or a race, in another class, or by the
    * catalog.
    */
-  static Stream<Choices> proven(Cell cell, Selection selection) {
+  static Stream<Choices> proven(KnownClass knownClass, Selection selection) {
     Stream<Choices> siblings =
-        cell.shape.cells.values().stream()
+        knownClass.shape.knownClasses.values().stream()
             .flatMap(sibling -> Stream.ofNullable(sibling.selection.get()))
             .map(theirs -> theirs.plan().choices());
     return Stream.of(
-            Stream.ofNullable(cell.study.suggestion),
+            Stream.ofNullable(knownClass.study.suggestion),
             Stream.ofNullable(selection.plan().detours()).flatMap(all -> all.best().stream()),
             siblings,
             Stream.of(selection.baseline().choices()))

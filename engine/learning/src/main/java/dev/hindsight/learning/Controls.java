@@ -49,8 +49,9 @@ final class Controls {
     if (only == null) {
       return Decisions.WHOLE_SHAPE;
     }
-    return Stream.concat(shape.cells.keySet().stream(), decisions.pinnedClasses(shape.id).stream())
-        .filter(key -> Cell.describe(key).equals(only))
+    return Stream.concat(
+            shape.knownClasses.keySet().stream(), decisions.pinnedClasses(shape.id).stream())
+        .filter(key -> KnownClass.describe(key).equals(only))
         .map(Decisions::pinOf)
         .findAny()
         .orElseThrow(
@@ -62,18 +63,18 @@ final class Controls {
 
   void forget(KnownShape shape) {
     String reason = "forgotten by an operator";
-    Set<Long> classes = new TreeSet<>(shape.cells.keySet());
+    Set<Long> classes = new TreeSet<>(shape.knownClasses.keySet());
     decisions.all(shape.id).forEach(decision -> classes.add(decision.shapeClass()));
     classes.removeIf(Decisions::isPin);
     classes.forEach(key -> decide(decisions.next(shape.id, key, null, 0, reason)));
-    for (Cell cell : shape.cells.values()) {
-      cell.study.history = new ClassHistory();
-      cell.study.restart();
-      cell.study.revoked = false;
-      cell.study.contested = false;
-      cell.study.panel.clear();
-      cell.fanOuts = Map.of();
-      cell.forgetHeavy();
+    for (KnownClass knownClass : shape.knownClasses.values()) {
+      knownClass.study.history = new ClassHistory();
+      knownClass.study.restart();
+      knownClass.study.revoked = false;
+      knownClass.study.contested = false;
+      knownClass.study.panel.clear();
+      knownClass.fanOuts = Map.of();
+      knownClass.forgetHeavy();
     }
     unpinClasses(shape, reason);
     decide(decisions.next(shape.id, Decisions.WHOLE_SHAPE, null, 0, reason));
@@ -89,8 +90,8 @@ final class Controls {
       return new byte[0];
     }
     Stream<byte[]> inUse =
-        shape.cells.values().stream()
-            .flatMap(cell -> Stream.ofNullable(cell.selection.get()))
+        shape.knownClasses.values().stream()
+            .flatMap(knownClass -> Stream.ofNullable(knownClass.selection.get()))
             .flatMap(selection -> Stream.of(selection.plan(), selection.baseline()))
             .filter(known -> known.id().equals(plan))
             .map(Decisions::encode);

@@ -22,7 +22,7 @@ final class Decisions {
   private final Cache<String, Changes> shapes =
       Caffeine.newBuilder().maximumSize(MAX_SHAPES).executor(Runnable::run).build();
 
-  /** The class of the decisions that pin or unpin one cell, apart from those that it learns. */
+  /** The class of the decisions that pin or unpin one class, apart from those that it learns. */
   static long pinOf(long key) {
     return WHOLE_SHAPE - 1 - key;
   }
@@ -31,7 +31,7 @@ final class Decisions {
     return shapeClass <= WHOLE_SHAPE;
   }
 
-  /** The key of the cell that a decision is about, or {@link #WHOLE_SHAPE}. */
+  /** The key of the class that a decision is about, or {@link #WHOLE_SHAPE}. */
   static long subjectOf(Decision decision) {
     long shapeClass = decision.shapeClass();
     return shapeClass < WHOLE_SHAPE ? WHOLE_SHAPE - 1 - shapeClass : shapeClass;
@@ -48,7 +48,7 @@ final class Decisions {
     return changes == null ? null : changes.current(key);
   }
 
-  /** The pin that holds a cell: its own, or else its shape's. */
+  /** The pin that holds a class: its own, or else its shape's. */
   @Nullable Decision pin(String shape, long key) {
     return Stream.of(current(shape, pinOf(key)), current(shape, WHOLE_SHAPE))
         .filter(pin -> pin != null && !pin.isBaseline())
@@ -56,7 +56,7 @@ final class Decisions {
         .orElse(null);
   }
 
-  /** The keys of the cells that have pins of their own. */
+  /** The keys of the classes that have pins of their own. */
   List<Long> pinnedClasses(String shape) {
     return all(shape).stream()
         .filter(each -> each.shapeClass() < WHOLE_SHAPE && !each.isBaseline())

@@ -45,7 +45,7 @@ final class Execution {
   private final QueryEngine engine;
   private final Selector selector;
   private final SampleBuffer recorder;
-  private final Cell cell;
+  private final KnownClass knownClass;
   private final Selection selection;
   private final Query query;
 
@@ -63,13 +63,13 @@ final class Execution {
       QueryEngine engine,
       Selector selector,
       SampleBuffer recorder,
-      Cell cell,
+      KnownClass knownClass,
       Selection selection,
       Query query) {
     this.engine = engine;
     this.selector = selector;
     this.recorder = recorder;
-    this.cell = cell;
+    this.knownClass = knownClass;
     this.selection = selection;
     this.query = query;
     plan = selection.plan();
@@ -101,14 +101,14 @@ final class Execution {
         finished(run, spent.micros(), System.nanoTime() - start);
         return run.withWork(spent);
       }
-      report(RunTotals.whole(Sample.Kind.FAILURE, cell, plan, query, run, 0), 0, null);
-      plan = selector.prepare(cell, requireNonNull(next));
+      report(RunTotals.whole(Sample.Kind.FAILURE, knownClass, plan, query, run, 0), 0, null);
+      plan = selector.prepare(knownClass, requireNonNull(next));
       source = PlanSource.REPLANNED;
     }
   }
 
   private double leastBudget() {
-    if (ShapeClass.isOnCopy(cell.shapeClass())) {
+    if (ShapeClass.isOnCopy(knownClass.shapeClass())) {
       return LEAST_ON_COPY_MICROS;
     }
     return plan.detours() != null ? LEAST_RACING_MICROS : 0;
@@ -116,7 +116,7 @@ final class Execution {
 
   /** Returns a higher budget to go on with, or 0 to start again with a better plan. */
   private double overrun(RunStats soFar) {
-    next = selector.plan(cell, () -> replan(soFar));
+    next = selector.plan(knownClass, () -> replan(soFar));
     budget = BUDGET_GROWTH * Math.max(budget, soFar.work().micros());
     return next.id() == plan.choices().id() ? budget : 0;
   }
@@ -130,9 +130,9 @@ final class Execution {
           failure.code() == ErrorCode.CANCELLED || failure.code() == ErrorCode.DEADLINE;
       recorder.whole(
           new Observation(
-              cell,
+              knownClass,
               selection,
-              RunTotals.failure(cell, plan, query),
+              RunTotals.failure(knownClass, plan, query),
               query,
               0,
               false,
@@ -155,15 +155,15 @@ final class Execution {
   private Choices replan(RunStats run) {
     abandoned.put(plan.choices().id(), run.work().micros());
     beliefs =
-        (beliefs == null ? selector.beliefs(cell) : beliefs)
+        (beliefs == null ? selector.beliefs(knownClass) : beliefs)
             .given(Beliefs.observed(plan.choices(), run));
     Estimates estimates = beliefs.likeliest();
     Catalog catalog = query.catalog();
-    Choices current = cell.cost(catalog, estimates, plan.choices());
+    Choices current = knownClass.cost(catalog, estimates, plan.choices());
     Choices best =
         Stream.of(
-                cell.choose(catalog, estimates),
-                cell.cost(catalog, estimates, selection.baseline().choices()))
+                knownClass.choose(catalog, estimates),
+                knownClass.cost(catalog, estimates, selection.baseline().choices()))
             .min(Comparator.comparingDouble(this::price))
             .orElseThrow();
     return price(best) * SWITCH_MARGIN < price(current) - run.work().micros() ? best : current;
@@ -176,10 +176,10 @@ final class Execution {
 
   private void finished(RunStats run, double spent, long nanos) {
     if (plan == selection.plan()) {
-      recorder.finished(cell, selection, query, run, nanos);
+      recorder.finished(knownClass, selection, query, run, nanos);
     } else {
       report(
-          RunTotals.whole(Sample.Kind.OUTLIER, cell, plan, query, run, nanos),
+          RunTotals.whole(Sample.Kind.OUTLIER, knownClass, plan, query, run, nanos),
           spent,
           plan.choices());
     }
@@ -187,6 +187,6 @@ final class Execution {
 
   private void report(Sample sample, double micros, @Nullable Choices rescue) {
     recorder.whole(
-        new Observation(cell, selection, sample, query, micros, detoured, 0, rescue, false));
+        new Observation(knownClass, selection, sample, query, micros, detoured, 0, rescue, false));
   }
 }

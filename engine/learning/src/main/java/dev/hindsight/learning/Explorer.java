@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Searches that find nothing are paid for from a purse that fills with a small share of the work
  * that users' queries do, and a larger share of the work that learning has saved them. Every second
- * miss doubles the work that a cell must do before its next search, so a settled workload pays next
- * to nothing.
+ * miss doubles the work that a class must do before its next search, so a settled workload pays
+ * next to nothing.
  */
 final class Explorer {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -49,7 +49,7 @@ final class Explorer {
 
   private static final int FREE_MISSES = 3;
 
-  /** After those, a cell does at least this many times the work of a search before its next. */
+  /** After those, a class does at least this many times the work of a search before its next. */
   private static final int PATIENCE = 4;
 
   /**
@@ -66,7 +66,7 @@ final class Explorer {
   private final Selector selector;
   private final Guard guard;
   private final SearchOrder turns;
-  private final Set<Cell> waiting = new HashSet<>();
+  private final Set<KnownClass> waiting = new HashSet<>();
   private double purseMicros = FULL_PURSE_MICROS;
   private int running;
 
@@ -85,14 +85,15 @@ final class Explorer {
     return THREADS.getCurrentThreadCpuTime() / 1e3;
   }
 
-  void onTraffic(Cell cell, double micros, long nowNanos) {
-    double saved = cell.selected().isLearned() ? cell.study.gain - 1 : 0;
+  void onTraffic(KnownClass knownClass, double micros, long nowNanos) {
+    double saved = knownClass.selected().isLearned() ? knownClass.study.gain - 1 : 0;
     double share = SHARE_OF_WORK + SHARE_OF_SAVINGS * Math.min(saved, MOST_SAVINGS_COUNTED);
     deposit(share * micros);
-    turns.catchUp(cell);
-    cell.study.microsSinceSearch += micros;
-    if (enlist(cell) && !cell.study.onTrial) {
-      cell.study.silentSinceNanos = Math.max(cell.study.silentSinceNanos - nowNanos, 0) + nowNanos;
+    turns.catchUp(knownClass);
+    knownClass.study.microsSinceSearch += micros;
+    if (enlist(knownClass) && !knownClass.study.onTrial) {
+      knownClass.study.silentSinceNanos =
+          Math.max(knownClass.study.silentSinceNanos - nowNanos, 0) + nowNanos;
     }
   }
 
@@ -103,18 +104,18 @@ final class Explorer {
     }
     long start = System.nanoTime();
     waiting.forEach(turns::catchUp);
-    waiting.removeIf(cell -> !isDue(cell));
+    waiting.removeIf(knownClass -> !isDue(knownClass));
     do {
-      Cell cell =
+      KnownClass knownClass =
           waiting.stream()
               .filter(candidate -> !candidate.study.onTrial && turns.isMine(candidate, start))
               .max(Comparator.comparingDouble(Explorer::promise))
               .orElse(null);
-      if (cell == null) {
+      if (knownClass == null) {
         return;
       }
-      waiting.remove(cell);
-      search(cell);
+      waiting.remove(knownClass);
+      search(knownClass);
     } while (running < width && purseMicros > 0 && System.nanoTime() - start < MAX_TURN_NANOS);
   }
 
@@ -122,64 +123,64 @@ final class Explorer {
     purseMicros = Math.min(FULL_PURSE_MICROS, purseMicros + micros);
   }
 
-  private static double promise(Cell cell) {
+  private static double promise(KnownClass knownClass) {
     return Math.scalb(
-        cell.study.microsSinceSearch, -Math.min(cell.study.misses / 2, MAX_DOUBLINGS));
+        knownClass.study.microsSinceSearch, -Math.min(knownClass.study.misses / 2, MAX_DOUBLINGS));
   }
 
-  private static boolean isDue(Cell cell) {
-    Study study = cell.study;
+  private static boolean isDue(KnownClass knownClass) {
+    Study study = knownClass.study;
     return study.queries >= LEAST_QUERIES
         && !study.panel.isEmpty()
-        && (!ShapeClass.isOnCopy(cell.shapeClass())
+        && (!ShapeClass.isOnCopy(knownClass.shapeClass())
             || study.microsSinceSearch >= LEAST_ON_COPY_MICROS)
-        && (study.misses < FREE_MISSES || promise(cell) >= PATIENCE * study.lastSearchMicros)
-        && !cell.selected().pinned();
+        && (study.misses < FREE_MISSES || promise(knownClass) >= PATIENCE * study.lastSearchMicros)
+        && !knownClass.selected().pinned();
   }
 
-  /** Returns whether the cell has just begun to wait. */
-  private boolean enlist(Cell cell) {
+  /** Returns whether the class has just begun to wait. */
+  private boolean enlist(KnownClass knownClass) {
     if (waiting.size() >= MAX_WAITING) {
       waiting.clear(); // Those with traffic come back.
     }
-    return isDue(cell) && waiting.add(cell);
+    return isDue(knownClass) && waiting.add(knownClass);
   }
 
-  private void search(Cell cell) {
-    Selection selection = cell.selected();
+  private void search(KnownClass knownClass) {
+    Selection selection = knownClass.selected();
     double start = threadMicros();
-    cell.fanOuts = Map.copyOf(cell.study.history.steps());
-    Choices candidate = Candidates.next(cell, selection, selector.beliefs(cell));
+    knownClass.fanOuts = Map.copyOf(knownClass.study.history.steps());
+    Choices candidate = Candidates.next(knownClass, selection, selector.beliefs(knownClass));
     double planningMicros = threadMicros() - start;
-    if (candidate == null || selection.pinned() || cell.study.panel.isEmpty()) {
-      missed(cell, planningMicros, true);
+    if (candidate == null || selection.pinned() || knownClass.study.panel.isEmpty()) {
+      missed(knownClass, planningMicros, true);
       return;
     }
-    PreparedPlan challenger = selector.prepare(cell, candidate);
-    List<QuerySample.Recent> panel = cell.study.panel.shuffled();
+    PreparedPlan challenger = selector.prepare(knownClass, candidate);
+    List<QuerySample.Recent> panel = knownClass.study.panel.shuffled();
     // Set aside until it ends, or many heavy searches could start on the same money.
     double stake =
         Math.min(
             Trial.BUDGET_MICROS, panel.stream().mapToDouble(QuerySample.Recent::micros).sum() / 2);
     purseMicros -= stake;
     running++;
-    cell.study.onTrial = true;
-    turns.tell(cell);
+    knownClass.study.onTrial = true;
+    turns.tell(knownClass);
     laboratory
         .run(
-            cell,
+            knownClass,
             trial -> {
               Fiber.becomeLong(); // Nothing is timed, so users may go first.
               return trial.challenge(challenger, selection, panel);
             })
-        .thenCompose(outcome -> vet(cell, selection, challenger, outcome))
+        .thenCompose(outcome -> vet(knownClass, selection, challenger, outcome))
         .thenAccept(
             outcome -> {
               running--;
               deposit(stake);
-              cell.study.onTrial = false;
+              knownClass.study.onTrial = false;
               judge(
-                  cell,
+                  knownClass,
                   selection,
                   challenger,
                   outcome.result(),
@@ -190,24 +191,27 @@ final class Explorer {
 
   /** A narrow winner may yet be slower than the baseline, so it is timed before anyone runs it. */
   private CompletableFuture<TrialRunner.Outcome<Result>> vet(
-      Cell cell, Selection selection, PreparedPlan challenger, TrialRunner.Outcome<Contest> tried) {
+      KnownClass knownClass,
+      Selection selection,
+      PreparedPlan challenger,
+      TrialRunner.Outcome<Contest> tried) {
     Contest contest = tried.result();
     if (contest == null
         || !contest.isWon()
         || challenger.id().equals(selection.baseline().id())
-        || isClearWin(cell, selection, contest)) {
+        || isClearWin(knownClass, selection, contest)) {
       return CompletableFuture.completedFuture(
           new TrialRunner.Outcome<>(
               contest == null ? null : new Result(contest, false), tried.spentMicros()));
     }
-    if (cell.study.panel.size() < LEAST_QUERIES_TO_ENTER) {
+    if (knownClass.study.panel.size() < LEAST_QUERIES_TO_ENTER) {
       return CompletableFuture.completedFuture(
           new TrialRunner.Outcome<>(null, tried.spentMicros()));
     }
     List<Trial.Bout> bouts =
-        Trial.Bout.all(cell, selection, challenger, cell.study.panel.shuffled());
+        Trial.Bout.all(knownClass, selection, challenger, knownClass.study.panel.shuffled());
     return laboratory
-        .run(cell, trial -> trial.duel(PlanComparison.forEntry(), bouts))
+        .run(knownClass, trial -> trial.duel(PlanComparison.forEntry(), bouts))
         .thenApply(
             timed -> {
               PlanComparison duel = timed.result();
@@ -220,21 +224,25 @@ final class Explorer {
   }
 
   /** Whether even a middling query needs so much less work that it will be quicker too. */
-  private static boolean isClearWin(Cell cell, Selection tried, Contest contest) {
-    return !cell.study.revoked
-        && gain(cell, tried, Math.max(contest.ratio(), contest.medianRatio())) >= CLEAR_GAIN;
+  private static boolean isClearWin(KnownClass knownClass, Selection tried, Contest contest) {
+    return !knownClass.study.revoked
+        && gain(knownClass, tried, Math.max(contest.ratio(), contest.medianRatio())) >= CLEAR_GAIN;
   }
 
   /** The baseline's work over that of a challenger which needs this share of the incumbent's. */
-  private static double gain(Cell cell, Selection tried, double ratio) {
-    return (tried.isLearned() ? cell.study.gain : 1) / Math.max(1e-6, ratio);
+  private static double gain(KnownClass knownClass, Selection tried, double ratio) {
+    return (tried.isLearned() ? knownClass.study.gain : 1) / Math.max(1e-6, ratio);
   }
 
   private void judge(
-      Cell cell, Selection tried, PreparedPlan challenger, @Nullable Result result, double micros) {
-    Selection now = cell.selected();
+      KnownClass knownClass,
+      Selection tried,
+      PreparedPlan challenger,
+      @Nullable Result result,
+      double micros) {
+    Selection now = knownClass.selected();
     if (result == null || now.plan() != tried.plan() || now.pinned()) {
-      missed(cell, micros, false);
+      missed(knownClass, micros, false);
       return;
     }
 
@@ -251,35 +259,35 @@ final class Explorer {
     if (contest.isWon() && !result.slow()) {
       String bound =
           String.format(Locale.ROOT, " (95%% bound on the share: %.2g)", contest.upperBound());
-      guard.adopt(cell, challenger, contest.meanMicros(), "needed " + evidence + bound);
-      if (!cell.selected().plan().id().equals(challenger.id())) {
-        // Decisions no longer reach a cell whose shape was evicted. It would win again for ever.
-        missed(cell, micros, false);
+      guard.adopt(knownClass, challenger, contest.meanMicros(), "needed " + evidence + bound);
+      if (!knownClass.selected().plan().id().equals(challenger.id())) {
+        // Decisions no longer reach a class whose shape was evicted. It would win again for ever.
+        missed(knownClass, micros, false);
         return;
       }
-      cell.study.gain = gain(cell, tried, contest.ratio());
+      knownClass.study.gain = gain(knownClass, tried, contest.ratio());
       double savedPerRun = contest.meanMicros() * (1 / Math.max(1e-6, contest.ratio()) - 1);
       deposit(Math.min(MOST_REWARD_MICROS, REWARD_RUNS * savedPerRun));
       width = Math.min(MAX_RUNNING, width + WIDENING);
-      cell.study.misses = 0;
-      turns.tell(cell);
-      enlist(cell);
+      knownClass.study.misses = 0;
+      turns.tell(knownClass);
+      enlist(knownClass);
       return;
     }
     if (result.slow()) {
-      cell.study.reject(
+      knownClass.study.reject(
           challenger.choices().id(), "needed " + evidence + ", but was slower than the baseline");
     } else if (contest.ratio() > Contest.MARGIN || contest.pairs() == QuerySample.SIZE) {
-      cell.study.reject(
+      knownClass.study.reject(
           challenger.choices().id(), "not clearly better: needed at least " + evidence);
     }
     width = Math.max(1, width - 1);
-    missed(cell, micros, micros < Trial.BUDGET_MICROS);
+    missed(knownClass, micros, micros < Trial.BUDGET_MICROS);
   }
 
-  /** Unless {@code mayGoOn}, the next search waits for more of the cell's queries. */
-  private void missed(Cell cell, double micros, boolean mayGoOn) {
-    Study study = cell.study;
+  /** Unless {@code mayGoOn}, the next search waits for more of the class's queries. */
+  private void missed(KnownClass knownClass, double micros, boolean mayGoOn) {
+    Study study = knownClass.study;
     purseMicros -= micros;
     study.lastSearchMicros = micros;
     if (study.misses % MISSES_TO_RETRY == MISSES_TO_RETRY - 1) {
@@ -288,8 +296,8 @@ final class Explorer {
     if (++study.misses >= FREE_MISSES) {
       study.microsSinceSearch = 0;
     } else if (mayGoOn) {
-      enlist(cell);
+      enlist(knownClass);
     }
-    turns.tell(cell);
+    turns.tell(knownClass);
   }
 }

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A lease is renewed by whichever gateway's turn comes first, and that one tells the rest. So
  * each shape has an owner, and when the owner is dead or sees none of its traffic, the next steps
- * in. A gateway renews for itself a class that is {@linkplain Cell#mixed mixed}, and one for which
- * it may not {@linkplain Lease#mayTrustOthers trust others}.
+ * in. A gateway renews for itself a class that is {@linkplain KnownClass#mixed mixed}, and one for
+ * which it may not {@linkplain Lease#mayTrustOthers trust others}.
  */
 final class Guard {
   private static final int MAX_RUNNING = 16;
@@ -48,10 +48,10 @@ final class Guard {
   private final TrialRunner laboratory;
   private final LogClient log;
   private final LongSupplier nanoTime;
-  private final Set<Cell> waiting = new HashSet<>();
+  private final Set<KnownClass> waiting = new HashSet<>();
 
   /** Those whose trial is due. A rare class's plan must lapse before its next query, not after. */
-  private final Set<Cell> unchecked = new HashSet<>();
+  private final Set<KnownClass> unchecked = new HashSet<>();
 
   /** When plans last passed a trial anywhere, for classes that this gateway had not met by then. */
   private final Cache<Leased, Long> unmet =
@@ -81,42 +81,44 @@ final class Guard {
     this.nanoTime = nanoTime;
   }
 
-  void onTraffic(Cell cell, long nowNanos) {
-    Selection selection = cell.selected();
-    Study study = cell.study;
+  void onTraffic(KnownClass knownClass, long nowNanos) {
+    Selection selection = knownClass.selected();
+    Study study = knownClass.study;
     // A plan that the model gave to a shape that is asked once needs no lease.
     boolean askedOnce = !study.hasMetGuard && study.queries < 2;
     study.hasMetGuard = true;
     if (guarded(selection) == null
-        || (askedOnce && decisions.current(cell.shape.id, cell.key) == null)) {
+        || (askedOnce && decisions.current(knownClass.shape.id, knownClass.key) == null)) {
       return;
     }
     Long passedNanos =
-        unmet.asMap().remove(new Leased(cell.shape.id, cell.key, selection.plan().id()));
+        unmet
+            .asMap()
+            .remove(new Leased(knownClass.shape.id, knownClass.key, selection.plan().id()));
     if (passedNanos != null && study.lease.remainingNanos(nowNanos) == 0) {
       study.lease.renewOnTrust(passedNanos);
     }
-    if (study.lease.onTraffic(nowNanos, turn(cell))
+    if (study.lease.onTraffic(nowNanos, turn(knownClass))
         && !study.panel.isEmpty()
         && waiting.size() < MAX_WAITING) {
-      waiting.add(cell);
+      waiting.add(knownClass);
     }
-    if (!lapseIfOverdue(cell, nowNanos) && unchecked.size() < MAX_WAITING) {
-      unchecked.add(cell);
+    if (!lapseIfOverdue(knownClass, nowNanos) && unchecked.size() < MAX_WAITING) {
+      unchecked.add(knownClass);
     }
   }
 
   /** Returns whether the class now runs no plan whose trial is due. */
-  private boolean lapseIfOverdue(Cell cell, long nowNanos) {
-    Selection selection = cell.selected();
-    if (!selection.isLearned() || selection.pinned() || !cell.study.lease.isDue()) {
+  private boolean lapseIfOverdue(KnownClass knownClass, long nowNanos) {
+    Selection selection = knownClass.selected();
+    if (!selection.isLearned() || selection.pinned() || !knownClass.study.lease.isDue()) {
       return true;
     }
-    if (!cell.study.lease.hasLapsed(nowNanos)) {
+    if (!knownClass.study.lease.hasLapsed(nowNanos)) {
       return false;
     }
     lapses++;
-    cell.update(
+    knownClass.update(
         current ->
             current
                 .toBaseline("the lease of plan " + selection.plan().id() + " ran out")
@@ -130,14 +132,18 @@ final class Guard {
    */
   void advance() {
     long now = nanoTime.getAsLong();
-    unchecked.removeIf(cell -> lapseIfOverdue(cell, now));
+    unchecked.removeIf(knownClass -> lapseIfOverdue(knownClass, now));
     long urgent =
-        waiting.stream().filter(cell -> cell.study.lease.nanosToLapse(now) < URGENT_NANOS).count();
+        waiting.stream()
+            .filter(knownClass -> knownClass.study.lease.nanosToLapse(now) < URGENT_NANOS)
+            .count();
     while (running < Math.min(MAX_RUNNING, 1 + urgent / URGENT_PER_TRIAL)) {
-      Cell next =
+      KnownClass next =
           waiting.stream()
-              .filter(cell -> !cell.study.onTrial && !cell.study.lease.isPostponed(now))
-              .min(Comparator.comparingLong(cell -> cell.study.lease.nanosToLapse(now)))
+              .filter(
+                  knownClass ->
+                      !knownClass.study.onTrial && !knownClass.study.lease.isPostponed(now))
+              .min(Comparator.comparingLong(knownClass -> knownClass.study.lease.nanosToLapse(now)))
               .orElse(null);
       if (next == null) {
         return;
@@ -148,12 +154,14 @@ final class Guard {
   }
 
   /** Puts a plan to use that has won its trials. Its latency is checked with its next queries. */
-  void adopt(Cell cell, PreparedPlan plan, double micros, String reason) {
+  void adopt(KnownClass knownClass, PreparedPlan plan, double micros, String reason) {
     adoptions++;
-    boolean isBaseline = plan.id().equals(cell.selected().baseline().id());
-    decide(decisions.next(cell.shape.id, cell.key, isBaseline ? null : plan, micros, reason));
-    cell.study.remeasure(plan.id());
-    cell.study.lease.probation();
+    boolean isBaseline = plan.id().equals(knownClass.selected().baseline().id());
+    decide(
+        decisions.next(
+            knownClass.shape.id, knownClass.key, isBaseline ? null : plan, micros, reason));
+    knownClass.study.remeasure(plan.id());
+    knownClass.study.lease.probation();
   }
 
   void decide(Decision decision) {
@@ -178,7 +186,7 @@ final class Guard {
   private void hear(Decision decision, boolean leased, boolean here) {
     boolean isNews = decisions.add(decision);
     KnownShape shape = shapes.apply(decision.shape());
-    if (leased && (shape == null || !shape.cells.containsKey(decision.shapeClass()))) {
+    if (leased && (shape == null || !shape.knownClasses.containsKey(decision.shapeClass()))) {
       unmet.put(
           new Leased(decision.shape(), decision.shapeClass(), decision.plan()),
           nanoTime.getAsLong());
@@ -187,34 +195,39 @@ final class Guard {
       return;
     }
     long subject = Decisions.subjectOf(decision);
-    for (Cell cell : shape.cells.values()) {
-      boolean concerned = cell.key == subject || subject == Decisions.WHOLE_SHAPE;
-      Selection selection = cell.selection.get();
+    for (KnownClass knownClass : shape.knownClasses.values()) {
+      boolean concerned = knownClass.key == subject || subject == Decisions.WHOLE_SHAPE;
+      Selection selection = knownClass.selection.get();
       if (concerned && selection != null) {
         follow(
-            cell,
+            knownClass,
             selection,
             decision,
             isNews,
-            leased && (here || trusts(cell, decision, isNews)),
+            leased && (here || trusts(knownClass, decision, isNews)),
             here);
       }
     }
   }
 
   /** Whether another gateway's trial stands for one here. */
-  private boolean trusts(Cell cell, Decision decision, boolean isNews) {
-    PreparedPlan guarded = guarded(cell.selected());
+  private boolean trusts(KnownClass knownClass, Decision decision, boolean isNews) {
+    PreparedPlan guarded = guarded(knownClass.selected());
     boolean isRenewal = !isNews && guarded != null && guarded.id().equals(decision.plan());
-    return !cell.mixed
+    return !knownClass.mixed
         && (!isRenewal
-            || (cell.study.lease.mayTrustOthers(peers.areFew())
-                && (cell.selected().isLearned() || !cell.study.contested)));
+            || (knownClass.study.lease.mayTrustOthers(peers.areFew())
+                && (knownClass.selected().isLearned() || !knownClass.study.contested)));
   }
 
   private void follow(
-      Cell cell, Selection old, Decision decision, boolean isNews, boolean vouched, boolean here) {
-    Study study = cell.study;
+      KnownClass knownClass,
+      Selection old,
+      Decision decision,
+      boolean isNews,
+      boolean vouched,
+      boolean here) {
+    Study study = knownClass.study;
     long now = nanoTime.getAsLong();
     if (isNews && decision.isBaseline() && old.isLearned() && !old.pinned()) {
       study.contested = true;
@@ -222,9 +235,9 @@ final class Guard {
     }
     boolean runsAnother = !old.pinned() && !old.plan().id().equals(decision.plan());
     if (isNews || (vouched && !decision.isBaseline() && runsAnother)) {
-      cell.update(
+      knownClass.update(
           current -> {
-            Selection next = selector.decided(cell, current);
+            Selection next = selector.decided(knownClass, current);
             return here || !study.contested || !next.isLearned() || next.pinned()
                 ? next
                 : next.toBaseline("plan " + next.plan().id() + " awaits a trial on this gateway")
@@ -232,9 +245,9 @@ final class Guard {
           });
       study.lease.probation();
       study.queriesOfThisPlan = 0;
-      cell.rare = true;
+      knownClass.rare = true;
     }
-    if (vouched && cell.selected().plan().id().equals(decision.plan())) {
+    if (vouched && knownClass.selected().plan().id().equals(decision.plan())) {
       if (here) {
         study.lease.renew(now);
       } else {
@@ -265,40 +278,40 @@ final class Guard {
   }
 
   /** Owners' turns are spread over the window, and the other gateways follow one by one. */
-  private double turn(Cell cell) {
-    int hash = cell.shape.id.hashCode();
+  private double turn(KnownClass knownClass) {
+    int hash = knownClass.shape.id.hashCode();
     double rank = peers.rank(hash);
     double stagger = Math.floorMod(hash, 100) * 0.0075;
     return rank == 0 ? stagger : stagger + 0.1 + 0.15 * rank;
   }
 
-  private void check(Cell cell) {
-    Selection selection = cell.selected();
+  private void check(KnownClass knownClass) {
+    Selection selection = knownClass.selected();
     PreparedPlan plan = guarded(selection);
-    if (plan == null || !cell.study.lease.isDue() || cell.study.panel.isEmpty()) {
+    if (plan == null || !knownClass.study.lease.isDue() || knownClass.study.panel.isEmpty()) {
       return;
     }
-    Map<Cell, PreparedPlan> tried = new LinkedHashMap<>();
-    for (Cell member : companions(cell)) {
+    Map<KnownClass, PreparedPlan> tried = new LinkedHashMap<>();
+    for (KnownClass member : companions(knownClass)) {
       tried.put(member, member.selected().plan());
     }
-    Study study = cell.study;
+    Study study = knownClass.study;
     boolean doubted = study.lease.isDoubted();
     PlanComparison duel = doubted ? PlanComparison.forRevocation() : PlanComparison.forRenewal();
     List<Trial.Bout> bouts =
         tried.size() > 1
             ? draw(List.copyOf(tried.keySet()), duel.maxTurns())
             : Trial.Bout.all(
-                cell, selection, plan, doubted ? study.panel.lately() : study.panel.latest());
-    tried.put(cell, plan);
+                knownClass, selection, plan, doubted ? study.panel.lately() : study.panel.latest());
+    tried.put(knownClass, plan);
     running++;
-    cell.study.onTrial = true;
+    knownClass.study.onTrial = true;
     laboratory
-        .run(cell, trial -> trial.duel(duel, bouts))
+        .run(knownClass, trial -> trial.duel(duel, bouts))
         .thenAccept(
             outcome -> {
               running--;
-              cell.study.onTrial = false;
+              knownClass.study.onTrial = false;
               tried.forEach(
                   (member, its) -> {
                     if (guarded(member.selected()) == its) {
@@ -310,77 +323,88 @@ final class Guard {
   }
 
   /** The classes that share a trial with this one, itself included; none if it needs its own. */
-  private List<Cell> companions(Cell cell) {
-    return isSettled(cell)
-        ? cell.shape.cells.values().stream().filter(this::isSettled).toList()
+  private List<KnownClass> companions(KnownClass knownClass) {
+    return isSettled(knownClass)
+        ? knownClass.shape.knownClasses.values().stream().filter(this::isSettled).toList()
         : List.of();
   }
 
-  private boolean isSettled(Cell cell) {
-    return cell.study.lease.weight() > 0
-        && nanoTime.getAsLong() - cell.study.lastSeenNanos < Lease.TERM_NANOS
-        && !cell.study.onTrial
-        && !cell.study.panel.isEmpty()
-        && cell.selected().isLearned()
-        && !cell.selected().pinned();
+  private boolean isSettled(KnownClass knownClass) {
+    return knownClass.study.lease.weight() > 0
+        && nanoTime.getAsLong() - knownClass.study.lastSeenNanos < Lease.TERM_NANOS
+        && !knownClass.study.onTrial
+        && !knownClass.study.panel.isEmpty()
+        && knownClass.selected().isLearned()
+        && !knownClass.selected().pinned();
   }
 
   /** Recent queries of several classes, in proportion to their traffic. */
-  private static List<Trial.Bout> draw(List<Cell> cells, int count) {
+  private static List<Trial.Bout> draw(List<KnownClass> knownClasses, int count) {
     ThreadLocalRandom random = ThreadLocalRandom.current();
-    long total = cells.stream().mapToLong(cell -> cell.study.lease.weight()).sum();
+    long total =
+        knownClasses.stream().mapToLong(knownClass -> knownClass.study.lease.weight()).sum();
     List<Trial.Bout> bouts = new ArrayList<>();
     while (bouts.size() < count) {
-      Iterator<Cell> rest = cells.iterator();
-      Cell cell = rest.next();
+      Iterator<KnownClass> rest = knownClasses.iterator();
+      KnownClass knownClass = rest.next();
       for (long ticket = random.nextLong(total);
-          ticket >= cell.study.lease.weight();
-          cell = rest.next()) {
-        ticket -= cell.study.lease.weight();
+          ticket >= knownClass.study.lease.weight();
+          knownClass = rest.next()) {
+        ticket -= knownClass.study.lease.weight();
       }
-      Selection selection = cell.selected();
+      Selection selection = knownClass.selected();
       bouts.add(
-          new Trial.Bout(cell, selection, selection.plan(), cell.study.panel.latest().getFirst()));
+          new Trial.Bout(
+              knownClass, selection, selection.plan(), knownClass.study.panel.latest().getFirst()));
     }
     return bouts;
   }
 
   private void judge(
-      Cell cell, PreparedPlan plan, TrialRunner.Outcome<PlanComparison> outcome, boolean decisive) {
+      KnownClass knownClass,
+      PreparedPlan plan,
+      TrialRunner.Outcome<PlanComparison> outcome,
+      boolean decisive) {
     PlanComparison duel = outcome.result();
-    if (duel == null || isInconclusive(cell, duel)) {
+    if (duel == null || isInconclusive(knownClass, duel)) {
       long now = nanoTime.getAsLong();
-      cell.study.lease.postpone(now);
-      if (outcome.spentMicros() < CHEAP_TRIAL_MICROS && !cell.study.lease.hasLapsed(now)) {
-        waiting.add(cell); // A rare shape's lease would lapse before its next query.
+      knownClass.study.lease.postpone(now);
+      if (outcome.spentMicros() < CHEAP_TRIAL_MICROS && !knownClass.study.lease.hasLapsed(now)) {
+        waiting.add(knownClass); // A rare shape's lease would lapse before its next query.
       }
     } else if (duel.verdict() == PlanComparison.Verdict.FAILS && !decisive) {
       doubts++;
-      cell.study.lease.doubt(nanoTime.getAsLong());
-      waiting.add(cell); // A rare shape must not wait for its next query.
+      knownClass.study.lease.doubt(nanoTime.getAsLong());
+      waiting.add(knownClass); // A rare shape must not wait for its next query.
     } else if (duel.verdict() == PlanComparison.Verdict.FAILS
-        && cell.study.contested
-        && !cell.selected().isLearned()) {
+        && knownClass.study.contested
+        && !knownClass.selected().isLearned()) {
       // It may suit the queries of the gateway that chose it, which would only choose it again.
-      cell.update(
+      knownClass.update(
           current -> current.toBaseline("plan " + plan.id() + " is slower on this gateway"));
-      cell.study.lease.probation();
+      knownClass.study.lease.probation();
     } else if (duel.verdict() == PlanComparison.Verdict.FAILS) {
       revocations++;
       String verdict =
           "was slower than the baseline in most of " + duel.timedPairs() + " paired trials";
-      cell.study.revoke(plan.choices());
-      decide(decisions.next(cell.shape.id, cell.key, null, 0, "plan " + plan.id() + " " + verdict));
+      knownClass.study.revoke(plan.choices());
+      decide(
+          decisions.next(
+              knownClass.shape.id, knownClass.key, null, 0, "plan " + plan.id() + " " + verdict));
     } else {
       renewals++;
-      Decision current = decisions.current(cell.shape.id, cell.key);
-      Selection selection = cell.selected();
+      Decision current = decisions.current(knownClass.shape.id, knownClass.key);
+      Selection selection = knownClass.selected();
       Decision renewal =
           current != null && current.plan().equals(plan.id())
               ? current
               : decisions.next(
-                  cell.shape.id, cell.key, plan, selection.forecast().mean(), selection.reason());
-      if (cell.mixed) {
+                  knownClass.shape.id,
+                  knownClass.key,
+                  plan,
+                  selection.forecast().mean(),
+                  selection.reason());
+      if (knownClass.mixed) {
         hear(renewal, true, true);
         log.append(renewal);
       } else {
@@ -390,11 +414,11 @@ final class Guard {
   }
 
   /** A stall must not end a plan. One that is only in reserve may lose by work. */
-  private static boolean isInconclusive(Cell cell, PlanComparison duel) {
+  private static boolean isInconclusive(KnownClass knownClass, PlanComparison duel) {
     return duel.verdict() == PlanComparison.Verdict.UNDECIDED
         || (duel.verdict() == PlanComparison.Verdict.FAILS
             && !duel.isBorneOut()
-            && cell.selected().isLearned());
+            && knownClass.selected().isLearned());
   }
 
   /** The log hears of renewals too, so that one which has lost everything gets the plans back. */

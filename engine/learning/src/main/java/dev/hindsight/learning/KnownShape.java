@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
-/** A shape that this gateway has seen, with a cell for each class of its constants. */
+/** A shape that this gateway has seen, with the classes of its constants. */
 final class KnownShape {
   /** How it came to be known. */
   enum Arrival {
@@ -21,10 +21,10 @@ final class KnownShape {
     PASSING
   }
 
-  private static final int MAX_FINE_CELLS = 64;
+  private static final int MAX_FINE_CLASSES = 64;
   private static final int LATEST_BITS = 3;
 
-  /** Past that many cells, further classes go by their first two constants alone. */
+  /** Past that many, further classes go by their first two constants alone. */
   private static final long COARSE_KEY = 0x7F | ShapeClass.ON_COPY << 1;
 
   final String id;
@@ -35,7 +35,7 @@ final class KnownShape {
 
   final Arrival arrival;
 
-  final Map<Long, Cell> cells = new ConcurrentHashMap<>();
+  final Map<Long, KnownClass> knownClasses = new ConcurrentHashMap<>();
 
   /** Owned by the learning thread. */
   final ShapeTraffic traffic = new ShapeTraffic();
@@ -44,11 +44,11 @@ final class KnownShape {
   final LongAdder cached = new LongAdder();
 
   /**
-   * Some of the cells, four reads of memory nearer. It needs no lock, since they have final keys.
+   * Some of the classes, four reads of memory nearer. It needs no lock, since they have final keys.
    */
-  private final @Nullable Cell[] latest = new Cell[1 << LATEST_BITS];
+  private final @Nullable KnownClass[] latest = new KnownClass[1 << LATEST_BITS];
 
-  private volatile int weighedCells;
+  private volatile int weighedClasses;
 
   KnownShape(Shape shape, Arrival arrival) {
     this.arrival = arrival;
@@ -61,42 +61,45 @@ final class KnownShape {
     return arrival == Arrival.PASSING;
   }
 
-  /** Whether it has gained cells since it was last weighed. */
+  /** Whether it has gained classes since it was last weighed. */
   boolean hasGrown() {
-    return cells.size() > weighedCells;
+    return knownClasses.size() > weighedClasses;
   }
 
   /** Its memory, in units of up to a few kilobytes. */
   int weigh() {
-    int count = Math.max(1, cells.size());
-    weighedCells = count;
+    int count = Math.max(1, knownClasses.size());
+    weighedClasses = count;
     return count
         * (6 + outline.items() + outline.shape().parameters() / 2 + outline.shape().bytes() / 1024);
   }
 
-  /** The cell for a query's constants. One that skips history goes by the catalog alone. */
-  Cell cellOf(Query query) {
+  /** The class for a query's constants. One that skips history goes by the catalog alone. */
+  KnownClass knownClassOf(Query query) {
     long place = query.isLocal(outline) ? ShapeClass.ON_COPY : 0;
-    Cell cell = cell((ShapeClass.of(outline, query.parameters(), query.catalog()) | place) << 1);
-    return query.baseline() || !cell.knowsAsHeavy(query) ? cell : cell(cell.key | 1);
+    KnownClass knownClass =
+        knownClass((ShapeClass.of(outline, query.parameters(), query.catalog()) | place) << 1);
+    return query.baseline() || !knownClass.knowsAsHeavy(query)
+        ? knownClass
+        : knownClass(knownClass.key | 1);
   }
 
-  private Cell cell(long key) {
+  private KnownClass knownClass(long key) {
     int slot = (int) ((key * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - LATEST_BITS));
-    Cell cell = latest[slot];
-    if (cell == null || cell.key != key) {
-      cell = keptCell(key);
-      latest[slot] = cell;
+    KnownClass knownClass = latest[slot];
+    if (knownClass == null || knownClass.key != key) {
+      knownClass = keptClass(key);
+      latest[slot] = knownClass;
     }
-    return cell;
+    return knownClass;
   }
 
-  private Cell keptCell(long key) {
-    Cell cell = cells.get(key);
-    if (cell != null) {
-      return cell;
+  private KnownClass keptClass(long key) {
+    KnownClass knownClass = knownClasses.get(key);
+    if (knownClass != null) {
+      return knownClass;
     }
-    long kept = cells.size() < MAX_FINE_CELLS ? key : key & COARSE_KEY;
-    return cells.computeIfAbsent(kept, _ -> new Cell(this, kept));
+    long kept = knownClasses.size() < MAX_FINE_CLASSES ? key : key & COARSE_KEY;
+    return knownClasses.computeIfAbsent(kept, _ -> new KnownClass(this, kept));
   }
 }

@@ -15,8 +15,8 @@ import dev.hindsight.query.RunStats;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.Outline;
-import dev.hindsight.query.plan.Planner;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;
@@ -136,13 +136,13 @@ public final class Learner implements QueryRunner, AutoCloseable {
 
   @Override
   public void run(Query query, ResultSink sink) {
-    Cell cell = cellOf(query);
-    shapes.done(cell.shape);
-    Selection selection = select(cell, query);
+    KnownClass knownClass = knownClassOf(query);
+    shapes.done(knownClass.shape);
+    Selection selection = select(knownClass, query);
     if (skipsHistory(query)) {
       runBaseline(query, selection, sink);
     } else {
-      new Execution(engine, selector, recorder.get(), cell, selection, query).run(sink);
+      new Execution(engine, selector, recorder.get(), knownClass, selection, query).run(sink);
     }
   }
 
@@ -157,10 +157,10 @@ public final class Learner implements QueryRunner, AutoCloseable {
   /** About how much CPU time the query will take, on all nodes. It plans a shape that is new. */
   public double predictedMicros(Query query) {
     KnownShape shape = shapes.find(query.shape().id());
-    Selection selection = shape == null ? null : shape.cellOf(query).selection.get();
+    Selection selection = shape == null ? null : shape.knownClassOf(query).selection.get();
     if (selection == null) {
       return FIRST_ESTIMATE_SHARE
-          * selector.select(cellOf(query), query.catalog()).forecast().mean();
+          * selector.select(knownClassOf(query), query.catalog()).forecast().mean();
     }
     return skipsHistory(query)
         ? selection.baseline().choices().costMicros()
@@ -170,13 +170,13 @@ public final class Learner implements QueryRunner, AutoCloseable {
   /** Which plan the query gets and why. With {@code analyze} it runs, for its actual rows. */
   public Map<String, Object> explain(Query query, boolean analyze) {
     // Whoever asks may well look at the shape next, or pin it.
-    Cell cell = shapes.remember(query.shape()).cellOf(query);
-    Selection selected = select(cell, query);
+    KnownClass knownClass = shapes.remember(query.shape()).knownClassOf(query);
+    Selection selected = select(knownClass, query);
     Map<String, Object> report =
         query.stores() == Query.ALL_STORES
-            ? explain(cell, selected, query, analyze)
-            : explainWithinRights(cell, query, analyze);
-    report.put("sources", engine.explainSources(query, cell.shape.outline));
+            ? explain(knownClass, selected, query, analyze)
+            : explainWithinRights(knownClass, query, analyze);
+    report.put("sources", engine.explainSources(query, knownClass.shape.outline));
     return report;
   }
 
@@ -184,12 +184,13 @@ public final class Learner implements QueryRunner, AutoCloseable {
    * The plan in use, its detours and the work on a copy all follow from the counts of every store.
    * So whoever may read only some is shown a plan, and a run, in which the others have no part.
    */
-  private Map<String, Object> explainWithinRights(Cell cell, Query query, boolean analyze) {
-    Outline outline = cell.shape.outline;
+  private Map<String, Object> explainWithinRights(
+      KnownClass knownClass, Query query, boolean analyze) {
+    Outline outline = knownClass.shape.outline;
     Choices choices =
         selector.plan(
-            cell,
-            () -> Planner.within(query.stores(), outline, query.parameters(), query.catalog()));
+            knownClass,
+            () -> Optimizer.within(query.stores(), outline, query.parameters(), query.catalog()));
     PreparedPlan plan = new PreparedPlan(outline, choices);
     Selection selection = Selection.ofBaseline(query.catalog(), plan, WITHIN_RIGHTS, 0);
     Trial.Run actual = null;
@@ -201,13 +202,14 @@ public final class Learner implements QueryRunner, AutoCloseable {
       actual = new Trial.Run(stats, System.nanoTime() - start);
     }
     Map<String, Object> report =
-        Reports.explanation(cell, selection, plan, PlanSource.BASELINE, actual);
+        Reports.explanation(knownClass, selection, plan, PlanSource.BASELINE, actual);
     Reports.addTimes(report, clock);
     Reports.hideEstimates(report);
     return report;
   }
 
-  private Map<String, Object> explain(Cell cell, Selection selected, Query query, boolean analyze) {
+  private Map<String, Object> explain(
+      KnownClass knownClass, Selection selected, Query query, boolean analyze) {
     boolean plain = skipsHistory(query);
     Selection selection =
         plain ? selected.toBaseline("the request asked for the baseline") : selected;
@@ -217,7 +219,8 @@ public final class Learner implements QueryRunner, AutoCloseable {
     StepClock clock = new StepClock(System::nanoTime);
     if (analyze) {
       long start = System.nanoTime();
-      Execution execution = new Execution(engine, selector, recorder.get(), cell, selection, query);
+      Execution execution =
+          new Execution(engine, selector, recorder.get(), knownClass, selection, query);
       ResultSink sink = ResultSink.discarding(clock);
       RunStats stats = plain ? runBaseline(query, selection, sink) : execution.run(sink);
       actual = new Trial.Run(stats, System.nanoTime() - start);
@@ -225,10 +228,11 @@ public final class Learner implements QueryRunner, AutoCloseable {
       source = execution.source();
     }
     Choices choices = plan.choices();
-    Estimates estimates = plain ? Estimates.CATALOG : selector.beliefs(cell).likeliest();
+    Estimates estimates = plain ? Estimates.CATALOG : selector.beliefs(knownClass).likeliest();
     PreparedPlan costed =
-        cell.prepare(selector.plan(cell, () -> cell.cost(query.catalog(), estimates, choices)));
-    Map<String, Object> report = Reports.explanation(cell, selection, costed, source, actual);
+        knownClass.prepare(
+            selector.plan(knownClass, () -> knownClass.cost(query.catalog(), estimates, choices)));
+    Map<String, Object> report = Reports.explanation(knownClass, selection, costed, source, actual);
     Reports.addTimes(report, clock);
     return report;
   }
@@ -302,12 +306,13 @@ public final class Learner implements QueryRunner, AutoCloseable {
   }
 
   /** The guard vouches for a learned plan only on queries that it could replay. */
-  private Selection select(Cell cell, Query query) {
-    Selection selection = selector.select(cell, query.catalog());
+  private Selection select(KnownClass knownClass, Query query) {
+    Selection selection = selector.select(knownClass, query.catalog());
     boolean mixed =
-        !ShapeClass.isOnCopy(cell.shapeClass()) && query.mayReadCopy(cell.shape.outline);
-    if (cell.mixed != mixed) {
-      cell.mixed = mixed;
+        !ShapeClass.isOnCopy(knownClass.shapeClass())
+            && query.mayReadCopy(knownClass.shape.outline);
+    if (knownClass.mixed != mixed) {
+      knownClass.mixed = mixed;
     }
     return selection.isLearned() && !selection.pinned() && !QuerySample.canKeep(query)
         ? selection.running(
@@ -324,8 +329,8 @@ public final class Learner implements QueryRunner, AutoCloseable {
     return engine.run(query, selection.baseline(), Double.POSITIVE_INFINITY, sink);
   }
 
-  private Cell cellOf(Query query) {
-    return shapes.of(query.shape()).cellOf(query);
+  private KnownClass knownClassOf(Query query) {
+    return shapes.of(query.shape()).knownClassOf(query);
   }
 
   private KnownShape known(String id) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param abandoned whether the query was cancelled or ran past its deadline
  */
 record Observation(
-    Cell cell,
+    KnownClass knownClass,
     Selection selection,
     Sample sample,
     Query query,

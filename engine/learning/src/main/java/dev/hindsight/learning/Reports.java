@@ -46,7 +46,7 @@ final class Reports {
   }
 
   static Map<String, Object> explanation(
-      Cell cell,
+      KnownClass knownClass,
       Selection selection,
       PreparedPlan plan,
       PlanSource source,
@@ -54,8 +54,8 @@ final class Reports {
     Forecast forecast = selection.forecast();
     Map<String, Object> report =
         object(
-            "shape", cell.shape.id,
-            "class", Cell.describe(cell.key),
+            "shape", knownClass.shape.id,
+            "class", KnownClass.describe(knownClass.key),
             "plan", plan.id(),
             "source", name(source),
             "why",
@@ -65,7 +65,10 @@ final class Reports {
             "baselinePlan", selection.baseline().id(),
             "predictedWorkMicros", forecast(forecast),
             "steps",
-                steps(cell.shape.outline, plan.choices(), actual == null ? null : actual.stats()));
+                steps(
+                    knownClass.shape.outline,
+                    plan.choices(),
+                    actual == null ? null : actual.stats()));
     if (actual != null) {
       Work work = actual.stats().work();
       report.put(
@@ -126,12 +129,14 @@ final class Reports {
     List<Long> pinned = decisions.pinnedClasses(shape.id);
     report.put(
         "classes",
-        planned(shape).map(cell -> shapeClass(cell, pinned.contains(cell.key), nowNanos)).toList());
+        planned(shape)
+            .map(knownClass -> shapeClass(knownClass, pinned.contains(knownClass.key), nowNanos))
+            .toList());
     report.put(
         "changes",
         Stream.concat(
                 decisions.all(shape.id).stream(),
-                planned(shape).flatMap(cell -> cell.study.ownChanges.stream()))
+                planned(shape).flatMap(knownClass -> knownClass.study.ownChanges.stream()))
             .sorted(Comparator.comparingLong(Decision::timeMillis))
             .map(Reports::change)
             .toList());
@@ -139,10 +144,10 @@ final class Reports {
     return report;
   }
 
-  private static Stream<Cell> planned(KnownShape shape) {
-    return shape.cells.values().stream()
-        .filter(cell -> cell.selection.get() != null)
-        .sorted(Comparator.comparingLong(cell -> cell.key));
+  private static Stream<KnownClass> planned(KnownShape shape) {
+    return shape.knownClasses.values().stream()
+        .filter(knownClass -> knownClass.selection.get() != null)
+        .sorted(Comparator.comparingLong(knownClass -> knownClass.key));
   }
 
   private static Map<String, Object> summary(KnownShape shape, Decisions decisions) {
@@ -157,17 +162,20 @@ final class Reports {
         "meanWorkMicros", rounded(traffic.micros() / Math.max(1, traffic.queries())),
         "latencyMillis", periods.isEmpty() ? 0 : millis(periods.getLast().logLatency()),
         "source",
-            planned(shape).anyMatch(cell -> cell.selected().isLearned()) ? "learned" : "baseline",
-        "pinned", planned(shape).anyMatch(cell -> cell.selected().pinned()),
+            planned(shape).anyMatch(knownClass -> knownClass.selected().isLearned())
+                ? "learned"
+                : "baseline",
+        "pinned", planned(shape).anyMatch(knownClass -> knownClass.selected().pinned()),
         "planChanges", decisions.all(shape.id).size());
   }
 
-  private static Map<String, Object> shapeClass(Cell cell, boolean ownPin, long nowNanos) {
-    Selection selection = cell.selected();
-    Study study = cell.study;
+  private static Map<String, Object> shapeClass(
+      KnownClass knownClass, boolean ownPin, long nowNanos) {
+    Selection selection = knownClass.selected();
+    Study study = knownClass.study;
     return object(
-        "class", Cell.describe(cell.key),
-        "meaning", cell.meaning(),
+        "class", KnownClass.describe(knownClass.key),
+        "meaning", knownClass.meaning(),
         "queries", study.queries,
         "pinned", selection.pinned(),
         "ownPin", ownPin,
@@ -180,22 +188,22 @@ final class Reports {
                 ? TimeUnit.NANOSECONDS.toSeconds(study.lease.remainingNanos(nowNanos))
                 : 0,
         "predictedWorkMicros", forecast(selection.forecast()),
-        "steps", steps(cell.shape.outline, selection.plan().choices(), null),
+        "steps", steps(knownClass.shape.outline, selection.plan().choices(), null),
         "plans",
             study.history.plans().entrySet().stream()
-                .map(plan -> evidence(cell, plan.getKey(), plan.getValue()))
+                .map(plan -> evidence(knownClass, plan.getKey(), plan.getValue()))
                 .toList());
   }
 
-  private static Map<String, Object> evidence(Cell cell, String plan, Runs runs) {
+  private static Map<String, Object> evidence(KnownClass knownClass, String plan, Runs runs) {
     return object(
         "plan", plan,
         "runs", runs.count(),
         "unfinished", runs.failed(),
         "meanWorkMicros", rounded(runs.meanWork()),
         "latencyMillis", millis(runs.logLatency()),
-        "stores", storeNames(cell.selected().catalog(), runs.stores()),
-        "verdict", cell.study.verdicts.getOrDefault(Long.parseUnsignedLong(plan, 16), ""));
+        "stores", storeNames(knownClass.selected().catalog(), runs.stores()),
+        "verdict", knownClass.study.verdicts.getOrDefault(Long.parseUnsignedLong(plan, 16), ""));
   }
 
   private static Map<String, Object> change(Decision decision) {
@@ -204,7 +212,7 @@ final class Reports {
         "class",
             decision.shapeClass() == Decisions.WHOLE_SHAPE
                 ? "all"
-                : Cell.describe(Decisions.subjectOf(decision)),
+                : KnownClass.describe(Decisions.subjectOf(decision)),
         "number", decision.number(),
         "plan", planOf(decision),
         "reason", decision.reason());

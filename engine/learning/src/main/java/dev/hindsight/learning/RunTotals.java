@@ -11,7 +11,7 @@ import java.util.List;
 
 /** Adds up runs of one plan. */
 final class RunTotals {
-  private final Cell cell;
+  private final KnownClass knownClass;
   private final Selection selection;
   private final PreparedPlan plan;
   private final long[] rowsIn;
@@ -28,19 +28,25 @@ final class RunTotals {
   private double logLatency;
   private double logLatencySquares;
 
-  RunTotals(Cell cell, Selection selection, PreparedPlan plan, Query query) {
-    this.cell = cell;
+  RunTotals(KnownClass knownClass, Selection selection, PreparedPlan plan, Query query) {
+    this.knownClass = knownClass;
     this.selection = selection;
     this.plan = plan;
     this.query = query;
-    rowsIn = new long[cell.shape.outline.items()];
+    rowsIn = new long[knownClass.shape.outline.items()];
     rowsOut = new long[rowsIn.length];
   }
 
   /** The sample of a single run, which may have been cut off. */
   static Sample whole(
-      Sample.Kind kind, Cell cell, PreparedPlan plan, Query query, RunStats run, long nanos) {
-    return sample(kind, cell, plan, query, runs(run, nanos), Beliefs.observed(plan.choices(), run));
+      Sample.Kind kind,
+      KnownClass knownClass,
+      PreparedPlan plan,
+      Query query,
+      RunStats run,
+      long nanos) {
+    return sample(
+        kind, knownClass, plan, query, runs(run, nanos), Beliefs.observed(plan.choices(), run));
   }
 
   static Runs runs(RunStats run, long nanos) {
@@ -52,9 +58,9 @@ final class RunTotals {
   }
 
   /** The sample of a run that ended in an error. */
-  static Sample failure(Cell cell, PreparedPlan plan, Query query) {
+  static Sample failure(KnownClass knownClass, PreparedPlan plan, Query query) {
     Runs runs = new Runs(1, 1, 0, 0, Moments.NONE, Moments.NONE);
-    return sample(Sample.Kind.FAILURE, cell, plan, query, runs, List.of());
+    return sample(Sample.Kind.FAILURE, knownClass, plan, query, runs, List.of());
   }
 
   void add(Query ran, RunStats run, long nanos) {
@@ -87,15 +93,26 @@ final class RunTotals {
             new Moments(count, logWork, logWorkSquares),
             new Moments(count, logLatency, logLatencySquares));
     List<FanOut> steps = Beliefs.observed(plan.choices(), rowsIn, rowsOut, count);
-    Sample sample = sample(Sample.Kind.FOLDED, cell, plan, query, runs, steps);
+    Sample sample = sample(Sample.Kind.FOLDED, knownClass, plan, query, runs, steps);
     return new Observation(
-        cell, selection, sample, query, queryMicros, detoured, covered, null, false);
+        knownClass, selection, sample, query, queryMicros, detoured, covered, null, false);
   }
 
   private static Sample sample(
-      Sample.Kind kind, Cell cell, PreparedPlan plan, Query query, Runs runs, List<FanOut> steps) {
+      Sample.Kind kind,
+      KnownClass knownClass,
+      PreparedPlan plan,
+      Query query,
+      Runs runs,
+      List<FanOut> steps) {
     return new Sample(
-        kind, cell.shape.id, cell.key, plan.id(), query.catalog().version(), runs, steps);
+        kind,
+        knownClass.shape.id,
+        knownClass.key,
+        plan.id(),
+        query.catalog().version(),
+        runs,
+        steps);
   }
 
   private static double log(double value) {

@@ -26,20 +26,20 @@ final class SampleBuffer {
 
   /** A run of the selected plan that finished. */
   synchronized void finished(
-      Cell cell, Selection selection, Query query, RunStats run, long nanos) {
-    if (cell.shape.isPassing()) {
+      KnownClass knownClass, Selection selection, Query query, RunStats run, long nanos) {
+    if (knownClass.shape.isPassing()) {
       pass(RunTotals.runs(run, nanos));
       return;
     }
     double micros = run.work().micros();
     boolean outlier = selection.forecast().isOutlier(micros);
-    if ((outlier || cell.rare) && whole.size() < MAX_WHOLE / 2) {
+    if ((outlier || knownClass.rare) && whole.size() < MAX_WHOLE / 2) {
       Sample.Kind kind = outlier ? Sample.Kind.OUTLIER : Sample.Kind.RARE;
-      Sample sample = RunTotals.whole(kind, cell, selection.plan(), query, run, nanos);
+      Sample sample = RunTotals.whole(kind, knownClass, selection.plan(), query, run, nanos);
       int covered = selection.forecast().covers(micros) ? 1 : 0;
       whole(
           new Observation(
-              cell, selection, sample, query, micros, run.detoured(), covered, null, false));
+              knownClass, selection, sample, query, micros, run.detoured(), covered, null, false));
       return;
     }
     produced++;
@@ -49,14 +49,14 @@ final class SampleBuffer {
         shed++;
         return;
       }
-      fold = new RunTotals(cell, selection, selection.plan(), query);
+      fold = new RunTotals(knownClass, selection, selection.plan(), query);
       folds.put(selection, fold);
     }
     fold.add(query, run, nanos);
   }
 
   synchronized void whole(Observation observation) {
-    if (observation.cell().shape.isPassing()) {
+    if (observation.knownClass().shape.isPassing()) {
       pass(observation.sample().runs());
       return;
     }

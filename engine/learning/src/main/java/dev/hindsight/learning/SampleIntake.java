@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Takes the event loops' samples to the log, and keeps each cell's forecast up to date. */
+/** Takes the event loops' samples to the log, and keeps each class's forecast up to date. */
 final class SampleIntake {
   private static final String PASSING_SHAPES = "passing";
   private static final int RARE_QUERIES = 12;
@@ -33,21 +33,22 @@ final class SampleIntake {
   }
 
   void take(List<Observation> observations, long nowNanos) {
-    Map<Cell, Long> runs = new HashMap<>();
-    observations.forEach(seen -> runs.merge(seen.cell(), seen.sample().runs().count(), Long::sum));
-    runs.keySet().forEach(cell -> noticeChangedData(cell, nowNanos));
-    observations.forEach(seen -> take(seen, runs.getOrDefault(seen.cell(), 0L), nowNanos));
+    Map<KnownClass, Long> runs = new HashMap<>();
+    observations.forEach(
+        seen -> runs.merge(seen.knownClass(), seen.sample().runs().count(), Long::sum));
+    runs.keySet().forEach(knownClass -> noticeChangedData(knownClass, nowNanos));
+    observations.forEach(seen -> take(seen, runs.getOrDefault(seen.knownClass(), 0L), nowNanos));
     observations.stream()
         .filter(Observation::abandoned)
-        .forEach(seen -> seen.cell().abandon(seen.query()));
-    for (Cell cell : runs.keySet()) {
-      Study study = cell.study;
-      cell.rare =
+        .forEach(seen -> seen.knownClass().abandon(seen.query()));
+    for (KnownClass knownClass : runs.keySet()) {
+      Study study = knownClass.study;
+      knownClass.rare =
           study.queriesOfThisPlan < RARE_QUERIES || nowNanos - study.lastSeenNanos > RARE_GAP_NANOS;
       study.lastSeenNanos = nowNanos;
-      forecast(cell);
-      guard.onTraffic(cell, nowNanos);
-      noteOwnChange(cell);
+      forecast(knownClass);
+      guard.onTraffic(knownClass, nowNanos);
+      noteOwnChange(knownClass);
     }
   }
 
@@ -67,8 +68,8 @@ final class SampleIntake {
   }
 
   private void take(Observation seen, long recentRuns, long nowNanos) {
-    Cell cell = seen.cell();
-    Study study = cell.study;
+    KnownClass knownClass = seen.knownClass();
+    Study study = knownClass.study;
     Sample sample = seen.sample();
     Selection selection = seen.selection();
     log.append(sample);
@@ -85,10 +86,10 @@ final class SampleIntake {
     study.queries += runs.count();
     study.queriesOfThisPlan += runs.count();
     study.lease.count(runs.logWork());
-    cell.shape.traffic.add(System.currentTimeMillis(), runs, selection.isLearned());
+    knownClass.shape.traffic.add(System.currentTimeMillis(), runs, selection.isLearned());
     boolean showsPlansWork = current && !seen.detoured();
     String plan = showsPlansWork ? selection.plan().id() : "";
-    if (cell.shape.isReplayable) {
+    if (knownClass.shape.isReplayable) {
       // A copy that keeps nothing of its request alive.
       Query bare = seen.query().replay(selection.catalog(), Deadline.afterMillis(0));
       study.panel.offer(
@@ -98,40 +99,42 @@ final class SampleIntake {
       replanned++;
       study.suggestion = seen.rescue();
     }
-    if (showsPlansWork && cell.mayHaveTwin() && selection.forecast().isOutlier(seen.micros())) {
-      cell.markHeavy(seen.query());
+    if (showsPlansWork
+        && knownClass.mayHaveTwin()
+        && selection.forecast().isOutlier(seen.micros())) {
+      knownClass.markHeavy(seen.query());
     }
     double micros = Math.max(runs.work(), seen.micros());
     workMicros += micros;
-    explorer.onTraffic(cell, micros, nowNanos);
+    explorer.onTraffic(knownClass, micros, nowNanos);
   }
 
-  private static void noticeChangedData(Cell cell, long nowNanos) {
-    Study study = cell.study;
-    int era = cell.selected().era();
+  private static void noticeChangedData(KnownClass knownClass, long nowNanos) {
+    Study study = knownClass.study;
+    int era = knownClass.selected().era();
     if (era != study.era) {
       study.era = era;
       study.restart();
       study.lease.shorten(nowNanos);
-      cell.forgetHeavy();
+      knownClass.forgetHeavy();
     }
   }
 
   /** Changes that the model or a lapsed lease made here, with no decision, are on record too. */
-  private void noteOwnChange(Cell cell) {
-    Selection selection = cell.selected();
-    Study study = cell.study;
+  private void noteOwnChange(KnownClass knownClass) {
+    Selection selection = knownClass.selected();
+    Study study = knownClass.study;
     String plan = selection.isLearned() ? selection.plan().id() : "";
     if (plan.equals(study.notedPlan)) {
       return;
     }
     study.notedPlan = plan;
-    Decision decision = decisions.current(cell.shape.id, cell.key);
+    Decision decision = decisions.current(knownClass.shape.id, knownClass.key);
     if (!selection.pinned() && !plan.equals(decision == null ? "" : decision.plan())) {
       study.note(
           new Decision(
-              cell.shape.id,
-              cell.key,
+              knownClass.shape.id,
+              knownClass.key,
               0,
               plan,
               new byte[0],
@@ -141,16 +144,16 @@ final class SampleIntake {
     }
   }
 
-  private static void forecast(Cell cell) {
-    Selection selection = cell.selected();
-    Runs runs = cell.study.history.runsOf(selection.plan().id());
+  private static void forecast(KnownClass knownClass) {
+    Selection selection = knownClass.selected();
+    Runs runs = knownClass.study.history.runsOf(selection.plan().id());
     Forecast old = selection.forecast();
     Forecast next = Forecast.of(runs);
     // Each new selection starts a new fold, so a forecast that has settled is left alone.
     if (next.runs() >= 2
         && (next.runs() > old.runs() * 1.5 || Math.abs(Math.log(next.high() / old.high())) > 0.2)) {
-      cell.fanOuts = Map.copyOf(cell.study.history.steps());
-      cell.selection.compareAndSet(selection, selection.expecting(next));
+      knownClass.fanOuts = Map.copyOf(knownClass.study.history.steps());
+      knownClass.selection.compareAndSet(selection, selection.expecting(next));
     }
   }
 }

@@ -37,23 +37,24 @@ final class SearchOrder {
   }
 
   /** Tells the others that a trial has begun, or how a search has ended. */
-  void tell(Cell cell) {
-    peers.announce(SearchProgress.of(cell));
+  void tell(KnownClass knownClass) {
+    peers.announce(SearchProgress.of(knownClass));
   }
 
-  /** Takes what other gateways have tried into a cell's study. */
-  void catchUp(Cell cell) {
-    Heard heard = untaken.asMap().remove(new Key(cell.shape.id, cell.key));
+  /** Takes what other gateways have tried into a class's study. */
+  void catchUp(KnownClass knownClass) {
+    Heard heard = untaken.asMap().remove(new Key(knownClass.shape.id, knownClass.key));
     if (heard != null) {
-      cell.study.follow(heard.search);
-      cell.study.silentSinceNanos = heard.nanos + (heard.search.onTrial() ? USUAL_TRIAL_NANOS : 0);
+      knownClass.study.follow(heard.search);
+      knownClass.study.silentSinceNanos =
+          heard.nanos + (heard.search.onTrial() ? USUAL_TRIAL_NANOS : 0);
     }
   }
 
-  /** Whether this gateway may search now, for a cell that is due. */
-  boolean isMine(Cell cell, long nowNanos) {
-    int place = peers.place(cell.shape.id.hashCode());
+  /** Whether this gateway may search now, for a class that is due. */
+  boolean isMine(KnownClass knownClass, long nowNanos) {
+    int place = peers.place(knownClass.shape.id.hashCode());
     double doublings = Math.log1p(place) / Math.log(2);
-    return nowNanos - cell.study.silentSinceNanos >= (long) (doublings * NANOS_PER_DOUBLING);
+    return nowNanos - knownClass.study.silentSinceNanos >= (long) (doublings * NANOS_PER_DOUBLING);
   }
 }

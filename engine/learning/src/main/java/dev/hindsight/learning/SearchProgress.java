@@ -15,11 +15,11 @@ import java.util.List;
 record SearchProgress(
     String shape, long key, boolean onTrial, int misses, double micros, List<Long> rejected) {
 
-  static SearchProgress of(Cell cell) {
-    Study study = cell.study;
+  static SearchProgress of(KnownClass knownClass) {
+    Study study = knownClass.study;
     return new SearchProgress(
-        cell.shape.id,
-        cell.key,
+        knownClass.shape.id,
+        knownClass.key,
         study.onTrial,
         study.misses,
         study.lastSearchMicros,

@@ -8,7 +8,7 @@ import dev.hindsight.learning.history.Decision;
 import dev.hindsight.learning.history.SharedFanOuts;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
-import dev.hindsight.query.plan.Planner;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.wire.Fiber;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Works out a cell's selection: for its first query, after a bulk load, and on a new decision. */
+/** Works out a class's selection: for its first query, after a bulk load, and on a new decision. */
 final class Selector {
   private static final Logger LOG = LoggerFactory.getLogger(Selector.class);
 
@@ -52,64 +52,65 @@ final class Selector {
   }
 
   /** The selection as of the catalog's statistics, or later ones. Call it in a fiber. */
-  Selection select(Cell cell, Catalog catalog) {
-    Selection known = cell.selection.get();
+  Selection select(KnownClass knownClass, Catalog catalog) {
+    Selection known = knownClass.selection.get();
     if (isFresh(known, catalog)) {
       return requireNonNull(known);
     }
-    if (isQuick(cell)) {
-      return refresh(cell, catalog);
+    if (isQuick(knownClass)) {
+      return refresh(knownClass, catalog);
     }
     CompletableFuture<Selection> mine = new CompletableFuture<>();
-    CompletableFuture<Selection> theirs = cell.planning.compareAndExchange(null, mine);
+    CompletableFuture<Selection> theirs = knownClass.planning.compareAndExchange(null, mine);
     if (theirs == null) {
-      mine.completeAsync(() -> refresh(cell, catalog), offLoop)
-          .whenComplete((_, _) -> cell.planning.set(null));
+      mine.completeAsync(() -> refresh(knownClass, catalog), offLoop)
+          .whenComplete((_, _) -> knownClass.planning.set(null));
     }
     return Fiber.await(theirs == null ? mine : theirs);
   }
 
   /** Plans on the caller's loop if that is quick, and else waits for another thread to. */
-  <T> T plan(Cell cell, Supplier<T> planning) {
-    return isQuick(cell)
+  <T> T plan(KnownClass knownClass, Supplier<T> planning) {
+    return isQuick(knownClass)
         ? planning.get()
         : Fiber.await(CompletableFuture.supplyAsync(planning, offLoop));
   }
 
   /** A plan whose detours are planned on what history knows when they are needed. */
-  PreparedPlan prepare(Cell cell, Choices choices) {
-    return prepare(cell, choices, () -> beliefs(cell).likeliest());
+  PreparedPlan prepare(KnownClass knownClass, Choices choices) {
+    return prepare(knownClass, choices, () -> beliefs(knownClass).likeliest());
   }
 
-  private PreparedPlan prepare(Cell cell, Choices choices, Supplier<Estimates> beliefs) {
+  private PreparedPlan prepare(
+      KnownClass knownClass, Choices choices, Supplier<Estimates> beliefs) {
     return new PreparedPlan(
-        cell.shape.outline,
+        knownClass.shape.outline,
         choices,
         (given, catalog, amendment) ->
             plan(
-                cell,
+                knownClass,
                 () ->
-                    Planner.better(
-                        cell.shape.outline,
+                    Optimizer.better(
+                        knownClass.shape.outline,
                         catalog,
-                        cell.shapeClass(),
+                        knownClass.shapeClass(),
                         amendment.apply(beliefs.get()),
                         given)));
   }
 
-  private PreparedPlan baseline(Cell cell, Choices choices) {
-    return prepare(cell, choices, () -> Estimates.CATALOG);
+  private PreparedPlan baseline(KnownClass knownClass, Choices choices) {
+    return prepare(knownClass, choices, () -> Estimates.CATALOG);
   }
 
-  Beliefs beliefs(Cell cell) {
-    return new Beliefs(cell.fanOuts, shared.get());
+  Beliefs beliefs(KnownClass knownClass) {
+    return new Beliefs(knownClass.fanOuts, shared.get());
   }
 
   /** What the decisions that hold now make of a selection. */
-  Selection decided(Cell cell, Selection selection) {
-    Decision pin = decisions.pin(cell.shape.id, cell.key);
+  Selection decided(KnownClass knownClass, Selection selection) {
+    Decision pin = decisions.pin(knownClass.shape.id, knownClass.key);
     boolean pinned = pin != null;
-    Decision decision = pinned ? pin : decisions.current(cell.shape.id, cell.key);
+    Decision decision = pinned ? pin : decisions.current(knownClass.shape.id, knownClass.key);
     if (decision == null) {
       return selection.toBaseline("no better plan is known");
     }
@@ -117,12 +118,17 @@ final class Selector {
     if (decision.choices().length > 0) {
       try {
         Choices stored = Choices.read(new Decoder(decision.choices()));
-        Choices costed = cell.cost(selection.catalog(), beliefs(cell).likeliest(), stored);
+        Choices costed =
+            knownClass.cost(selection.catalog(), beliefs(knownClass).likeliest(), stored);
         double micros = decision.work() > 0 ? decision.work() : costed.costMicros();
-        result = result.running(prepare(cell, costed), Forecast.guess(micros), decision.reason());
+        result =
+            result.running(prepare(knownClass, costed), Forecast.guess(micros), decision.reason());
       } catch (RuntimeException unfit) {
         LOG.warn(
-            "Plan {} does not fit shape {}: {}", decision.plan(), cell.shape.id, unfit.toString());
+            "Plan {} does not fit shape {}: {}",
+            decision.plan(),
+            knownClass.shape.id,
+            unfit.toString());
         result = selection.toBaseline("the stored plan does not fit this version");
       }
     }
@@ -133,87 +139,92 @@ final class Selector {
     return known != null && known.catalog().statisticsEpoch() >= catalog.statisticsEpoch();
   }
 
-  private static boolean isQuick(Cell cell) {
-    return cell.shape.outline.items()
-        <= (runsOnceOnCopy(cell) ? MAX_ITEMS_FOR_ONE_RUN : MAX_ITEMS_ON_LOOP);
+  private static boolean isQuick(KnownClass knownClass) {
+    return knownClass.shape.outline.items()
+        <= (runsOnceOnCopy(knownClass) ? MAX_ITEMS_FOR_ONE_RUN : MAX_ITEMS_ON_LOOP);
   }
 
-  private static boolean runsOnceOnCopy(Cell cell) {
-    return cell.shape.isPassing() && ShapeClass.isOnCopy(cell.shapeClass());
+  private static boolean runsOnceOnCopy(KnownClass knownClass) {
+    return knownClass.shape.isPassing() && ShapeClass.isOnCopy(knownClass.shapeClass());
   }
 
-  private Selection refresh(Cell cell, Catalog catalog) {
+  private Selection refresh(KnownClass knownClass, Catalog catalog) {
     return requireNonNull(
-        cell.selection.updateAndGet(
+        knownClass.selection.updateAndGet(
             known -> {
               try {
                 if (known == null) {
-                  return first(cell, catalog);
+                  return first(knownClass, catalog);
                 }
-                return isFresh(known, catalog) ? known : recost(cell, known, catalog);
+                return isFresh(known, catalog) ? known : recost(knownClass, known, catalog);
               } catch (IllegalArgumentException unfit) {
-                LOG.warn("Shape {} runs its baseline", cell.shape.id, unfit);
-                PreparedPlan baseline = baseline(cell, cell.choose(catalog, Estimates.CATALOG));
+                LOG.warn("Shape {} runs its baseline", knownClass.shape.id, unfit);
+                PreparedPlan baseline =
+                    baseline(knownClass, knownClass.choose(catalog, Estimates.CATALOG));
                 return Selection.ofBaseline(catalog, baseline, "no other plan could be costed", 0);
               }
             }));
   }
 
-  private Selection first(Cell cell, Catalog catalog) {
-    if (runsOnceOnCopy(cell)) {
+  private Selection first(KnownClass knownClass, Catalog catalog) {
+    if (runsOnceOnCopy(knownClass)) {
       // No decision concerns it, or it would be remembered.
-      Choices choices = Planner.chooseForOneRun(cell.shape.outline, catalog, cell.shapeClass());
-      return Selection.ofBaseline(catalog, baseline(cell, choices), "no better plan is known", 0);
+      Choices choices =
+          Optimizer.chooseForOneRun(knownClass.shape.outline, catalog, knownClass.shapeClass());
+      return Selection.ofBaseline(
+          catalog, baseline(knownClass, choices), "no better plan is known", 0);
     }
-    PreparedPlan baseline = baseline(cell, cell.choose(catalog, Estimates.CATALOG));
-    Selection selection = decided(cell, Selection.ofBaseline(catalog, baseline, "", 0));
-    if (selection.pinned() || decisions.current(cell.shape.id, cell.key) != null) {
+    PreparedPlan baseline = baseline(knownClass, knownClass.choose(catalog, Estimates.CATALOG));
+    Selection selection = decided(knownClass, Selection.ofBaseline(catalog, baseline, "", 0));
+    if (selection.pinned() || decisions.current(knownClass.shape.id, knownClass.key) != null) {
       return selection;
     }
     // The guard checks such a plan only if the shape is still remembered at its next query.
-    return shared.get().bySignature().isEmpty() || cell.shape.arrival != KnownShape.Arrival.NEW
+    return shared.get().bySignature().isEmpty()
+            || knownClass.shape.arrival != KnownShape.Arrival.NEW
         ? selection
-        : predicted(cell, selection, "the history of other shapes predicts");
+        : predicted(knownClass, selection, "the history of other shapes predicts");
   }
 
   /** The selection, or a plan that the model is sure is much better. The guard tries it at once. */
-  private Selection predicted(Cell cell, Selection selection, String basis) {
-    if (ShapeClass.isOnCopy(cell.shapeClass())) {
+  private Selection predicted(KnownClass knownClass, Selection selection, String basis) {
+    if (ShapeClass.isOnCopy(knownClass.shapeClass())) {
       return selection; // The join mends its own order, so an untried plan gains little.
     }
-    Decision last = decisions.current(cell.shape.id, cell.key);
+    Decision last = decisions.current(knownClass.shape.id, knownClass.key);
     if (last != null && last.isBaseline()) {
       return selection; // The model's favourite may be the plan that was revoked.
     }
     Catalog catalog = selection.catalog();
-    Beliefs beliefs = beliefs(cell);
+    Beliefs beliefs = beliefs(knownClass);
     double current =
-        cell.cost(catalog, beliefs.likeliest(), selection.plan().choices()).costMicros();
+        knownClass.cost(catalog, beliefs.likeliest(), selection.plan().choices()).costMicros();
     Selection unchanged = selection.expecting(Forecast.guess(current));
     if (current < Forecast.LEAST_BUDGET_MICROS / 2) {
       return unchanged;
     }
-    Choices best = cell.choose(catalog, beliefs.cautious());
+    Choices best = knownClass.choose(catalog, beliefs.cautious());
     if (best.costMicros() * UNTRIED_MARGIN > current) {
       return unchanged;
     }
-    Choices likely = cell.cost(catalog, beliefs.likeliest(), best);
+    Choices likely = knownClass.cost(catalog, beliefs.likeliest(), best);
     String reason =
         String.format(Locale.ROOT, "%s %.2g of the work", basis, likely.costMicros() / current);
-    return selection.running(prepare(cell, likely), Forecast.guess(likely.costMicros()), reason);
+    return selection.running(
+        prepare(knownClass, likely), Forecast.guess(likely.costMicros()), reason);
   }
 
-  private Selection recost(Cell cell, Selection old, Catalog catalog) {
-    if (cell.shape.outline.everyPredicate(it -> catalog.hasSameCounts(old.catalog(), it))) {
+  private Selection recost(KnownClass knownClass, Selection old, Catalog catalog) {
+    if (knownClass.shape.outline.everyPredicate(it -> catalog.hasSameCounts(old.catalog(), it))) {
       return old.asOf(catalog);
     }
-    Choices oldBaseline = cell.cost(catalog, Estimates.CATALOG, old.baseline().choices());
+    Choices oldBaseline = knownClass.cost(catalog, Estimates.CATALOG, old.baseline().choices());
     if (!moved(old.baseline().choices(), oldBaseline, UNTOUCHED_FACTOR)) {
       return old.asOf(catalog);
     }
-    Choices fresh = cell.choose(catalog, Estimates.CATALOG);
-    Estimates likeliest = beliefs(cell).likeliest();
-    Choices current = cell.cost(catalog, likeliest, old.plan().choices());
+    Choices fresh = knownClass.choose(catalog, Estimates.CATALOG);
+    Estimates likeliest = beliefs(knownClass).likeliest();
+    Choices current = knownClass.cost(catalog, likeliest, old.plan().choices());
     if (fresh.id() == oldBaseline.id()
         && !moved(old.baseline().choices(), fresh, MOVED_FACTOR)
         && !moved(old.plan().choices(), current, MOVED_FACTOR)) {
@@ -222,18 +233,19 @@ final class Selector {
     Selection next =
         Selection.ofBaseline(
             catalog,
-            baseline(cell, fresh),
+            baseline(knownClass, fresh),
             "the data changed, and no better plan is known",
             old.era() + 1);
     if (old.pinned()) {
-      return decided(cell, next);
+      return decided(knownClass, next);
     }
     if (old.isLearned()
-        && current.costMicros() < cell.cost(catalog, likeliest, fresh).costMicros()) {
+        && current.costMicros() < knownClass.cost(catalog, likeliest, fresh).costMicros()) {
       next =
-          next.running(prepare(cell, current), Forecast.guess(current.costMicros()), old.reason());
+          next.running(
+              prepare(knownClass, current), Forecast.guess(current.costMicros()), old.reason());
     }
-    return predicted(cell, next, "the data changed, and its new counts predict");
+    return predicted(knownClass, next, "the data changed, and its new counts predict");
   }
 
   private static boolean moved(Choices before, Choices after, double factor) {

@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What the learning thread knows of a cell, and where its search and its lease stand. */
+/** What the learning thread knows of a class, and where its search and its lease stand. */
 final class Study {
   private static final int MAX_OWN_CHANGES = 16;
   private static final int MAX_VERDICTS = 48;

@@ -36,15 +36,21 @@ final class Trial {
   }
 
   /** One query of a duel, and the class whose plans it sets against each other. */
-  record Bout(Cell cell, Selection selection, PreparedPlan learned, QuerySample.Recent recent) {
+  record Bout(
+      KnownClass knownClass, Selection selection, PreparedPlan learned, QuerySample.Recent recent) {
     static List<Bout> all(
-        Cell cell, Selection selection, PreparedPlan learned, List<QuerySample.Recent> queries) {
-      return queries.stream().map(recent -> new Bout(cell, selection, learned, recent)).toList();
+        KnownClass knownClass,
+        Selection selection,
+        PreparedPlan learned,
+        List<QuerySample.Recent> queries) {
+      return queries.stream()
+          .map(recent -> new Bout(knownClass, selection, learned, recent))
+          .toList();
     }
   }
 
   private final QueryEngine engine;
-  private final Cell cell;
+  private final KnownClass knownClass;
   private final Catalog snapshot;
   private final List<Sample> samples = new ArrayList<>();
   private final List<QuerySample.Recent> measured = new ArrayList<>();
@@ -52,11 +58,16 @@ final class Trial {
   private final Deadline deadline;
   private double spentMicros;
 
-  Trial(QueryEngine engine, Cell cell, Catalog snapshot, double budgetMicros, Deadline deadline) {
+  Trial(
+      QueryEngine engine,
+      KnownClass knownClass,
+      Catalog snapshot,
+      double budgetMicros,
+      Deadline deadline) {
     this.budgetMicros = budgetMicros;
     this.deadline = deadline;
     this.engine = engine;
-    this.cell = cell;
+    this.knownClass = knownClass;
     this.snapshot = snapshot;
   }
 
@@ -112,8 +123,8 @@ final class Trial {
       Run early =
           turn % 2 == 0
               ? null
-              : run(bout.cell(), baseline, recent, rout(recent.micros()), lastNanos);
-      Run ours = run(bout.cell(), bout.learned(), recent, limit, 0);
+              : run(bout.knownClass(), baseline, recent, rout(recent.micros()), lastNanos);
+      Run ours = run(bout.knownClass(), bout.learned(), recent, limit, 0);
       lastNanos = ours.nanos();
       double cutOff = ours.stats().finished() ? rout(ours.micros()) : limit;
       boolean enough =
@@ -121,7 +132,9 @@ final class Trial {
               && (early.stats().finished()
                   || (early.micros() >= cutOff && time(early, ours) >= time(ours, early)));
       Run theirs =
-          enough ? requireNonNull(early) : run(bout.cell(), baseline, recent, cutOff, ours.nanos());
+          enough
+              ? requireNonNull(early)
+              : run(bout.knownClass(), baseline, recent, cutOff, ours.nanos());
       if (ours.stats().finished() || !isSpent()) {
         score(duel, ours, theirs);
       }
@@ -130,12 +143,12 @@ final class Trial {
   }
 
   Run run(PreparedPlan plan, QuerySample.Recent recent, double cutOffMicros) {
-    return run(cell, plan, recent, cutOffMicros, 0);
+    return run(knownClass, plan, recent, cutOffMicros, 0);
   }
 
   /** It is cut off once it has passed both the work and the time. */
   private Run run(
-      Cell owner,
+      KnownClass owner,
       PreparedPlan plan,
       QuerySample.Recent recent,
       double cutOffMicros,
@@ -169,7 +182,7 @@ final class Trial {
    * The copy may have come or gone since the query ran. What a trial shows is told to all gateways,
    * so it must run where its class does.
    */
-  private static Query inPlace(Cell owner, Query query) {
+  private static Query inPlace(KnownClass owner, Query query) {
     boolean local = query.isLocal(owner.shape.outline);
     if (local == ShapeClass.isOnCopy(owner.shapeClass())) {
       return query;

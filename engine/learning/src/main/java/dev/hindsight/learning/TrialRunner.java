@@ -48,19 +48,19 @@ final class TrialRunner {
   }
 
   /** Runs one trial. The future completes, never exceptionally, on the learning thread. */
-  <T> CompletableFuture<Outcome<T>> run(Cell cell, Function<Trial, T> experiment) {
+  <T> CompletableFuture<Outcome<T>> run(KnownClass knownClass, Function<Trial, T> experiment) {
     return start(
-        cell,
+        knownClass,
         Trial.BUDGET_MICROS,
         Deadline.afterMillis(Trial.DEADLINE_MILLIS),
         experiment,
-        trial -> absorb(cell, trial));
+        trial -> absorb(knownClass, trial));
   }
 
   /** The same with no budget but a deadline, and nothing is learned from it. */
   <T> CompletableFuture<Outcome<T>> measure(
-      Cell cell, Deadline deadline, Function<Trial, T> experiment) {
-    return start(cell, Double.POSITIVE_INFINITY, deadline, experiment, Trial::spentMicros);
+      KnownClass knownClass, Deadline deadline, Function<Trial, T> experiment) {
+    return start(knownClass, Double.POSITIVE_INFINITY, deadline, experiment, Trial::spentMicros);
   }
 
   long runs() {
@@ -72,7 +72,7 @@ final class TrialRunner {
   }
 
   private <T> CompletableFuture<Outcome<T>> start(
-      Cell cell,
+      KnownClass knownClass,
       double budgetMicros,
       Deadline deadline,
       Function<Trial, T> experiment,
@@ -82,14 +82,15 @@ final class TrialRunner {
             loops.next(),
             () -> {
               Trial trial =
-                  new Trial(engine, cell, Fiber.await(snapshots.get()), budgetMicros, deadline);
+                  new Trial(
+                      engine, knownClass, Fiber.await(snapshots.get()), budgetMicros, deadline);
               begun.set(trial);
               return experiment.apply(trial);
             })
         .handleAsync(
             (result, failure) -> {
               if (failure != null && HindsightException.of(failure).code() == ErrorCode.INTERNAL) {
-                LOG.warn("A trial of shape {} failed", cell.shape.id, failure);
+                LOG.warn("A trial of shape {} failed", knownClass.shape.id, failure);
               }
               Trial trial = begun.get();
               return new Outcome<>(result, trial == null ? 0 : settle.apply(trial));
@@ -97,14 +98,20 @@ final class TrialRunner {
             thread);
   }
 
-  private double absorb(Cell cell, Trial trial) {
-    Study study = cell.study;
+  private double absorb(KnownClass knownClass, Trial trial) {
+    Study study = knownClass.study;
     for (Sample sample : trial.samples()) {
-      cell.shape.cells.getOrDefault(sample.shapeClass(), cell).study.history.add(sample);
+      knownClass
+          .shape
+          .knownClasses
+          .getOrDefault(sample.shapeClass(), knownClass)
+          .study
+          .history
+          .add(sample);
       log.append(sample);
     }
     study.measured = trial.measured();
-    cell.fanOuts = Map.copyOf(study.history.steps());
+    knownClass.fanOuts = Map.copyOf(study.history.steps());
     runs += trial.samples().size();
     spentMicros += trial.spentMicros();
     return trial.spentMicros();

@@ -4,9 +4,9 @@
  * the way in.
  *
  * <p>Queries and trials run in fibers on the event loops, and read only immutable values that are
- * published through a {@code Cell}. One learning thread owns all other state. A query never waits
- * for that thread or for the statistics log. No plan can change an answer, so nothing here needs to
- * be agreed on, and all of it may be lost.
+ * published through a {@code KnownClass}. One learning thread owns all other state. A query never
+ * waits for that thread or for the statistics log. No plan can change an answer, so nothing here
+ * needs to be agreed on, and all of it may be lost.
  *
  * <h2>How a plan is chosen</h2>
  *

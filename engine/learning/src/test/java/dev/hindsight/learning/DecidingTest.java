@@ -61,7 +61,7 @@ class DecidingTest {
   private Guard guard;
   private Explorer explorer;
   private Query query;
-  private Cell cell;
+  private KnownClass knownClass;
   private PreparedPlan cheap;
   private PreparedPlan dear;
 
@@ -107,20 +107,20 @@ class DecidingTest {
 
     assertEquals(0, count("leases_doubted"));
     assertEquals(0, count("leases_renewed"));
-    assertSame(dear, cell.selected().plan());
+    assertSame(dear, knownClass.selected().plan());
   }
 
   @Test
   void aBadPlanWhoseDuelsAllMeetAPauseStillLosesItsLease() throws InterruptedException {
     pauseAMirroredStore();
     select(baseline(cheap).running(dear, Forecast.guess(100), ""), 100);
-    cell.study.lease.renew(now - (Lease.TERM_NANOS - Lease.GRACE_NANOS));
+    knownClass.study.lease.renew(now - (Lease.TERM_NANOS - Lease.GRACE_NANOS));
     duel();
 
-    guard.onTraffic(cell, now + Lease.GRACE_NANOS);
+    guard.onTraffic(knownClass, now + Lease.GRACE_NANOS);
 
     assertEquals(1, count("leases_lapsed"));
-    assertSame(cheap, cell.selected().plan());
+    assertSame(cheap, knownClass.selected().plan());
   }
 
   @Test
@@ -163,13 +163,13 @@ class DecidingTest {
   void aWinnerThatMustBeTimedWaitsForThePauseToEnd() throws InterruptedException {
     pauseAMirroredStore();
     select(baseline(dear), 10_000);
-    cell.study.revoked = true;
+    knownClass.study.revoked = true;
 
     search();
 
     assertTrue(laboratory.runs() > 0);
     assertEquals(0, count("plans_adopted"));
-    assertFalse(cell.study.verdicts.containsKey(cheap.choices().id()));
+    assertFalse(knownClass.study.verdicts.containsKey(cheap.choices().id()));
   }
 
   @Test
@@ -179,7 +179,7 @@ class DecidingTest {
 
     search();
 
-    assertEquals(cheap.id(), cell.selected().plan().id());
+    assertEquals(cheap.id(), knownClass.selected().plan().id());
   }
 
   @Test
@@ -198,7 +198,8 @@ class DecidingTest {
     prepare();
     select(baseline(cheap).running(dear, Forecast.guess(100), ""), 100);
     Execution execution =
-        new Execution(engine, selector, new SampleBuffer(), cell, cell.selected(), query);
+        new Execution(
+            engine, selector, new SampleBuffer(), knownClass, knownClass.selected(), query);
     TestFederation.Rows rows = new TestFederation.Rows();
 
     Fiber.await(Fiber.start(stores.loops().next(), () -> execution.run(rows)));
@@ -219,27 +220,27 @@ class DecidingTest {
     guard.advance();
     finishTrials();
 
-    assertSame(cheap, cell.selected().plan());
+    assertSame(cheap, knownClass.selected().plan());
   }
 
   @Test
   void aPlanOnWhichNoQueryFinishesLapses() {
     prepare();
-    cell.selection.set(baseline(cheap).running(dear, Forecast.guess(100), ""));
+    knownClass.selection.set(baseline(cheap).running(dear, Forecast.guess(100), ""));
 
     for (int query = 0; query < 3; query++, now += Lease.GRACE_NANOS) {
-      guard.onTraffic(cell, now);
+      guard.onTraffic(knownClass, now);
     }
 
-    assertSame(cheap, cell.selected().plan());
+    assertSame(cheap, knownClass.selected().plan());
   }
 
   @Test
   void aStoredPlanIsTriedAtItsFirstQueryOnAGateway() throws InterruptedException {
     prepare();
-    decisions.add(decisions.next(cell.shape.id, cell.key, cheap, 200, "it won"));
+    decisions.add(decisions.next(knownClass.shape.id, knownClass.key, cheap, 200, "it won"));
     select(baseline(dear).running(cheap, Forecast.guess(200), ""), 200);
-    cell.study.queries = 1;
+    knownClass.study.queries = 1;
 
     duel();
 
@@ -249,7 +250,7 @@ class DecidingTest {
   @Test
   void aPlanThatHasLapsedRunsNoQuery() {
     prepare();
-    PreparedPlan lapsed = cell.prepare(cell.choose(stores.catalog(), (_, _) -> 1e6));
+    PreparedPlan lapsed = knownClass.prepare(knownClass.choose(stores.catalog(), (_, _) -> 1e6));
     assertNotEquals(cheap.id(), lapsed.id());
     assertNotEquals(dear.id(), lapsed.id());
     select(baseline(dear).reserving(lapsed).expecting(Forecast.guess(100)), 100);
@@ -270,7 +271,8 @@ class DecidingTest {
           }
         };
     Execution execution =
-        new Execution(engine, selector, new SampleBuffer(), cell, cell.selected(), query);
+        new Execution(
+            engine, selector, new SampleBuffer(), knownClass, knownClass.selected(), query);
 
     Fiber.await(Fiber.start(stores.loops().next(), () -> execution.run(sink)));
 
@@ -281,24 +283,24 @@ class DecidingTest {
   void anotherGatewaysTrialRenewsNoPlanThatHasGrownDearerHere() {
     Decision renewal = leasedWithWork(100);
 
-    cell.study.lease.count(Moments.of(Math.log(300), 2));
+    knownClass.study.lease.count(Moments.of(Math.log(300), 2));
     guard.hearFromGateway(renewal);
 
-    assertEquals(Lease.TERM_NANOS - 10 * SECOND, cell.study.lease.remainingNanos(now));
+    assertEquals(Lease.TERM_NANOS - 10 * SECOND, knownClass.study.lease.remainingNanos(now));
   }
 
   @Test
   void anotherGatewaysTrialsStandForOnlySoManyQueriesHere() {
     Decision renewal = leasedWithWork(100);
-    cell.study.lease.count(Moments.of(Math.log(100), 30));
+    knownClass.study.lease.count(Moments.of(Math.log(100), 30));
     guard.hearFromGateway(renewal);
-    assertEquals(Lease.TERM_NANOS, cell.study.lease.remainingNanos(now));
+    assertEquals(Lease.TERM_NANOS, knownClass.study.lease.remainingNanos(now));
 
     now += SECOND;
-    cell.study.lease.count(Moments.of(Math.log(100), 30));
+    knownClass.study.lease.count(Moments.of(Math.log(100), 30));
     guard.hearFromGateway(renewal);
 
-    assertEquals(Lease.TERM_NANOS - SECOND, cell.study.lease.remainingNanos(now));
+    assertEquals(Lease.TERM_NANOS - SECOND, knownClass.study.lease.remainingNanos(now));
   }
 
   @Test
@@ -318,11 +320,11 @@ class DecidingTest {
   private boolean checksARareClassInAMinute() {
     Decision renewal = leasedWithWork(100);
     for (; now < 50 * SECOND; now += 10 * SECOND) {
-      cell.study.lease.count(Moments.of(Math.log(100), 1));
+      knownClass.study.lease.count(Moments.of(Math.log(100), 1));
       guard.hearFromGateway(renewal);
-      guard.onTraffic(cell, now);
+      guard.onTraffic(knownClass, now);
     }
-    return cell.study.lease.isDue();
+    return knownClass.study.lease.isDue();
   }
 
   @Test
@@ -330,11 +332,11 @@ class DecidingTest {
     prepare();
     select(baseline(cheap).running(dear, Forecast.guess(100), ""), 100);
     now += 60 * SECOND;
-    cell.study.panel.offer(new QuerySample.Recent(query, dear.id(), 100), 1, 1, now);
+    knownClass.study.panel.offer(new QuerySample.Recent(query, dear.id(), 100), 1, 1, now);
 
-    guard.hearFromGateway(decisions.next(cell.shape.id, cell.key, null, 0, "revoked"));
+    guard.hearFromGateway(decisions.next(knownClass.shape.id, knownClass.key, null, 0, "revoked"));
 
-    assertEquals(1, cell.study.panel.size());
+    assertEquals(1, knownClass.study.panel.size());
   }
 
   @Test
@@ -342,44 +344,46 @@ class DecidingTest {
     pauseAMirroredStore(); // So work decides, and not the clock.
     revokeElsewhere(cheap, dear);
 
-    guard.hearFromGateway(decisions.next(cell.shape.id, cell.key, cheap, 200, "it won again"));
+    guard.hearFromGateway(
+        decisions.next(knownClass.shape.id, knownClass.key, cheap, 200, "it won again"));
 
-    assertSame(dear, cell.selected().plan());
+    assertSame(dear, knownClass.selected().plan());
     duel();
-    while (!cell.selected().isLearned()) {
+    while (!knownClass.selected().isLearned()) {
       retry();
     }
-    assertEquals(cheap.id(), cell.selected().plan().id());
+    assertEquals(cheap.id(), knownClass.selected().plan().id());
   }
 
   @Test
   void aPlanThatSuitsOnlyOtherGatewaysIsLeftToThem() throws InterruptedException {
     pauseAMirroredStore();
     revokeElsewhere(dear, cheap);
-    Decision theirs = decisions.next(cell.shape.id, cell.key, dear, 200, "it won again");
+    Decision theirs =
+        decisions.next(knownClass.shape.id, knownClass.key, dear, 200, "it won again");
     guard.hearFromGateway(theirs);
-    assertEquals(dear.id(), cell.selected().reserve().id());
+    assertEquals(dear.id(), knownClass.selected().reserve().id());
     // With its detours it would avoid the scan, and be about as good as the baseline.
-    cell.update(current -> current.reserving(dear));
+    knownClass.update(current -> current.reserving(dear));
 
     duel();
-    while (cell.selected().reserve() != null) {
+    while (knownClass.selected().reserve() != null) {
       retry();
     }
 
-    assertSame(cheap, cell.selected().plan());
-    assertSame(theirs, decisions.current(cell.shape.id, cell.key));
+    assertSame(cheap, knownClass.selected().plan());
+    assertSame(theirs, decisions.current(knownClass.shape.id, knownClass.key));
   }
 
   private void revokeElsewhere(PreparedPlan learned, PreparedPlan baseline) {
     select(baseline(baseline).running(learned, Forecast.guess(200), ""), 200);
-    guard.hearFromGateway(decisions.next(cell.shape.id, cell.key, null, 0, "revoked"));
+    guard.hearFromGateway(decisions.next(knownClass.shape.id, knownClass.key, null, 0, "revoked"));
   }
 
   /** Has a trial that was put off fall due, with the lease no older. */
   private void retry() throws InterruptedException {
     assertFalse(Thread.interrupted());
-    cell.study.lease.postpone(now - SECOND);
+    knownClass.study.lease.postpone(now - SECOND);
     guard.advance();
     finishTrials();
   }
@@ -387,10 +391,11 @@ class DecidingTest {
   /** A plan that passed this gateway's own trial ten seconds ago. */
   private Decision leasedWithWork(double micros) {
     prepare();
-    Decision decision = decisions.next(cell.shape.id, cell.key, cheap, micros, "it won");
+    Decision decision =
+        decisions.next(knownClass.shape.id, knownClass.key, cheap, micros, "it won");
     select(baseline(dear), micros);
     guard.decide(decision);
-    cell.study.lease.count(Moments.of(Math.log(micros), 5));
+    knownClass.study.lease.count(Moments.of(Math.log(micros), 5));
     guard.decide(decision);
     now += 10 * SECOND;
     return decision;
@@ -407,9 +412,11 @@ class DecidingTest {
     query = stores.query(Queries.parse(TEXT, null));
     KnownShape shape = new KnownShape(query.shape(), KnownShape.Arrival.NEW);
     shapes.put(shape.id, shape);
-    cell = shape.cellOf(query);
-    cheap = cell.prepare(cell.choose(stores.catalog(), Estimates.CATALOG));
-    dear = cell.prepare(cell.choose(stores.catalog(), (_, fanOut) -> fanOut > 1000 ? 1e-6 : 1e6));
+    knownClass = shape.knownClassOf(query);
+    cheap = knownClass.prepare(knownClass.choose(stores.catalog(), Estimates.CATALOG));
+    dear =
+        knownClass.prepare(
+            knownClass.choose(stores.catalog(), (_, fanOut) -> fanOut > 1000 ? 1e-6 : 1e6));
   }
 
   private Selection baseline(PreparedPlan plan) {
@@ -418,27 +425,28 @@ class DecidingTest {
 
   /** As if a panel's worth of queries had run on it, each with this much work. */
   private void select(Selection selection, double micros) {
-    cell.selection.set(selection);
-    for (; cell.study.queries < QuerySample.SIZE; cell.study.queries++) {
-      cell.study.panel.offer(new QuerySample.Recent(query, selection.plan().id(), micros), 1, 1, 0);
+    knownClass.selection.set(selection);
+    for (; knownClass.study.queries < QuerySample.SIZE; knownClass.study.queries++) {
+      knownClass.study.panel.offer(
+          new QuerySample.Recent(query, selection.plan().id(), micros), 1, 1, 0);
     }
   }
 
   private void duel() throws InterruptedException {
-    guard.onTraffic(cell, now);
+    guard.onTraffic(knownClass, now);
     guard.advance();
     finishTrials();
   }
 
   private void search() throws InterruptedException {
-    cell.study.suggestion = cheap.choices();
-    explorer.onTraffic(cell, 1, System.nanoTime());
+    knownClass.study.suggestion = cheap.choices();
+    explorer.onTraffic(knownClass, 1, System.nanoTime());
     explorer.advance();
     finishTrials();
   }
 
   private void finishTrials() throws InterruptedException {
-    while (cell.study.onTrial && count("plans_adopted") < 10) {
+    while (knownClass.study.onTrial && count("plans_adopted") < 10) {
       tasks.take().run();
     }
   }

@@ -25,8 +25,8 @@ import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.Outline;
-import dev.hindsight.query.plan.Planner;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.plan.Step;
 import dev.hindsight.query.plan.Work;
@@ -226,7 +226,7 @@ class LearnerTest {
     Outline outline = Outline.of(query.shape());
     long shapeClass = ShapeClass.of(outline, query.parameters(), query.catalog());
     Choices upsideDown =
-        Planner.choose(outline, query.catalog(), shapeClass, (_, fanOut) -> 1 / fanOut);
+        Optimizer.choose(outline, query.catalog(), shapeClass, (_, fanOut) -> 1 / fanOut);
     PreparedPlan bad = new PreparedPlan(outline, upsideDown);
     tell(new Decisions().next(query.shape().id(), shapeClass << 1, bad, 1e6, "a lie"));
     Set<List<Term>> right = run(learner, text(sound, 0), true).rows();
@@ -246,7 +246,8 @@ class LearnerTest {
     Query query = query(filtered.formatted("short"), false);
     Outline outline = Outline.of(query.shape());
     long shapeClass = ShapeClass.of(outline, query.parameters(), query.catalog());
-    Choices other = Planner.choose(outline, query.catalog(), shapeClass, (_, fanOut) -> 1 / fanOut);
+    Choices other =
+        Optimizer.choose(outline, query.catalog(), shapeClass, (_, fanOut) -> 1 / fanOut);
     PreparedPlan learned = new PreparedPlan(outline, other);
     tell(new Decisions().next(query.shape().id(), shapeClass << 1, learned, 1e6, "it won"));
 
@@ -260,17 +261,18 @@ class LearnerTest {
     Query query = query(text(misjudged, 0), false);
     Decisions decisions = new Decisions();
     Selector selector = new Selector(decisions, () -> SharedFanOuts.NONE, Runnable::run);
-    Cell cell = new KnownShape(query.shape(), KnownShape.Arrival.NEW).cellOf(query);
-    selector.select(cell, stores.catalog());
-    mistrustTheBaseline(cell);
+    KnownClass knownClass =
+        new KnownShape(query.shape(), KnownShape.Arrival.NEW).knownClassOf(query);
+    selector.select(knownClass, stores.catalog());
+    mistrustTheBaseline(knownClass);
     stores.overcount(1, Term.iri("urn:x:a"), 40_000);
-    assertTrue(selector.select(cell, stores.catalog()).isLearned());
+    assertTrue(selector.select(knownClass, stores.catalog()).isLearned());
 
-    decisions.add(decisions.next(shapeId(), cell.key, null, 0, "revoked"));
-    cell.update(current -> selector.decided(cell, current));
+    decisions.add(decisions.next(shapeId(), knownClass.key, null, 0, "revoked"));
+    knownClass.update(current -> selector.decided(knownClass, current));
     stores.overcount(1, Term.iri("urn:x:a"), 400_000);
 
-    assertFalse(selector.select(cell, stores.catalog()).isLearned());
+    assertFalse(selector.select(knownClass, stores.catalog()).isLearned());
   }
 
   @Test
@@ -281,7 +283,8 @@ class LearnerTest {
             .on(stores.copy(predicate -> covered.equals(predicate) ? -1L : 0));
     Outline outline = Outline.of(query.shape());
     long shapeClass = ShapeClass.of(outline, query.parameters(), query.catalog());
-    Choices other = Planner.choose(outline, query.catalog(), shapeClass, (_, fanOut) -> 1 / fanOut);
+    Choices other =
+        Optimizer.choose(outline, query.catalog(), shapeClass, (_, fanOut) -> 1 / fanOut);
     learner.explain(query, false);
 
     tell(
@@ -299,7 +302,7 @@ class LearnerTest {
     long shapeClass = ShapeClass.of(Outline.of(query.shape()), query.parameters(), query.catalog());
     Outline other = Outline.of(query("SELECT * { ?s ?p ?o }", false).shape());
     PreparedPlan unfit =
-        new PreparedPlan(other, Planner.choose(other, query.catalog(), 0, Estimates.CATALOG));
+        new PreparedPlan(other, Optimizer.choose(other, query.catalog(), 0, Estimates.CATALOG));
 
     tell(new Decisions().next(query.shape().id(), shapeClass << 1, unfit, 1, "a lie"));
 
@@ -417,7 +420,7 @@ class LearnerTest {
   void onlyAShapeThatIsNewAndRememberedRunsAnUntriedPlan() {
     Query query = query(text(misjudged, 0), false);
     KnownShapes shapes = new KnownShapes(new Decisions(), () -> 0);
-    assertTrue(runsUntried(shapes.of(query.shape()).cellOf(query)));
+    assertTrue(runsUntried(shapes.of(query.shape()).knownClassOf(query)));
 
     KnownShapes flooded = new KnownShapes(new Decisions(), () -> 0);
     for (int shape = 0; shape < 2 * KnownShapes.BURST; shape++) {
@@ -426,8 +429,8 @@ class LearnerTest {
     KnownShape passing = flooded.of(query.shape());
     flooded.done(passing);
 
-    assertFalse(runsUntried(passing.cellOf(query)));
-    assertFalse(runsUntried(flooded.of(query.shape()).cellOf(query)));
+    assertFalse(runsUntried(passing.knownClassOf(query)));
+    assertFalse(runsUntried(flooded.of(query.shape()).knownClassOf(query)));
   }
 
   @Test
@@ -467,22 +470,22 @@ class LearnerTest {
   }
 
   /** History says that the baseline's second step gives far more rows than the catalog thinks. */
-  private void mistrustTheBaseline(Cell cell) {
-    var moves = cell.choose(stores.catalog(), Estimates.CATALOG).blocks().getFirst();
+  private void mistrustTheBaseline(KnownClass knownClass) {
+    var moves = knownClass.choose(stores.catalog(), Estimates.CATALOG).blocks().getFirst();
     Map<Long, FanOut> seen = new HashMap<>();
     for (int at = 1; at < moves.size(); at++) {
       Step step = moves.get(at).step();
       long key = Beliefs.key(step);
       seen.put(key, new FanOut(key, step.signature(), 100, at == 1 ? 1e5 : 1e-3, 1));
     }
-    cell.fanOuts = seen;
+    knownClass.fanOuts = seen;
   }
 
-  private boolean runsUntried(Cell cell) {
-    mistrustTheBaseline(cell);
+  private boolean runsUntried(KnownClass knownClass) {
+    mistrustTheBaseline(knownClass);
     SharedFanOuts others = new SharedFanOuts(Map.of(0L, Moments.of(0, 1)));
     return new Selector(new Decisions(), () -> others, Runnable::run)
-        .select(cell, stores.catalog())
+        .select(knownClass, stores.catalog())
         .isLearned();
   }
 

@@ -67,33 +67,36 @@ class PeerNewsTest {
   private int searches(int count, int every) {
     List<String> names = IntStream.range(0, count).mapToObj("g%03d"::formatted).toList();
     Shape shape = Queries.parse("ASK { ?s ?p ?o }", null).shape();
-    Map<String, Cell> cells = new HashMap<>();
+    Map<String, KnownClass> knownClasses = new HashMap<>();
     peers.clear();
     nowNanos = 0;
     for (String name : names) {
       peers.put(name, new PeerNews(new Direct(name), names));
       turns.put(name, new SearchOrder(peers.get(name)));
       if ((names.indexOf(name) + 1) % every == 0) {
-        cells.put(name, new Cell(new KnownShape(shape, KnownShape.Arrival.NEW), 0));
-        cells.get(name).study.silentSinceNanos = 0;
+        knownClasses.put(name, new KnownClass(new KnownShape(shape, KnownShape.Arrival.NEW), 0));
+        knownClasses.get(name).study.silentSinceNanos = 0;
       }
     }
     int searches = 0;
     for (; nowNanos < 15_000_000_000L; nowNanos += 250_000_000) {
       for (String name : names) {
-        Cell cell = cells.get(name);
-        if (cell != null) {
-          turns.get(name).catchUp(cell);
-          if (cell.study.misses < 3 && turns.get(name).isMine(cell, nowNanos)) {
-            cell.study.reject(++cell.study.misses, "lost");
-            turns.get(name).tell(cell);
+        KnownClass knownClass = knownClasses.get(name);
+        if (knownClass != null) {
+          turns.get(name).catchUp(knownClass);
+          if (knownClass.study.misses < 3 && turns.get(name).isMine(knownClass, nowNanos)) {
+            knownClass.study.reject(++knownClass.study.misses, "lost");
+            turns.get(name).tell(knownClass);
             searches++;
           }
         }
         peers.get(name).flush();
       }
     }
-    cells.values().forEach(cell -> assertEquals(Set.of(1L, 2L, 3L), cell.study.verdicts.keySet()));
+    knownClasses
+        .values()
+        .forEach(
+            knownClass -> assertEquals(Set.of(1L, 2L, 3L), knownClass.study.verdicts.keySet()));
     return searches;
   }
 

@@ -38,7 +38,7 @@ class TrialTest {
 
   private TestFederation stores;
   private Query query;
-  private Cell cell;
+  private KnownClass knownClass;
   private Selection selection;
 
   @BeforeEach
@@ -58,11 +58,11 @@ class TrialTest {
     query =
         stores.query(
             Queries.parse("SELECT * { ?a <urn:p> ?b . ?c <urn:p> ?d . ?e <urn:p> ?f }", null));
-    cell = new KnownShape(query.shape(), KnownShape.Arrival.NEW).cellOf(query);
+    knownClass = new KnownShape(query.shape(), KnownShape.Arrival.NEW).knownClassOf(query);
     selection =
         Selection.ofBaseline(
             stores.catalog(),
-            cell.prepare(cell.choose(stores.catalog(), Estimates.CATALOG)),
+            knownClass.prepare(knownClass.choose(stores.catalog(), Estimates.CATALOG)),
             "",
             0);
   }
@@ -88,7 +88,7 @@ class TrialTest {
   void aDuelStopsAtItsBudgetToo() {
     Trial trial = trial(BUDGET_MICROS);
     List<Trial.Bout> bouts =
-        Trial.Bout.all(cell, selection, selection.plan(), List.of(recent(BUDGET_MICROS / 2)));
+        Trial.Bout.all(knownClass, selection, selection.plan(), List.of(recent(BUDGET_MICROS / 2)));
 
     PlanComparison duel = inFiber(() -> trial.duel(PlanComparison.forRevocation(), bouts)).join();
 
@@ -98,17 +98,17 @@ class TrialTest {
 
   @Test
   void aQueryThatItsUserGaveUpLeavesThePanelAndEndsItsTrial() {
-    cell.study.panel.offer(recent(1), 1, 1, 0);
+    knownClass.study.panel.offer(recent(1), 1, 1, 0);
     Trial trial = trial(Double.POSITIVE_INFINITY);
     CompletableFuture<Trial.Run> run =
         inFiber(() -> trial.run(selection.plan(), recent(1), Double.POSITIVE_INFINITY));
-    while (cell.replaying == null) {
+    while (knownClass.replaying == null) {
       Thread.onSpinWait();
     }
 
-    cell.abandon(query);
+    knownClass.abandon(query);
 
-    assertTrue(cell.study.panel.isEmpty());
+    assertTrue(knownClass.study.panel.isEmpty());
     assertEquals(
         ErrorCode.CANCELLED,
         HindsightException.of(assertThrows(CompletionException.class, run::join)).code());
@@ -122,7 +122,7 @@ class TrialTest {
     Trial.Run run = inFiber(() -> onStores.run(selection.plan(), recent(1), BUDGET_MICROS)).join();
     assertTrue(run.stats().work().requests() > 0);
 
-    cell = cell.shape.cellOf(query);
+    knownClass = knownClass.shape.knownClassOf(query);
     query = bare;
     Trial onCopy = trial(BUDGET_MICROS);
     assertThrows(
@@ -138,7 +138,7 @@ class TrialTest {
   private Trial trial(double budgetMicros) {
     return new Trial(
         new QueryEngine(stores, Endpoints.NONE),
-        cell,
+        knownClass,
         stores.catalog(),
         budgetMicros,
         Deadline.afterMillis(120_000));

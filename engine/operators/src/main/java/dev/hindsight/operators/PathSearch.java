@@ -32,7 +32,7 @@ final class PathSearch {
     Arrays.setAll(open, at -> (int) byStart[at]);
   }
 
-  /** The planner chose the direction, so that gets a head start of so many nodes and edges. */
+  /** The optimizer chose the direction, so that gets a head start of so many nodes and edges. */
   Batch connectedRows(long headStart) {
     PathGraph.Frontier ahead = frontier(graph.forward, starts);
     PathGraph.Frontier behind = null;

@@ -169,7 +169,7 @@ public sealed interface Plan {
    * @param binds variables that all its rows bind
    * @param needs variables that must be bound first
    * @param after the members that must run first, a bit each
-   * @param fanOut the rows that the planner expects for each row in
+   * @param fanOut the rows that the optimizer expects for each row in
    */
   record Member(
       Plan plan, int item, int[] mentions, int[] binds, int[] needs, long after, double fanOut) {}

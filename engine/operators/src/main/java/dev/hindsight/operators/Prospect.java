@@ -112,7 +112,7 @@ final class Prospect {
     return wider;
   }
 
-  /** This order with one more member. What scouts cannot try is as the planner expected. */
+  /** This order with one more member. What scouts cannot try is as the optimizer expected. */
   Prospect then(int next) {
     Prospect longer = plainlyThen(next);
     if (side != null) {

@@ -6,8 +6,8 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.Outline;
-import dev.hindsight.query.plan.Planner;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.sparql.ParsedQuery;
@@ -83,7 +83,7 @@ class OverloadedStoreTest {
     Outline outline = Outline.of(parsed.shape());
     PreparedPlan plan =
         new PreparedPlan(
-            outline, Planner.choose(outline, federation.catalog(), 0, Estimates.CATALOG));
+            outline, Optimizer.choose(outline, federation.catalog(), 0, Estimates.CATALOG));
     Query query =
         new Query(
             parsed.shape(),
@@ -117,7 +117,7 @@ class OverloadedStoreTest {
   }
 
   @Test
-  void aStoreWithOneCopyBusyAndOneDownIsOverloaded() {
+  void aStoreWithOneReplicaBusyAndOneDownIsOverloaded() {
     federation.kill("s0-b");
     assertRefusesOnceBehind(8, _ -> 0, () -> {});
   }

@@ -23,8 +23,8 @@ import dev.hindsight.operators.fragment.FragmentService;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.Outline;
-import dev.hindsight.query.plan.Planner;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.prune.KeyFilterService;
 import dev.hindsight.query.run.PreparedPlan;
@@ -275,7 +275,7 @@ public final class TestFederation implements Network, AutoCloseable {
         run(
             engine,
             query,
-            new PreparedPlan(outline, Planner.choose(outline, catalog, 0, Estimates.CATALOG)),
+            new PreparedPlan(outline, Optimizer.choose(outline, catalog, 0, Estimates.CATALOG)),
             Double.POSITIVE_INFINITY,
             rows));
     return rows.all;
@@ -324,12 +324,12 @@ public final class TestFederation implements Network, AutoCloseable {
     while (true) {
       Choices choices =
           random.nextInt(4) == 0
-              ? Planner.choose(
+              ? Optimizer.choose(
                   outline,
                   catalog,
                   query.isLocal(outline) ? ShapeClass.ON_COPY : 0,
                   Estimates.CATALOG)
-              : Planner.random(outline, catalog, random);
+              : Optimizer.random(outline, catalog, random);
       if (run(
               engine,
               query,
@@ -338,7 +338,7 @@ public final class TestFederation implements Network, AutoCloseable {
                   choices,
                   // With no guess, or a bad one, scouts find the detour.
                   (_, _, _) ->
-                      Optional.of(Planner.random(outline, catalog, random))
+                      Optional.of(Optimizer.random(outline, catalog, random))
                           .filter(_ -> random.nextBoolean())),
               random.nextInt(4) == 0 ? random.nextDouble(300) : Double.POSITIVE_INFINITY,
               rows)

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Gives the planner a way to look up the values that a filter would otherwise scan for.
+ * Gives the optimizer a way to look up the values that a filter would otherwise scan for.
  *
  * <pre>
  * filter ?x in ($1, $2)        filter ?x in ($1, $2)

@@ -436,12 +436,12 @@ final class JenaParser extends SPARQLParser11 {
         read = input_stream.GetImage();
         input_stream.backup(1);
       } catch (IOException ended) {
-        throw errorHere(StrayText.describe(input_stream.GetImage()));
+        throw errorHere(BadToken.describe(input_stream.GetImage()));
       }
       String word = read.substring(0, read.length() - 1);
       String iri = word.equals("ADJUST") ? ADJUST_TOKEN : StatisticalAggregates.iriToken(word);
       if (iri == null) {
-        throw errorHere(StrayText.describe(read));
+        throw errorHere(BadToken.describe(read));
       }
       Token token = Token.newToken(IRIref, iri);
       token.beginLine = token.endLine = input_stream.getBeginLine();

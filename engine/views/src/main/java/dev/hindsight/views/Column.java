@@ -6,26 +6,27 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of one aggregate in each of some {@link Cells}. Whatever is added can be taken away.
+ * The state of one aggregate in each of some {@link Subgroups}. Whatever is added can be taken
+ * away.
  */
 sealed interface Column permits Column.Count, Column.Sum, ValueColumn {
   void grow(int capacity);
 
-  /** See {@link Cells#add}. */
-  void add(int cell, int[] ids, long[] counts);
+  /** See {@link Subgroups#add}. */
+  void add(int subgroup, int[] ids, long[] counts);
 
-  /** Adds a cell of a column of the same aggregate. */
-  void merge(int cell, Column other, int theirs);
+  /** Adds a subgroup of a column of the same aggregate. */
+  void merge(int subgroup, Column other, int theirs);
 
   /** Null for an error. */
-  @Nullable Term result(int cell);
+  @Nullable Term result(int subgroup);
 
   /** The result's {@link Magnitude} if it is a number and that is cheap to know, or else NaN. */
-  double number(int cell);
+  double number(int subgroup);
 
   long bytes();
 
-  /** Adds up one of the feed's counts. */
+  /** Adds up one of the input's counts. */
   final class Count implements Column {
     private final int place;
     private long[] totals = {};
@@ -40,23 +41,23 @@ sealed interface Column permits Column.Count, Column.Sum, ValueColumn {
     }
 
     @Override
-    public void add(int cell, int[] ids, long[] counts) {
-      totals[cell] += counts[place];
+    public void add(int subgroup, int[] ids, long[] counts) {
+      totals[subgroup] += counts[place];
     }
 
     @Override
-    public void merge(int cell, Column other, int theirs) {
-      totals[cell] += ((Count) other).totals[theirs];
+    public void merge(int subgroup, Column other, int theirs) {
+      totals[subgroup] += ((Count) other).totals[theirs];
     }
 
     @Override
-    public Term result(int cell) {
-      return Term.integer(totals[cell]);
+    public Term result(int subgroup) {
+      return Term.integer(totals[subgroup]);
     }
 
     @Override
-    public double number(int cell) {
-      return (double) totals[cell];
+    public double number(int subgroup) {
+      return (double) totals[subgroup];
     }
 
     @Override
@@ -65,7 +66,7 @@ sealed interface Column permits Column.Count, Column.Sum, ValueColumn {
     }
   }
 
-  /** SUM or AVG of one of the feed's ids. */
+  /** SUM or AVG of one of the input's ids. */
   final class Sum implements Column {
     private final int place;
     private final boolean average;
@@ -85,29 +86,29 @@ sealed interface Column permits Column.Count, Column.Sum, ValueColumn {
     }
 
     @Override
-    public void add(int cell, int[] ids, long[] counts) {
-      RunningSum sum = sum(cell);
+    public void add(int subgroup, int[] ids, long[] counts) {
+      RunningSum sum = sum(subgroup);
       heldBytes -= sum.bytesHeld();
       sum.add(dictionary.term(ids[place]), counts[0]);
       heldBytes += sum.bytesHeld();
     }
 
     @Override
-    public void merge(int cell, Column other, int theirs) {
-      RunningSum sum = sum(cell);
+    public void merge(int subgroup, Column other, int theirs) {
+      RunningSum sum = sum(subgroup);
       heldBytes -= sum.bytesHeld();
       sum.add(((Sum) other).sum(theirs));
       heldBytes += sum.bytesHeld();
     }
 
     @Override
-    public @Nullable Term result(int cell) {
-      return sum(cell).result(average);
+    public @Nullable Term result(int subgroup) {
+      return sum(subgroup).result(average);
     }
 
     @Override
-    public double number(int cell) {
-      return sum(cell).magnitude(average);
+    public double number(int subgroup) {
+      return sum(subgroup).magnitude(average);
     }
 
     @Override
@@ -115,11 +116,11 @@ sealed interface Column permits Column.Count, Column.Sum, ValueColumn {
       return 48 + 4L * sums.length + heldBytes;
     }
 
-    private RunningSum sum(int cell) {
-      RunningSum sum = sums[cell];
+    private RunningSum sum(int subgroup) {
+      RunningSum sum = sums[subgroup];
       if (sum == null) {
         sum = new RunningSum();
-        sums[cell] = sum;
+        sums[subgroup] = sum;
         heldBytes += sum.bytesHeld();
       }
       return sum;

@@ -114,8 +114,8 @@ final class Definer {
       return null;
     }
     List<Integer> fed =
-        Rewriting.joined(liftings.stream().map(Lifting::slot).toList(), form.fedSlots());
-    SeededQuery feed =
+        Rewriting.joined(liftings.stream().map(Lifting::slot).toList(), form.inputSlots());
+    SeededQuery input =
         new SeededQuery(
             anchor.slot(),
             general,
@@ -128,7 +128,7 @@ final class Definer {
         subquery,
         form,
         anchor,
-        feed,
+        input,
         lifted,
         lists,
         varyingIn(Rewriting.parameters(general)),

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How one subquery is kept, given which of its shape's parameters have been seen to vary.
  *
- * @param feed the form's feed for some values of the anchor, each row after its partition's key
+ * @param input the form's input for some values of the anchor, each row after its partition's key
  * @param lifted the parameters whose values are a partition's key
  * @param lists for a lifted parameter that stands for each term of a VALUES in turn, those terms
  * @param fixed the parameters that vary and are neither lifted nor only tested: each value of them
@@ -28,7 +28,7 @@ record Definition(
     Subquery subquery,
     Form form,
     Anchor anchor,
-    SeededQuery feed,
+    SeededQuery input,
     List<Integer> lifted,
     Map<Integer, List<Operand>> lists,
     List<Integer> fixed,

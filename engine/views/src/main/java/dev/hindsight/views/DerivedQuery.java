@@ -9,8 +9,8 @@ import dev.hindsight.core.Terms;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.Outline;
-import dev.hindsight.query.plan.Planner;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.run.PreparedPlan;
 import java.util.ArrayList;
@@ -73,11 +73,11 @@ final class DerivedQuery {
               }
               for (int row = 0; row < count; row++) {
                 terms.readAhead(columns, row, count);
-                @Nullable Term[] cells = new Term[columns.length];
-                for (int i = 0; i < cells.length; i++) {
-                  cells[i] = columns[i][row] == Terms.UNBOUND ? null : terms.term(columns[i][row]);
+                @Nullable Term[] values = new Term[columns.length];
+                for (int i = 0; i < values.length; i++) {
+                  values[i] = columns[i][row] == Terms.UNBOUND ? null : terms.term(columns[i][row]);
                 }
-                rows.add(Arrays.asList(cells));
+                rows.add(Arrays.asList(values));
                 memory.add(bytesOf(rows.getLast()));
               }
             }
@@ -113,7 +113,7 @@ final class DerivedQuery {
           new Planned(
               catalog.statisticsEpoch(),
               new PreparedPlan(
-                  outline, Planner.choose(outline, catalog, shapeClass, Estimates.CATALOG)));
+                  outline, Optimizer.choose(outline, catalog, shapeClass, Estimates.CATALOG)));
       byClass.put(shapeClass, known);
     }
     return known.plan;

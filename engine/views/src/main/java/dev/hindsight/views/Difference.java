@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** How the counts of the rows of a view's feed differ between two versions. */
+/** How the counts of the rows of a view's input differ between two versions. */
 final class Difference {
   private static final long MOST_MILLIS = 10_000;
 
@@ -76,8 +76,8 @@ final class Difference {
       }
       Difference difference = new Difference(definition);
       if (!anchors.isEmpty()) {
-        definition.feed().run(after, anchors, MOST_ROWS, row -> difference.count(row, 1));
-        definition.feed().run(before, anchors, MOST_ROWS, row -> difference.count(row, -1));
+        definition.input().run(after, anchors, MOST_ROWS, row -> difference.count(row, 1));
+        definition.input().run(before, anchors, MOST_ROWS, row -> difference.count(row, -1));
       }
       return difference;
     } catch (HindsightException _) {

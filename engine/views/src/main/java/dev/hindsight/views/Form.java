@@ -6,11 +6,11 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How one kind of subquery is kept. Its partitions take a feed: the body's solutions, counted by
+ * How one kind of subquery is kept. Its partitions take an input: the body's solutions, counted by
  * some of their variables.
  */
 sealed interface Form permits Grouping, Ranking {
-  List<Integer> fedSlots();
+  List<Integer> inputSlots();
 
   /** The first is that of all solutions. Each adds up over the values of the anchor. */
   List<Aggregate> counts();

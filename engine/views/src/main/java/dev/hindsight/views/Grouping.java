@@ -25,8 +25,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a GROUP BY. A cell's key is the group's, then the dimensions that residual filters test,
- * and then the one that they ask for a range of.
+ * Keeps a GROUP BY. A subgroup's key is the group's, then the dimensions that residual filters
+ * test, and then the one that they ask for a range of.
  */
 final class Grouping implements Form {
   private static final int ROWS_PER_BREATH = 256;
@@ -36,14 +36,14 @@ final class Grouping implements Form {
   private final List<Integer> dimensions;
   private final List<Evaluator> conditions;
   private final Range.@Nullable Limits limits;
-  private final List<Integer> fedSlots = new ArrayList<>();
+  private final List<Integer> inputSlots = new ArrayList<>();
   private final List<Aggregate> counts = new ArrayList<>();
 
   /** For each aggregate, its place among the counts, or else -1 less its place among the slots. */
   private final int[] places;
 
   private final Shortlist shortlist;
-  private final DerivedQuery feed;
+  private final DerivedQuery input;
 
   /**
    * For a group whose aggregates each have a variable as their argument, if any.
@@ -72,10 +72,10 @@ final class Grouping implements Form {
     List<Expression> others = residual.stream().filter(isLimit.negate()).toList();
     conditions = others.stream().map(Evaluator::compile).toList();
     dimensions = others.stream().flatMapToInt(Expression::slots).distinct().boxed().toList();
-    fedSlots.addAll(keys);
-    fedSlots.addAll(dimensions);
+    inputSlots.addAll(keys);
+    inputSlots.addAll(dimensions);
     if (limits != null) {
-      fedSlots.add(ranged);
+      inputSlots.add(ranged);
     }
     counts.add(countOfAll(numbering));
     places = new int[aggregates.size()];
@@ -89,20 +89,20 @@ final class Grouping implements Form {
         places[i] = counts.size();
         counts.add(aggregate);
       } else {
-        places[i] = -1 - fedSlots.size();
-        fedSlots.add(argument);
+        places[i] = -1 - inputSlots.size();
+        inputSlots.add(argument);
       }
     }
-    feed =
+    input =
         new DerivedQuery(
-            counted(group.input(), fedSlots, counts), outputs(fedSlots, counts), numbering);
+            counted(group.input(), inputSlots, counts), outputs(inputSlots, counts), numbering);
   }
 
   static Aggregate countOfAll(Numbering numbering) {
     return new Aggregate(numbering.newSlot(), Aggregate.Kind.COUNT, false, true, List.of(), " ");
   }
 
-  /** A feed, as algebra. */
+  /** An input, as algebra. */
   static Algebra counted(Algebra body, List<Integer> slots, List<Aggregate> counts) {
     List<Integer> distinct = slots.stream().distinct().toList();
     return new Algebra.Project(
@@ -128,8 +128,8 @@ final class Grouping implements Form {
   }
 
   @Override
-  public List<Integer> fedSlots() {
-    return fedSlots;
+  public List<Integer> inputSlots() {
+    return inputSlots;
   }
 
   @Override
@@ -142,8 +142,8 @@ final class Grouping implements Form {
     return keys.size() + dimensions.size();
   }
 
-  /** Cells that are not {@code lasting} are only merged into. */
-  Cells newCells(int width, Dictionary dictionary, boolean lasting) {
+  /** Subgroups that are not {@code lasting} are only merged into. */
+  Subgroups newSubgroups(int width, Dictionary dictionary, boolean lasting) {
     Column[] columns = new Column[places.length];
     for (int i = 0; i < columns.length; i++) {
       Aggregate aggregate = aggregates.get(i);
@@ -156,20 +156,20 @@ final class Grouping implements Form {
         columns[i] = new ValueColumn(aggregate, -1 - places[i], dictionary, lasting);
       }
     }
-    return new Cells(width, columns);
+    return new Subgroups(width, columns);
   }
 
-  /** All cells in one table, or with a range in a tree for each scale. */
+  /** All subgroups in one table, or with a range in a tree for each scale. */
   private final class Groups implements Partition {
     final Dictionary dictionary;
-    final Cells cells;
+    final Subgroups subgroups;
     final Map<Integer, RangeTree> trees = limits == null ? Map.of() : new HashMap<>(2);
     final StandingRanges standing = new StandingRanges();
     boolean settled;
 
     Groups(Dictionary dictionary) {
       this.dictionary = dictionary;
-      cells = newCells(keyWidth(), dictionary, true);
+      subgroups = newSubgroups(keyWidth(), dictionary, true);
     }
 
     @Override
@@ -181,7 +181,7 @@ final class Grouping implements Form {
 
     void add(int[] ids, long[] times) {
       if (limits == null) {
-        cells.add(ids, times);
+        subgroups.add(ids, times);
       } else if (ids[keyWidth()] != Terms.UNBOUND) {
         trees
             .computeIfAbsent(
@@ -194,7 +194,7 @@ final class Grouping implements Form {
 
     @Override
     public long bytes() {
-      long bytes = cells.bytes() + standing.bytes();
+      long bytes = subgroups.bytes() + standing.bytes();
       for (RangeTree tree : trees.values()) {
         bytes += tree.bytes();
       }
@@ -205,7 +205,7 @@ final class Grouping implements Form {
   @Override
   public Partition fill(Runner runner, boolean narrow, Dictionary dictionary, LongConsumer bytes) {
     Groups[] groups = {new Groups(dictionary)};
-    feed.run(
+    input.run(
         runner,
         new ResultSink() {
           @Override
@@ -226,7 +226,7 @@ final class Grouping implements Form {
   }
 
   private void take(int[][] columns, int count, Terms terms, Groups into) {
-    int[] ids = new int[fedSlots.size()];
+    int[] ids = new int[inputSlots.size()];
     long[] times = new long[counts.size()];
     Slice term = new Slice();
     for (int row = 0; row < count; row++) {
@@ -258,22 +258,22 @@ final class Grouping implements Form {
 
   @Override
   public Rows read(List<Partition> partitions, Constants constants, Dictionary dictionary) {
-    Cells cells = merged(partitions, constants, dictionary);
+    Subgroups subgroups = merged(partitions, constants, dictionary);
     if (!conditions.isEmpty()) {
-      cells = filtered(cells, constants, dictionary);
+      subgroups = filtered(subgroups, constants, dictionary);
     }
     // With no key there is one group, even of nothing.
     int[] chosen =
         keys.isEmpty()
-            ? new int[] {cells.cellOf(new int[0], 0)}
-            : shortlist.of(cells, constants, dictionary);
+            ? new int[] {subgroups.subgroupOf(new int[0], 0)}
+            : shortlist.of(subgroups, constants, dictionary);
     Rows.Builder rows = new Rows.Builder(keys.size() + aggregates.size());
     for (int at = 0; at < chosen.length; at++) {
       for (int i = 0; i < keys.size(); i++) {
-        rows.add(dictionary.term(cells.key(chosen[at], i)));
+        rows.add(dictionary.term(subgroups.key(chosen[at], i)));
       }
       for (int i = 0; i < aggregates.size(); i++) {
-        rows.add(cells.column(i).result(chosen[at]));
+        rows.add(subgroups.column(i).result(chosen[at]));
       }
       if (at % ROWS_PER_BREATH == ROWS_PER_BREATH - 1) {
         constants.checkpoint();
@@ -282,52 +282,52 @@ final class Grouping implements Form {
     return rows.build();
   }
 
-  private Cells merged(List<Partition> partitions, Constants constants, Dictionary dictionary) {
+  private Subgroups merged(List<Partition> partitions, Constants constants, Dictionary dictionary) {
     if (partitions.size() == 1) {
       return within((Groups) partitions.getFirst(), constants);
     }
-    Cells sums = newCells(keyWidth(), dictionary, false);
+    Subgroups sums = newSubgroups(keyWidth(), dictionary, false);
     partitions.forEach(partition -> sums.mergeAll(within((Groups) partition, constants)));
     return sums;
   }
 
-  /** A partition's cells within the query's range, if it has one. */
-  private Cells within(Groups groups, Constants constants) {
+  /** A partition's subgroups within the query's range, if it has one. */
+  private Subgroups within(Groups groups, Constants constants) {
     Range.Limits asked = limits;
     if (asked == null) {
-      return groups.cells;
+      return groups.subgroups;
     }
     return groups.standing.get(
         IntStream.of(asked.parameters()).mapToObj(constants::parameter).toList(),
         () -> new Range(asked, constants, groups.dictionary),
         (range, lasting) -> {
-          Cells sums = newCells(keyWidth(), groups.dictionary, lasting);
+          Subgroups sums = newSubgroups(keyWidth(), groups.dictionary, lasting);
           groups.trees.values().forEach(tree -> tree.addTo(sums, range));
           return sums;
         });
   }
 
-  private Cells filtered(Cells cells, Constants constants, Dictionary dictionary) {
-    Cells sums = newCells(keys.size(), dictionary, false);
-    Cells combinations = new Cells(dimensions.size(), new Column[0]);
+  private Subgroups filtered(Subgroups subgroups, Constants constants, Dictionary dictionary) {
+    Subgroups sums = newSubgroups(keys.size(), dictionary, false);
+    Subgroups combinations = new Subgroups(dimensions.size(), new Column[0]);
     BitSet passing = new BitSet();
     int[] ids = new int[dimensions.size()];
-    for (int cell = 0; cell < cells.size(); cell++) {
-      if (cells.isLive(cell)) {
+    for (int subgroup = 0; subgroup < subgroups.size(); subgroup++) {
+      if (subgroups.isLive(subgroup)) {
         for (int i = 0; i < ids.length; i++) {
-          ids[i] = cells.key(cell, keys.size() + i);
+          ids[i] = subgroups.key(subgroup, keys.size() + i);
         }
         int known = combinations.size();
-        int combination = combinations.cellOf(ids, 0);
+        int combination = combinations.subgroupOf(ids, 0);
         if (combination == known) {
           passing.set(
               combination, constants.holds(conditions, dimensions, i -> dictionary.term(ids[i])));
         }
         if (passing.get(combination)) {
-          sums.merge(cells, cell);
+          sums.merge(subgroups, subgroup);
         }
       }
-      if (cell % ROWS_PER_BREATH == ROWS_PER_BREATH - 1) {
+      if (subgroup % ROWS_PER_BREATH == ROWS_PER_BREATH - 1) {
         constants.checkpoint();
       }
     }

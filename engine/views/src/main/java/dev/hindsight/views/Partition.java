@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a view keeps for one value of each lifted constant. */
 interface Partition {
-  /** Adds a row of the feed, or takes it away if its counts are negative. */
+  /** Adds a row of the input, or takes it away if its counts are negative. */
   void add(List<@Nullable Term> row, long[] counts);
 
   /** Whether so much was taken away that it must be filled again. */

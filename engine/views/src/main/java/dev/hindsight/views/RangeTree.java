@@ -8,15 +8,15 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cells whose key ends in a dimension that queries ask for ranges of. A node holds values of one
- * scale that lie side by side, and their totals, so a range is put together from a few nodes and
- * two leaves.
+ * Subgroups whose key ends in a dimension that queries ask for ranges of. A node holds values of
+ * one scale that lie side by side, and their totals, so a range is put together from a few nodes
+ * and two leaves.
  */
 final class RangeTree {
   private static final int FAN_OUT = 4;
 
-  /** A leaf is split when it has more cells. */
-  private static final int LEAF_CELLS = 512;
+  /** A leaf is split when it has more subgroups. */
+  private static final int LEAF_SUBGROUPS = 512;
 
   private final Grouping grouping;
   private final Dictionary dictionary;
@@ -25,12 +25,12 @@ final class RangeTree {
   private double most = Double.NEGATIVE_INFINITY;
 
   /** Null once it has children. */
-  private @Nullable Cells cells;
+  private @Nullable Subgroups subgroups;
 
   private RangeTree[] children = {};
 
-  /** Without the dimension. Null where that would not halve the cells to read. */
-  private @Nullable Cells totals;
+  /** Without the dimension. Null where that would not halve the subgroups to read. */
+  private @Nullable Subgroups totals;
 
   private long bytes;
 
@@ -38,29 +38,31 @@ final class RangeTree {
     this.grouping = grouping;
     this.dictionary = dictionary;
     this.scale = scale;
-    cells = grouping.newCells(grouping.keyWidth() + 1, dictionary, true);
+    subgroups = grouping.newSubgroups(grouping.keyWidth() + 1, dictionary, true);
   }
 
   long bytes() {
     return bytes;
   }
 
-  /** See {@link Cells#add}. Leaves are split as they fill only once the tree is {@code settled}. */
+  /**
+   * See {@link Subgroups#add}. Leaves are split as they fill only once the tree is {@code settled}.
+   */
   void add(int[] ids, long[] counts, boolean settled) {
     double value = dictionary.value(ids[grouping.keyWidth()]);
     cover(value);
     if (totals != null) {
       totals.add(ids, counts);
     }
-    if (cells == null) {
+    if (subgroups == null) {
       int child = 0;
       while (child + 1 < children.length && children[child + 1].least <= value) {
         child++;
       }
       children[child].add(ids, counts, settled);
     } else {
-      cells.add(ids, counts);
-      if (settled && cells.size() > 2 * LEAF_CELLS && least < most) {
+      subgroups.add(ids, counts);
+      if (settled && subgroups.size() > 2 * LEAF_SUBGROUPS && least < most) {
         settle();
       }
     }
@@ -68,13 +70,13 @@ final class RangeTree {
   }
 
   /**
-   * Splits a leaf as far as it needs, and adds up the totals. Returns the cells that reading all
-   * takes.
+   * Splits a leaf as far as it needs, and adds up the totals. Returns the subgroups that reading
+   * all takes.
    */
   int settle() {
-    Cells own = requireNonNull(cells);
+    Subgroups own = requireNonNull(subgroups);
     int toRead = own.size();
-    if (own.size() > LEAF_CELLS && least < most) {
+    if (own.size() > LEAF_SUBGROUPS && least < most) {
       split(own);
       toRead = 0;
       for (RangeTree child : children) {
@@ -82,7 +84,7 @@ final class RangeTree {
       }
     }
     totals = null;
-    Cells sums = grouping.newCells(grouping.keyWidth(), dictionary, true);
+    Subgroups sums = grouping.newSubgroups(grouping.keyWidth(), dictionary, true);
     addAllTo(sums);
     if (2 * sums.size() <= toRead) {
       totals = sums;
@@ -92,26 +94,27 @@ final class RangeTree {
     return toRead;
   }
 
-  void addTo(Cells sums, Range range) {
+  void addTo(Subgroups sums, Range range) {
     if (range.holdsAll(scale, least, most)) {
       addAllTo(sums);
     } else if (!range.holdsNone(scale, least, most)) {
       for (RangeTree child : children) {
         child.addTo(sums, range);
       }
-      for (int cell = 0; cells != null && cell < cells.size(); cell++) {
-        if (cells.isLive(cell) && range.holds(cells.key(cell, grouping.keyWidth()))) {
-          sums.merge(cells, cell);
+      for (int subgroup = 0; subgroups != null && subgroup < subgroups.size(); subgroup++) {
+        if (subgroups.isLive(subgroup)
+            && range.holds(subgroups.key(subgroup, grouping.keyWidth()))) {
+          sums.merge(subgroups, subgroup);
         }
       }
     }
   }
 
-  private void addAllTo(Cells sums) {
-    Cells whole = totals != null ? totals : cells;
+  private void addAllTo(Subgroups sums) {
+    Subgroups whole = totals != null ? totals : subgroups;
     if (whole != null) {
       sums.mergeAll(whole);
-      if (whole.size() > LEAF_CELLS) {
+      if (whole.size() > LEAF_SUBGROUPS) {
         Fiber.breathe();
       }
       return;
@@ -122,7 +125,7 @@ final class RangeTree {
   }
 
   /** Equal values stay together, and each child is narrower than this. */
-  private void split(Cells own) {
+  private void split(Subgroups own) {
     int stride = 1 + own.size() / 256;
     double[] sample = new double[own.size() / stride];
     Arrays.setAll(sample, i -> valueOf(own, i * stride));
@@ -139,25 +142,25 @@ final class RangeTree {
       children[i] = new RangeTree(grouping, dictionary, scale);
       children[i].cover(i == 0 ? least : starts[i - 1]);
     }
-    for (int cell = 0; cell < own.size(); cell++) {
-      double value = valueOf(own, cell);
+    for (int subgroup = 0; subgroup < own.size(); subgroup++) {
+      double value = valueOf(own, subgroup);
       int child = 0;
       while (child < starts.length && starts[child] <= value) {
         child++;
       }
-      if (own.isLive(cell)) {
+      if (own.isLive(subgroup)) {
         children[child].cover(value);
-        requireNonNull(children[child].cells).merge(own, cell);
+        requireNonNull(children[child].subgroups).merge(own, subgroup);
       }
-      if (cell % 1024 == 1023) {
+      if (subgroup % 1024 == 1023) {
         Fiber.breathe();
       }
     }
-    cells = null;
+    subgroups = null;
   }
 
-  private double valueOf(Cells own, int cell) {
-    return dictionary.value(own.key(cell, grouping.keyWidth()));
+  private double valueOf(Subgroups own, int subgroup) {
+    return dictionary.value(own.key(subgroup, grouping.keyWidth()));
   }
 
   private void cover(double value) {
@@ -166,7 +169,8 @@ final class RangeTree {
   }
 
   private void weigh() {
-    bytes = 100 + (cells == null ? 0 : cells.bytes()) + (totals == null ? 0 : totals.bytes());
+    bytes =
+        100 + (subgroups == null ? 0 : subgroups.bytes()) + (totals == null ? 0 : totals.bytes());
     for (RangeTree child : children) {
       bytes += child.bytes;
     }

@@ -29,13 +29,13 @@ final class Ranking implements Form {
   private static final int LEAST_SPARE_ROWS = 32;
 
   /** In the order that the engine gives: by the keys, and then by the bytes of each column. */
-  private record Row(byte[] place, List<@Nullable Term> cells) implements Comparable<Row> {
+  private record Row(byte[] place, List<@Nullable Term> values) implements Comparable<Row> {
     @Override
     public int compareTo(Row other) {
       int order = Arrays.compareUnsigned(place, other.place);
-      for (int i = 0; order == 0 && i < cells.size(); i++) {
-        Term own = cells.get(i);
-        Term theirs = other.cells.get(i);
+      for (int i = 0; order == 0 && i < values.size(); i++) {
+        Term own = values.get(i);
+        Term theirs = other.values.get(i);
         order =
             own == null || theirs == null
                 ? Boolean.compare(own != null, theirs != null)
@@ -111,7 +111,7 @@ final class Ranking implements Form {
   }
 
   @Override
-  public List<Integer> fedSlots() {
+  public List<Integer> inputSlots() {
     return slots;
   }
 
@@ -133,20 +133,20 @@ final class Ranking implements Form {
     Term @Nullable [] passing;
 
     @Override
-    public void add(List<@Nullable Term> cells, long[] times) {
+    public void add(List<@Nullable Term> values, long[] times) {
       if (passing != null
           && !new Constants(passing, Deadline.afterMillis(Long.MAX_VALUE))
-              .holds(conditions, slots, cells::get)) {
+              .holds(conditions, slots, values::get)) {
         return;
       }
       Encoder place = new Encoder(32);
       for (Algebra.SortKey key : keys) {
         TermOrder.write(
             place,
-            cells.get(slots.indexOf(((Operand.Variable) key.value()).slot())),
+            values.get(slots.indexOf(((Operand.Variable) key.value()).slot())),
             key.descending());
       }
-      Row row = new Row(place.toBytes(), cells);
+      Row row = new Row(place.toBytes(), values);
       if (boundary == null || row.compareTo(boundary) < 0) {
         int before = rows.size();
         rows.merge(row, times[0], (known, more) -> known + more == 0 ? null : known + more);
@@ -174,7 +174,7 @@ final class Ranking implements Form {
   }
 
   private static long bytesOf(Row row) {
-    return 120 + row.place.length + DerivedQuery.bytesOf(row.cells);
+    return 120 + row.place.length + DerivedQuery.bytesOf(row.values);
   }
 
   @Override
@@ -205,15 +205,15 @@ final class Ranking implements Form {
     Set<List<@Nullable Term>> seen = new HashSet<>();
     long missing = needed;
     for (Map.Entry<Row, Long> entry : leaders.rows.entrySet()) {
-      List<@Nullable Term> cells = entry.getKey().cells;
+      List<@Nullable Term> values = entry.getKey().values;
       if ((conditions.isEmpty()
               || leaders.passing != null
-              || constants.holds(conditions, slots, cells::get))
-          && (!distinct || seen.add(cells.subList(0, selected)))) {
+              || constants.holds(conditions, slots, values::get))
+          && (!distinct || seen.add(values.subList(0, selected)))) {
         for (long left = Math.min(missing, distinct ? 1 : entry.getValue());
             left > 0;
             left--, missing--) {
-          cells.subList(0, shown).forEach(rows::add);
+          values.subList(0, shown).forEach(rows::add);
         }
       }
       if (missing == 0) {

@@ -33,7 +33,7 @@ final class Rewrite {
   /** One view of a subquery, by its place among the definitions. */
   private record Key(int definition, List<Term> fixed, Dataset dataset, long stores) {}
 
-  /** What the planner must know of a table. */
+  /** What the optimizer must know of a table. */
   private record Size(int rows, long gaps) {}
 
   private final Shape shape;

@@ -19,13 +19,13 @@ record Rows(Term packed, int count, long gaps) {
     return size;
   }
 
-  /** Takes cells row by row. */
+  /** Takes values row by row. */
   static final class Builder {
     private static final int MOST_BYTES = 16 << 20;
 
     private final PackedRows packed = new PackedRows();
     private final int width;
-    private int cells;
+    private int values;
     private long bytes;
     private long gaps;
 
@@ -33,18 +33,18 @@ record Rows(Term packed, int count, long gaps) {
       this.width = width;
     }
 
-    void add(@Nullable Term cell) {
-      bytes += cell == null ? 1 : cell.bytes().length;
+    void add(@Nullable Term value) {
+      bytes += value == null ? 1 : value.bytes().length;
       if (bytes > MOST_BYTES) {
         throw new TooLarge();
       }
-      gaps |= cell == null ? 1L << (cells % width) : 0;
-      packed.add(cell);
-      cells++;
+      gaps |= value == null ? 1L << (values % width) : 0;
+      packed.add(value);
+      values++;
     }
 
     Rows build() {
-      return new Rows(packed.toTerm(), cells / width, gaps);
+      return new Rows(packed.toTerm(), values / width, gaps);
     }
   }
 }

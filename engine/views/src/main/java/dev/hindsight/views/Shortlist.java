@@ -68,28 +68,29 @@ final class Shortlist {
     }
   }
 
-  /** The live cells that may be in the answer. */
-  int[] of(Cells cells, Constants constants, Dictionary dictionary) {
+  /** The live subgroups that may be in the answer. */
+  int[] of(Subgroups subgroups, Constants constants, Dictionary dictionary) {
     double[] bounds = new double[having.size()];
     for (int i = 0; i < bounds.length; i++) {
       Magnitude bound = constants.magnitude(having.get(i).bound);
       bounds[i] = bound.scale() == Magnitude.NUMBERS ? bound.value() : Double.NaN;
     }
-    // The best ranks of the cells that surely pass, ascending. No cell below the first is needed.
+    // The best ranks of the subgroups that surely pass, ascending. No subgroup below the first is
+    // needed.
     double[] best = new double[ordered < 0 ? 1 : needed];
     Arrays.fill(best, Double.NEGATIVE_INFINITY);
     double least = Double.NEGATIVE_INFINITY;
     int[] chosen = new int[16];
     int count = 0;
-    for (int cell = 0; cell < cells.size(); cell++) {
-      double rank = rank(cells, cell, dictionary);
-      if (rank < least || !cells.isLive(cell)) {
+    for (int subgroup = 0; subgroup < subgroups.size(); subgroup++) {
+      double rank = rank(subgroups, subgroup, dictionary);
+      if (rank < least || !subgroups.isLive(subgroup)) {
         continue;
       }
-      int verdict = verdict(cells, cell, bounds, dictionary);
+      int verdict = verdict(subgroups, subgroup, bounds, dictionary);
       if (verdict >= 0) {
         chosen = count == chosen.length ? Arrays.copyOf(chosen, 2 * count) : chosen;
-        chosen[count++] = cell;
+        chosen[count++] = subgroup;
       }
       if (verdict > 0 && rank > best[0]) {
         int at = 0;
@@ -102,7 +103,7 @@ final class Shortlist {
     }
     int kept = 0;
     for (int at = 0; at < count; at++) {
-      if (!(rank(cells, chosen[at], dictionary) < least)) {
+      if (!(rank(subgroups, chosen[at], dictionary) < least)) {
         chosen[kept++] = chosen[at];
       }
     }
@@ -110,28 +111,29 @@ final class Shortlist {
   }
 
   /** Higher comes first. NaN if it is not known. */
-  private double rank(Cells cells, int cell, Dictionary dictionary) {
+  private double rank(Subgroups subgroups, int subgroup, Dictionary dictionary) {
     return ordered < 0
         ? Double.NaN
-        : (descending ? 1 : -1) * number(cells, cell, ordered, dictionary);
+        : (descending ? 1 : -1) * number(subgroups, subgroup, ordered, dictionary);
   }
 
-  /** Positive if the cell surely passes, negative if it surely fails. */
-  private int verdict(Cells cells, int cell, double[] bounds, Dictionary dictionary) {
+  /** Positive if the subgroup surely passes, negative if it surely fails. */
+  private int verdict(Subgroups subgroups, int subgroup, double[] bounds, Dictionary dictionary) {
     int verdict = 1;
     for (int i = 0; i < bounds.length; i++) {
       Having test = having.get(i);
       double margin =
-          (number(cells, cell, test.column, dictionary) - bounds[i]) * (test.lower ? 1 : -1);
+          (number(subgroups, subgroup, test.column, dictionary) - bounds[i])
+              * (test.lower ? 1 : -1);
       double slack = Magnitude.slack(Magnitude.NUMBERS, bounds[i]);
       verdict = Math.min(verdict, margin > slack ? 1 : margin < -slack ? -1 : 0);
     }
     return verdict;
   }
 
-  private double number(Cells cells, int cell, int column, Dictionary dictionary) {
+  private double number(Subgroups subgroups, int subgroup, int column, Dictionary dictionary) {
     return column < keys
-        ? dictionary.number(cells.key(cell, column))
-        : cells.column(column - keys).number(cell);
+        ? dictionary.number(subgroups.key(subgroup, column))
+        : subgroups.column(column - keys).number(subgroup);
   }
 }

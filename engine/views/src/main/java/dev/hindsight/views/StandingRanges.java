@@ -17,28 +17,30 @@ final class StandingRanges {
   private static final long DEAR_NANOS = 50_000;
   private static final long UNUSED_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** Puts a range together. Only {@code lasting} cells can have rows taken away. */
+  /** Puts a range together. Only {@code lasting} subgroups can have rows taken away. */
   interface Merger {
-    Cells merge(Range range, boolean lasting);
+    Subgroups merge(Range range, boolean lasting);
   }
 
-  /** With no cells, a range that has been asked for once. */
-  private record Standing(Range range, @Nullable Cells cells, long readAtNanos) {}
+  /** With no subgroups, a range that has been asked for once. */
+  private record Standing(Range range, @Nullable Subgroups subgroups, long readAtNanos) {}
 
   /** By their bounds, the least lately read first. */
   private final LinkedHashMap<List<Term>, Standing> byBounds = new LinkedHashMap<>(2);
 
   private long bytes;
 
-  Cells get(List<Term> bounds, Supplier<Range> made, Merger merger) {
+  Subgroups get(List<Term> bounds, Supplier<Range> made, Merger merger) {
     long now = System.nanoTime();
     Standing known = byBounds.get(bounds);
     Range range = known == null ? made.get() : known.range;
     long start = Fiber.computingNanos();
-    Cells cells =
-        known != null && known.cells != null ? known.cells : merger.merge(range, known != null);
+    Subgroups subgroups =
+        known != null && known.subgroups != null
+            ? known.subgroups
+            : merger.merge(range, known != null);
     if (known != null || (range.hasScale() && Fiber.computingNanos() - start > DEAR_NANOS)) {
-      Standing read = new Standing(range, known == null ? null : cells, now);
+      Standing read = new Standing(range, known == null ? null : subgroups, now);
       bytes += bytesOf(read) - (known == null ? 0 : bytesOf(known));
       byBounds.putLast(bounds, read);
     }
@@ -47,16 +49,16 @@ final class StandingRanges {
             && now - byBounds.firstEntry().getValue().readAtNanos > UNUSED_NANOS)) {
       bytes -= bytesOf(byBounds.pollFirstEntry().getValue());
     }
-    return cells;
+    return subgroups;
   }
 
-  /** See {@link Cells#add}. The row has this value of the dimension. */
+  /** See {@link Subgroups#add}. The row has this value of the dimension. */
   void add(int value, int[] ids, long[] counts) {
     for (Standing standing : byBounds.values()) {
-      if (standing.cells != null && standing.range.holds(value)) {
-        bytes -= standing.cells.bytes();
-        standing.cells.add(ids, counts);
-        bytes += standing.cells.bytes();
+      if (standing.subgroups != null && standing.range.holds(value)) {
+        bytes -= standing.subgroups.bytes();
+        standing.subgroups.add(ids, counts);
+        bytes += standing.subgroups.bytes();
       }
     }
   }
@@ -66,6 +68,6 @@ final class StandingRanges {
   }
 
   private static long bytesOf(Standing standing) {
-    return 2000 + (standing.cells == null ? 0 : standing.cells.bytes());
+    return 2000 + (standing.subgroups == null ? 0 : standing.subgroups.bytes());
   }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An aggregate that must know each of its values to take one away: MIN, MAX, any DISTINCT one, a
- * median. Each cell counts its values by id, in a hash table of its own.
+ * median. Each subgroup counts its values by id, in a hash table of its own.
  */
 final class ValueColumn implements Column {
   private static final int[] NO_VALUES = {};
@@ -34,7 +34,7 @@ final class ValueColumn implements Column {
   private long heldBytes;
 
   /**
-   * A column of one of the feed's ids.
+   * A column of one of the input's ids.
    *
    * @param lasting false if nothing will be taken away, so that an extreme needs no other value
    */
@@ -59,35 +59,35 @@ final class ValueColumn implements Column {
   }
 
   @Override
-  public void add(int cell, int[] ids, long[] counts) {
-    count(cell, ids[place], counts[0]);
+  public void add(int subgroup, int[] ids, long[] counts) {
+    count(subgroup, ids[place], counts[0]);
   }
 
   @Override
-  public void merge(int cell, Column other, int theirs) {
+  public void merge(int subgroup, Column other, int theirs) {
     ValueColumn source = (ValueColumn) other;
     if (!countsValues) {
-      offer(cell, source.summaries[theirs] - 1);
+      offer(subgroup, source.summaries[theirs] - 1);
       return;
     }
     int[] table = source.tables[theirs];
     for (int at = 0; at < table.length; at += 2) {
       if (table[at + 1] != 0) {
-        count(cell, table[at] - 1, table[at + 1]);
+        count(subgroup, table[at] - 1, table[at + 1]);
       }
     }
   }
 
   @Override
-  public @Nullable Term result(int cell) {
+  public @Nullable Term result(int subgroup) {
     if (aggregate.kind() == Aggregate.Kind.COUNT) {
-      return Term.integer(summaries[cell]);
+      return Term.integer(summaries[subgroup]);
     }
     if (extreme) {
-      return dictionary.term(best(cell));
+      return dictionary.term(best(subgroup));
     }
     CountedFold fold = new CountedFold(aggregate);
-    int[] table = tables[cell];
+    int[] table = tables[subgroup];
     for (int at = 0; at < table.length; at += 2) {
       if (table[at + 1] != 0) {
         fold.add(dictionary.term(table[at] - 1), table[at + 1]);
@@ -98,10 +98,10 @@ final class ValueColumn implements Column {
   }
 
   @Override
-  public double number(int cell) {
+  public double number(int subgroup) {
     return aggregate.kind() == Aggregate.Kind.COUNT
-        ? summaries[cell]
-        : extreme ? dictionary.number(best(cell)) : Double.NaN;
+        ? summaries[subgroup]
+        : extreme ? dictionary.number(best(subgroup)) : Double.NaN;
   }
 
   @Override
@@ -109,17 +109,17 @@ final class ValueColumn implements Column {
     return 100 + 12L * tables.length + heldBytes;
   }
 
-  private int best(int cell) {
-    return Math.max(Terms.UNBOUND, summaries[cell] - 1);
+  private int best(int subgroup) {
+    return Math.max(Terms.UNBOUND, summaries[subgroup] - 1);
   }
 
-  private void count(int cell, int id, long times) {
-    if (8L * (used[cell] + 1) > 3L * tables[cell].length) {
-      rebuild(cell);
+  private void count(int subgroup, int id, long times) {
+    if (8L * (used[subgroup] + 1) > 3L * tables[subgroup].length) {
+      rebuild(subgroup);
     }
-    int[] table = tables[cell];
+    int[] table = tables[subgroup];
     int at = placeOf(table, id);
-    used[cell] += table[at] == 0 ? 1 : 0;
+    used[subgroup] += table[at] == 0 ? 1 : 0;
     table[at] = id + 1;
     int before = table[at + 1];
     if (before + times > Integer.MAX_VALUE) {
@@ -127,24 +127,24 @@ final class ValueColumn implements Column {
     }
     table[at + 1] = (int) (before + times);
     if (!extreme) {
-      summaries[cell] +=
+      summaries[subgroup] +=
           id == Terms.UNBOUND ? 0 : Integer.signum(table[at + 1]) - Integer.signum(before);
     } else if (before == 0) {
-      offer(cell, id);
-    } else if (table[at + 1] == 0 && summaries[cell] == id + 1) {
-      summaries[cell] = 0;
+      offer(subgroup, id);
+    } else if (table[at + 1] == 0 && summaries[subgroup] == id + 1) {
+      summaries[subgroup] = 0;
       for (int each = 0; each < table.length; each += 2) {
         if (table[each + 1] != 0) {
-          offer(cell, table[each] - 1);
+          offer(subgroup, table[each] - 1);
         }
       }
     }
   }
 
-  private void offer(int cell, int id) {
-    int best = summaries[cell] - 1;
+  private void offer(int subgroup, int id) {
+    int best = summaries[subgroup] - 1;
     if (best < 0 || (id != best && beats(id, best))) {
-      summaries[cell] = id + 1;
+      summaries[subgroup] = id + 1;
     }
   }
 
@@ -171,8 +171,8 @@ final class ValueColumn implements Column {
     return at;
   }
 
-  private void rebuild(int cell) {
-    int[] old = tables[cell];
+  private void rebuild(int subgroup) {
+    int[] old = tables[subgroup];
     int live = 0;
     for (int at = 1; at < old.length; at += 2) {
       live += old[at] == 0 ? 0 : 1;
@@ -183,8 +183,8 @@ final class ValueColumn implements Column {
         System.arraycopy(old, at, table, placeOf(table, old[at] - 1), 2);
       }
     }
-    tables[cell] = table;
-    used[cell] = live;
+    tables[subgroup] = table;
+    used[subgroup] = live;
     heldBytes += 4L * (table.length - old.length) + (old.length == 0 ? 16 : 0);
   }
 }

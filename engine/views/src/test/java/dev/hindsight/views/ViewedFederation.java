@@ -17,8 +17,8 @@ import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.Outline;
-import dev.hindsight.query.plan.Planner;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;
@@ -180,7 +180,7 @@ final class ViewedFederation implements AutoCloseable {
     PreparedPlan plan =
         new PreparedPlan(
             outline,
-            Planner.choose(outline, query.catalog(), ShapeClass.ON_COPY, Estimates.CATALOG));
+            Optimizer.choose(outline, query.catalog(), ShapeClass.ON_COPY, Estimates.CATALOG));
     engine.run(query, plan, Double.POSITIVE_INFINITY, sink);
   }
 

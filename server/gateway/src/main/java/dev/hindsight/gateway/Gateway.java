@@ -23,7 +23,7 @@ import dev.hindsight.gateway.call.PastCatalogs;
 import dev.hindsight.gateway.call.RunningCalls;
 import dev.hindsight.gateway.call.ServedCounts;
 import dev.hindsight.gateway.call.SnapshotKeeper;
-import dev.hindsight.gateway.changes.ChangeFeed;
+import dev.hindsight.gateway.changes.ChangeStream;
 import dev.hindsight.gateway.forward.Forwarder;
 import dev.hindsight.gateway.forward.HolderService;
 import dev.hindsight.gateway.http.CertificateWatch;
@@ -216,7 +216,7 @@ public final class Gateway implements AutoCloseable {
             new CopyRoutes(
                 network, gateways, settings.copies(), copies, membership, demands, views),
             new RunningRoutes(network, gateways, running, admission.clients(), views),
-            new ChangeFeed(network, ledger),
+            new ChangeStream(network, ledger),
             policies,
             readiness,
             probes,

@@ -12,8 +12,8 @@ import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.Outline;
-import dev.hindsight.query.plan.Planner;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.sparql.DataUpdates;
@@ -87,7 +87,7 @@ final class WarmUp {
             true,
             false,
             null),
-        new PreparedPlan(outline, Planner.choose(outline, nothing, 0, Estimates.CATALOG)),
+        new PreparedPlan(outline, Optimizer.choose(outline, nothing, 0, Estimates.CATALOG)),
         Double.POSITIVE_INFINITY,
         sink);
   }

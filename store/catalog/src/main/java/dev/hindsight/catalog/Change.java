@@ -13,7 +13,7 @@ public sealed interface Change
   /** Takes the cluster to a level, unless it is past that. */
   record RaiseLevel(int level) implements Change {}
 
-  /** Notes that a mirror is wanted, or no longer. Its copies are part of the layout. */
+  /** Notes that a mirror is wanted, or no longer. Its replicas are part of the layout. */
   record NoteMirror(Mirror mirror, boolean wanted) implements Change {}
 
   /** The tags are stored: never reuse one. */
@@ -33,7 +33,7 @@ public sealed interface Change
           out.number(5).signed(shard).string(node);
       case LayoutChange.AddMirror(String store, String host) ->
           out.number(6).string(store).string(host);
-      case LayoutChange.AddMirrorCopy(int shard, String node, int hostStore) ->
+      case LayoutChange.AddMirrorReplica(int shard, String node, int hostStore) ->
           out.number(31).signed(shard).string(node).number(hostStore);
       case LayoutChange.DropMirror(String store, String host) ->
           out.number(7).string(store).string(host);
@@ -57,7 +57,7 @@ public sealed interface Change
       case 6 -> new LayoutChange.AddMirror(in.string(), in.string());
       case 7 -> new LayoutChange.DropMirror(in.string(), in.string());
       case 30 -> new LayoutChange.DropStore(in.string());
-      case 31 -> new LayoutChange.AddMirrorCopy((int) in.signed(), in.string(), in.natural());
+      case 31 -> new LayoutChange.AddMirrorReplica((int) in.signed(), in.string(), in.natural());
       case 8 -> new LayoutChange.SplitShard((int) in.signed());
       case 9 -> new LayoutChange.SetAddress(in.string(), in.string());
       case 40 -> new RaiseLevel(in.natural());

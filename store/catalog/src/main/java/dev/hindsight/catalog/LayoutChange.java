@@ -25,7 +25,7 @@ public sealed interface LayoutChange extends Change {
   record AddMirror(String store, String host) implements LayoutChange {}
 
   /** Extends a mirror to a node that has become a voter of its host. */
-  record AddMirrorCopy(int shard, String node, int hostStore) implements LayoutChange {}
+  record AddMirrorReplica(int shard, String node, int hostStore) implements LayoutChange {}
 
   record DropMirror(String store, String host) implements LayoutChange {}
 
@@ -50,7 +50,7 @@ public sealed interface LayoutChange extends Change {
       case DropNode(int shard, _) -> layout.storesOf(shard);
       case SplitShard(int shard) -> layout.storesOf(shard);
       case Guarded guarded -> guarded.step.stores(layout);
-      case AddFollower _, AddMirror _, AddMirrorCopy _, DropMirror _, SetAddress _ -> 0;
+      case AddFollower _, AddMirror _, AddMirrorReplica _, DropMirror _, SetAddress _ -> 0;
     };
   }
 

@@ -53,7 +53,7 @@ final class LayoutEditor {
       case LayoutChange.AddVoter(int shard, String node) -> addVoter(live(shard), node);
       case LayoutChange.AddFollower(int id, String node) ->
           addFollower(live(id), node, live(id).store());
-      case LayoutChange.AddMirrorCopy(int id, String node, int hostStore) ->
+      case LayoutChange.AddMirrorReplica(int id, String node, int hostStore) ->
           addFollower(live(id), node, hostStore);
       case LayoutChange.DropNode(int shard, String node) -> drop(shard(shard), node);
       case LayoutChange.AddMirror(String store, String host) ->

@@ -5,7 +5,7 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 
-/** The nodes of {@code host} keep a read-only copy of {@code store}. */
+/** The nodes of {@code host} keep a read-only replica of {@code store}. */
 public record Mirror(String store, String host) {
   public static Mirror parse(String text) {
     String[] sides = text.split("=", -1);

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * nodes.
  *
  * @param voters the nodes of which a majority must hold each write
- * @param followers read-only copies, which never hold up a write
+ * @param followers read-only replicas, which never hold up a write
  * @param epoch the layout epoch in which the voters last changed; older writes are refused
  * @param parent the shard that this one was split from, or {@link #NO_PARENT}. It starts with the
  *     parent's final content in its range, and its chain of commits starts at the parent's last,
@@ -33,7 +33,7 @@ public record Shard(
   public static final long KEY_COUNT = 1L << 32;
   private static final long SALVAGED_EPOCH = Long.MAX_VALUE;
 
-  /** A read-only copy. It is a mirror if {@code hostStore} is not the shard's own store. */
+  /** A read-only replica. It is a mirror if {@code hostStore} is not the shard's own store. */
   public record Follower(String node, int hostStore) {}
 
   /** The upper 32 bits of a subject's {@code Term.hash}. */

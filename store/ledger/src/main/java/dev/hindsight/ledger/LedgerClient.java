@@ -71,7 +71,7 @@ public interface LedgerClient extends AutoCloseable {
    * they are forgotten, or the ledger has left that history.
    */
   default CompletableFuture<CommitNotes> notes(long history, long after, long through) {
-    throw new UnsupportedOperationException("this client serves no feed of changes");
+    throw new UnsupportedOperationException("this client serves no change stream");
   }
 
   /** From the next snapshot on, changes are heard within a moment, even if no other is taken. */

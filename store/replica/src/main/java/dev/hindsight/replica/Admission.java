@@ -11,7 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a copy of a shard needs before it opens its folder: the leave of the ledger and the keeper.
+ * What a replica of a shard needs before it opens its folder: the leave of the ledger and the
+ * keeper.
  */
 final class Admission {
   private Admission() {}

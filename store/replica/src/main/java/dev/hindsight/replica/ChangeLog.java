@@ -32,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A shard's commits of the last days, for the feed of changes. Methods block, unless they say
+ * A shard's commits of the last days, for the change stream. Methods block, unless they say
  * otherwise; for any thread.
  *
  * <p>A commit waits in memory until a block is full. It must be {@linkplain #save saved} before the

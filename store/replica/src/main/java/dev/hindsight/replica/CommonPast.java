@@ -17,8 +17,8 @@ import java.util.concurrent.CompletableFuture;
  * later era gave to other writes.
  *
  * @param flushed the version of the folder's data without its log
- * @param mirror a mirror gives up what cannot be checked. Any other copy keeps it, since a commit
- *     that is not the ledger's has had its store fenced
+ * @param mirror a mirror gives up what cannot be checked. Any other replica keeps it, since a
+ *     commit that is not the ledger's has had its store fenced
  */
 record CommonPast(LedgerClient ledger, int shard, History history, long flushed, boolean mirror) {
   /**

@@ -16,7 +16,7 @@ import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.protocol.LogPage;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.ledger.state.Keeping;
-import dev.hindsight.replica.Remains.ShardCopy;
+import dev.hindsight.replica.Remains.FoundReplica;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -186,18 +186,18 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
    * store.
    */
   boolean isStranded(Shard shard) {
-    List<ShardCopy> own =
-        copies().stream().filter(copy -> copy.isOf(present.layout(), shard.id())).toList();
+    List<FoundReplica> own =
+        replicas().stream().filter(replica -> replica.isOf(present.layout(), shard.id())).toList();
     long last = present.lastCommit(shard.id());
     return remains.keySet().containsAll(shard.voters())
         && last > 0
         && last < present.catalog().history().ancestry().firstVersion()
-        && own.stream().allMatch(copy -> copy.setAside() || copy.lastCommit() < last)
+        && own.stream().allMatch(replica -> replica.setAside() || replica.lastCommit() < last)
         && own.stream()
-            .anyMatch(copy -> copy.setAside() && !present.includes(copy.flushedVersion()));
+            .anyMatch(replica -> replica.setAside() && !present.includes(replica.flushedVersion()));
   }
 
-  List<ShardCopy> copies() {
+  List<FoundReplica> replicas() {
     return remains.values().stream().flatMap(node -> node.shards().stream()).toList();
   }
 
@@ -254,14 +254,14 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
   private boolean canGoOn(Shard shard, long lastShared) {
     long forgotten = present.commits(shard.id(), 0).truncatedThrough();
     return present.lastCommit(shard.id()) == 0
-        || copies().stream()
+        || replicas().stream()
             .anyMatch(
-                copy ->
-                    copy.isOf(present.layout(), shard.id())
-                        && !copy.setAside()
-                        && shard.nodes().contains(copy.files().node())
-                        && copy.agreesWith(present, copy.flushedVersion(), lastShared)
-                        && copy.lastCommit()
+                replica ->
+                    replica.isOf(present.layout(), shard.id())
+                        && !replica.setAside()
+                        && shard.nodes().contains(replica.files().node())
+                        && replica.agreesWith(present, replica.flushedVersion(), lastShared)
+                        && replica.lastCommit()
                             >= Math.max(forgotten, present.commits(shard.id(), 0).held()));
   }
 }

@@ -69,7 +69,7 @@ public final class Loans implements AutoCloseable {
   /** A checkpoint to lend, if the store has reached a version and there is room for a loan. */
   Checkpoint pin(ShardStore store, long leastVersion) {
     if (store.appliedVersion() < leastVersion || loans.size() >= MAX_LOANS) {
-      throw new HindsightException(ErrorCode.NOT_READY, "that replica has no copy to give yet");
+      throw new HindsightException(ErrorCode.NOT_READY, "that replica has no data to give yet");
     }
     return store.checkpoint();
   }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logs those that its keeper has set aside
  */
-record Remains(Notes notes, List<Listing> logs, List<ShardCopy> shards) {
+record Remains(Notes notes, List<Listing> logs, List<FoundReplica> shards) {
   private static final long CHUNK_MILLIS = 30_000;
   private static final String NAME = "\\w[\\w.-]*";
   private static final Pattern READABLE =
@@ -100,7 +100,7 @@ record Remains(Notes notes, List<Listing> logs, List<ShardCopy> shards) {
    *
    * @param data the name of the folder with its data
    */
-  record ShardCopy(
+  record FoundReplica(
       int shard,
       @Nullable Provenance provenance,
       boolean setAside,
@@ -131,8 +131,8 @@ record Remains(Notes notes, List<Listing> logs, List<ShardCopy> shards) {
       files.encode(out.bool(setAside).string(data).number(flushedVersion).number(lastCommit));
     }
 
-    static ShardCopy decode(Decoder in) {
-      return new ShardCopy(
+    static FoundReplica decode(Decoder in) {
+      return new FoundReplica(
           in.natural(),
           in.bool() ? Provenance.decode(in) : null,
           in.bool(),
@@ -160,7 +160,7 @@ record Remains(Notes notes, List<Listing> logs, List<ShardCopy> shards) {
         List<Path> parts =
             List.of(data, path.resolve(StagingLog.FOLDER), path.resolve(SegmentShelf.FOLDER));
         found.shards.add(
-            new ShardCopy(
+            new FoundReplica(
                 each.getValue(),
                 provenance,
                 !folder.equals(folders.of(each.getValue())),
@@ -199,6 +199,6 @@ record Remains(Notes notes, List<Listing> logs, List<ShardCopy> shards) {
   }
 
   static Remains decode(Decoder in) {
-    return new Remains(Notes.decode(in), in.list(Listing::decode), in.list(ShardCopy::decode));
+    return new Remains(Notes.decode(in), in.list(Listing::decode), in.list(FoundReplica::decode));
   }
 }

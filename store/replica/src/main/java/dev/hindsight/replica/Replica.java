@@ -22,7 +22,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * One incarnation of one copy of a shard. Its methods are for any thread.
+ * One incarnation of one replica of a shard. Its methods are for any thread.
  *
  * <pre>
  * CATCHING_UP --durably at the start of its incarnation--> SERVING

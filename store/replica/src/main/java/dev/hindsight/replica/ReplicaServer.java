@@ -180,7 +180,7 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
         return view(life, version);
       }
       if (life.disk().awaitsLoad()) {
-        // A majority prepared it before it committed, so another copy can answer now.
+        // A majority prepared it before it committed, so another replica can answer now.
         throw new HindsightException(
             ErrorCode.NOT_READY, "shard " + shard + " on " + self + " is still taking in a load");
       }

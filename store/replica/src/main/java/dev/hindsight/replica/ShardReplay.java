@@ -9,7 +9,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.ShardCommits.Link;
-import dev.hindsight.replica.Remains.ShardCopy;
+import dev.hindsight.replica.Remains.FoundReplica;
 import dev.hindsight.storage.Extract;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
@@ -30,8 +30,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings a copy of one shard to the end of a {@link Branch}: some node's data, and then each later
- * commit, from the branch or from any node's log. It blocks.
+ * Brings a replica of one shard to the end of a {@link Branch}: some node's data, and then each
+ * later commit, from the branch or from any node's log. It blocks.
  */
 final class ShardReplay {
   /**
@@ -50,7 +50,7 @@ final class ShardReplay {
   /** The shard, and then those that it was split from. */
   private final List<Shard> ancestors = new ArrayList<>();
 
-  private final List<ShardCopy> copies;
+  private final List<FoundReplica> replicas;
 
   /** Whether a folder's commits count even if the branch lacks them, since their log is gone. */
   private final boolean trustsFolders;
@@ -71,19 +71,21 @@ final class ShardReplay {
     storeIsGone =
         trustsFolders
             && branch.shards().stream().noneMatch(found::isStranded)
-            && found.copies().stream().allMatch(copy -> copy.setAside() || copy.lastCommit() == 0);
+            && found.replicas().stream()
+                .allMatch(replica -> replica.setAside() || replica.lastCommit() == 0);
     boolean stranded = trustsFolders && found.isStranded(shard);
     lastShared = branch.partsFrom(found.present());
     this.scratch = scratch;
     for (int id = shard.id(); id != Shard.NO_PARENT; id = ancestors.getLast().parent()) {
       ancestors.add(branch.layout().shard(id));
     }
-    copies =
-        found.copies().stream()
-            .filter(copy -> stranded || !(trustsFolders && copy.setAside()))
+    replicas =
+        found.replicas().stream()
+            .filter(replica -> stranded || !(trustsFolders && replica.setAside()))
             .filter(
-                copy -> ancestors.stream().anyMatch(each -> copy.isOf(branch.layout(), each.id())))
-            .sorted(Comparator.comparingLong(ShardCopy::flushedVersion).reversed())
+                replica ->
+                    ancestors.stream().anyMatch(each -> replica.isOf(branch.layout(), each.id())))
+            .sorted(Comparator.comparingLong(FoundReplica::flushedVersion).reversed())
             .toList();
   }
 
@@ -99,10 +101,12 @@ final class ShardReplay {
             .values()
             .forEach(link -> learn(link, branch.batchOf(each.id(), link.id())));
       }
-      List<ShardCopy> bases = new ArrayList<>();
-      for (ShardCopy copy : copies) {
-        if (readLog(copy) && counts(copy, copy.flushedVersion()) && copy.flushedVersion() > 0) {
-          bases.add(copy);
+      List<FoundReplica> bases = new ArrayList<>();
+      for (FoundReplica replica : replicas) {
+        if (readLog(replica)
+            && counts(replica, replica.flushedVersion())
+            && replica.flushedVersion() > 0) {
+          bases.add(replica);
         }
       }
       try (ShardStore data = openFirstSound(bases)) {
@@ -117,7 +121,7 @@ final class ShardReplay {
                   .withSegments(pathsOf(batch.subtracted()), pathsOf(batch.added())));
         }
         if (data.appliedVersion() != branch.lastCommit(shard.id())
-            && copies.stream().allMatch(copy -> copy.lastCommit() == 0)) {
+            && replicas.stream().allMatch(replica -> replica.lastCommit() == 0)) {
           // Its first few writes, which a young log still has, are no part of what it held last.
           return new Result(0, Optional.empty());
         }
@@ -132,10 +136,10 @@ final class ShardReplay {
     }
   }
 
-  private boolean counts(ShardCopy copy, long commit) {
+  private boolean counts(FoundReplica replica, long commit) {
     return trustsFolders
-        || (copy.agreesWith(branch, commit, lastShared)
-            && commit <= branch.lastCommit(copy.shard()));
+        || (replica.agreesWith(branch, commit, lastShared)
+            && commit <= branch.lastCommit(replica.shard()));
   }
 
   private void learn(Link link, @Nullable WritePart batch) {
@@ -146,10 +150,10 @@ final class ShardReplay {
   }
 
   /** Takes what a folder's log has. Returns false if that gives a version to another write. */
-  private boolean readLog(ShardCopy copy) throws IOException {
+  private boolean readLog(FoundReplica replica) throws IOException {
     Path log = scratch.resolve(StagingLog.FOLDER);
     Folders.delete(log);
-    copy.files().fetch(network, StagingLog.FOLDER + "/", log);
+    replica.files().fetch(network, StagingLog.FOLDER + "/", log);
     List<Commit> commits = new ArrayList<>();
     LogParts.read(
         log,
@@ -157,7 +161,7 @@ final class ShardReplay {
           if (entry instanceof LogEntry.Staged(WriteId id, WritePart batch)) {
             batches.put(id, batch);
           } else if (entry instanceof LogEntry.Applied(Commit commit)
-              && counts(copy, commit.link().version())) {
+              && counts(replica, commit.link().version())) {
             commits.add(commit);
           }
         });
@@ -172,9 +176,9 @@ final class ShardReplay {
   }
 
   /** With no data to start from, it starts empty. */
-  private ShardStore openFirstSound(List<ShardCopy> bases) throws IOException {
+  private ShardStore openFirstSound(List<FoundReplica> bases) throws IOException {
     Path data = scratch.resolve("data");
-    for (ShardCopy base : bases) {
+    for (FoundReplica base : bases) {
       base.files().fetch(network, base.data() + "/", data);
       try {
         return ShardStore.open(data);
@@ -210,10 +214,10 @@ final class ShardReplay {
   private boolean obtain(SegmentFile file) throws IOException {
     Path target = scratch.resolve(nameOf(file));
     Files.createDirectories(requireNonNull(target.getParent()));
-    for (ShardCopy copy : copies) {
-      if (copy.files().lengths().containsKey(nameOf(file))) {
+    for (FoundReplica replica : replicas) {
+      if (replica.files().lengths().containsKey(nameOf(file))) {
         Files.deleteIfExists(target);
-        copy.files().fetchFile(network, nameOf(file), target);
+        replica.files().fetchFile(network, nameOf(file), target);
         if (SegmentFile.of(file.load(), file.number(), target).equals(file)) {
           return true;
         }

@@ -106,12 +106,12 @@ record StoreExport(
                     .withIdempotencyKey(key)));
     try {
       claimsFor(store, catalog).forEach(load::keep);
-      try (BulkLoad.Feed feed = load.inserter()) {
+      try (BulkLoad.Inlet inlet = load.inserter()) {
         for (String segment : segments) {
           SegmentQuads.read(
               folder.resolve(segment),
               quad ->
-                  feed.add(
+                  inlet.add(
                       new Quad(
                           quad.subject(),
                           quad.predicate(),

@@ -1,5 +1,5 @@
 /**
- * One node's copies of shards: staging, applying, catching up and repair. Start at {@link
+ * One node's replicas of shards: staging, applying, catching up and repair. Start at {@link
  * dev.hindsight.replica.ReplicaServer}.
  *
  * <p>{@code Replica} and {@code ShardCatchUp} are the protocol and do no I/O of their own. They run

@@ -88,7 +88,7 @@ class HeldEntriesTest {
   @Test
   void onlyAMirrorAppliesWhatTheStoreDoesNotHoldAndNoVoterTakesItFromThere() {
     cluster.start("mirror");
-    cluster.amend(new LayoutChange.AddMirrorCopy(SHARD, "mirror", 0));
+    cluster.amend(new LayoutChange.AddMirrorReplica(SHARD, "mirror", 0));
     long held = cluster.ledger.latest().version();
     cluster.ledger.heldVersion = held;
 

@@ -75,8 +75,8 @@ class WritesTest {
 
   private BulkLoad loadOf(List<Quad> quads) {
     BulkLoad load = cluster.writer.beginLoad(Write.EMPTY).join();
-    try (BulkLoad.Feed feed = load.inserter()) {
-      quads.forEach(feed::add);
+    try (BulkLoad.Inlet inlet = load.inserter()) {
+      quads.forEach(inlet::add);
     }
     return load;
   }
@@ -152,8 +152,8 @@ class WritesTest {
         .parallel()
         .forEach(
             part -> {
-              try (BulkLoad.Feed feed = load.inserter()) {
-                quads(LEFT, part * 9_000, (part + 1) * 9_000).forEach(feed::add);
+              try (BulkLoad.Inlet inlet = load.inserter()) {
+                quads(LEFT, part * 9_000, (part + 1) * 9_000).forEach(inlet::add);
               }
             });
     assertContent(quads(LEFT, 90_000, 90_010));
@@ -180,8 +180,8 @@ class WritesTest {
   @Test
   void anAbortedLoadLeavesNothing() {
     BulkLoad load = cluster.writer.beginLoad(Write.EMPTY).join();
-    try (BulkLoad.Feed feed = load.inserter()) {
-      quads(LEFT, 0, 20_000).forEach(feed::add);
+    try (BulkLoad.Inlet inlet = load.inserter()) {
+      quads(LEFT, 0, 20_000).forEach(inlet::add);
     }
 
     load.abort();
@@ -194,8 +194,8 @@ class WritesTest {
   @Test
   void aLoadWithoutAMajorityIsNotAppliedAndNamesTheStore() {
     BulkLoad load = cluster.writer.beginLoad(Write.EMPTY).join();
-    try (BulkLoad.Feed feed = load.inserter()) {
-      quads(RIGHT, 0, 100).forEach(feed::add);
+    try (BulkLoad.Inlet inlet = load.inserter()) {
+      quads(RIGHT, 0, 100).forEach(inlet::add);
     }
     cluster.stop("a");
     cluster.stop("b");
@@ -211,8 +211,8 @@ class WritesTest {
   @Test
   void aLoadOutlastsTheFloor() {
     BulkLoad load = cluster.writer.beginLoad(Write.EMPTY).join();
-    try (BulkLoad.Feed feed = load.inserter()) {
-      quads(LEFT, 0, 100).forEach(feed::add);
+    try (BulkLoad.Inlet inlet = load.inserter()) {
+      quads(LEFT, 0, 100).forEach(inlet::add);
     }
     cluster.write(insert(quads(RIGHT, 0, 1)));
     IntStream.range(0, 50).forEach(_ -> cluster.ledger.submit(new Command.Tick()));

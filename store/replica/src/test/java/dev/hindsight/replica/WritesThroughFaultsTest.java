@@ -56,8 +56,8 @@ class WritesThroughFaultsTest {
 
   private BulkLoad load() {
     BulkLoad load = cluster.writer.beginLoad(Write.EMPTY).join();
-    try (BulkLoad.Feed feed = load.inserter()) {
-      QUADS.forEach(feed::add);
+    try (BulkLoad.Inlet inlet = load.inserter()) {
+      QUADS.forEach(inlet::add);
     }
     return load;
   }

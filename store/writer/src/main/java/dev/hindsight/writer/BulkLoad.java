@@ -38,7 +38,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One atomic write of any number of quads. Threads add quads through feeds of their own; segments
+ * One atomic write of any number of quads. Threads add quads through inlets of their own; segments
  * are built and sent to replicas meanwhile; nothing shows until {@link #commit}.
  *
  * <p>A load takes its write id only when it commits, so it may run for as long as it likes.
@@ -48,7 +48,7 @@ public final class BulkLoad {
   public static final long PATIENCE_MILLIS = 60_000;
 
   private static final int BLOCK_BYTES = 128 << 10;
-  private static final int FEED_BYTES = 2 << 20;
+  private static final int INLET_BYTES = 2 << 20;
 
   /** What a builder needs for each quad of usual data. Longer terms make more segments of a run. */
   private static final int BUILDER_BYTES_PER_QUAD = 128;
@@ -89,7 +89,7 @@ public final class BulkLoad {
   private final Set<Term> homeless = ConcurrentHashMap.newKeySet();
   private final Set<CompletableFuture<Void>> building = ConcurrentHashMap.newKeySet();
   private final AtomicInteger runs = new AtomicInteger();
-  private final AtomicInteger openFeeds = new AtomicInteger();
+  private final AtomicInteger openInlets = new AtomicInteger();
   private final AtomicBoolean ending = new AtomicBoolean();
   private final AtomicReference<@Nullable HindsightException> failure = new AtomicReference<>();
   private volatile boolean over;
@@ -121,9 +121,9 @@ public final class BulkLoad {
     keepAlive();
   }
 
-  /** A new feed of quads to insert. */
-  public Feed inserter() {
-    return new Feed(false);
+  /** A new inlet for quads to insert. */
+  public Inlet inserter() {
+    return new Inlet(false);
   }
 
   /** Inserts all that a shard held at a kept version. It blocks, and stops if the check throws. */
@@ -137,8 +137,8 @@ public final class BulkLoad {
       Predicate<Term> taken = Strays.takenSince(now, shard.store(), version);
       KeptRows rows = KeptRows.survey(file, layout.store(shard.store()), taken, graphs);
       if (!rows.newNames().isEmpty()) {
-        try (Feed feed = inserter()) {
-          rows.readRenamed(feed::add, check);
+        try (Inlet inlet = inserter()) {
+          rows.readRenamed(inlet::add, check);
         }
         return;
       }
@@ -154,7 +154,7 @@ public final class BulkLoad {
     return lanes.computeIfAbsent(new LaneKey(shard.id(), deleting), _ -> new Lane(shard, deleting));
   }
 
-  /** The mask of the stores that it writes to. Ask once every feed is closed. */
+  /** The mask of the stores that it writes to. Ask once every inlet is closed. */
   public long stores() {
     return lanes.values().stream()
         .mapToLong(lane -> 1L << lane.shard.store())
@@ -174,16 +174,16 @@ public final class BulkLoad {
     return graphs.filled();
   }
 
-  /** A new feed of quads to delete. Deletes take effect before inserts. */
-  public Feed deleter() {
-    return new Feed(true);
+  /** A new inlet for quads to delete. Deletes take effect before inserts. */
+  public Inlet deleter() {
+    return new Inlet(true);
   }
 
   /**
    * Takes quads from one thread, which it blocks while the builders are behind: never use it on an
    * event loop. Once the load has failed or was aborted, its methods throw the cause.
    */
-  public final class Feed implements AutoCloseable {
+  public final class Inlet implements AutoCloseable {
     private final boolean deleting;
     private Layout routes = layout;
     private SpilledQuads.@Nullable Block[] blocks = new SpilledQuads.Block[layout.shards().size()];
@@ -197,9 +197,9 @@ public final class BulkLoad {
     private int heldBytes;
     private boolean closed;
 
-    private Feed(boolean deleting) {
+    private Inlet(boolean deleting) {
       this.deleting = deleting;
-      openFeeds.incrementAndGet();
+      openInlets.incrementAndGet();
     }
 
     public void add(Quad quad) {
@@ -236,7 +236,7 @@ public final class BulkLoad {
         spill(routes.shard(shard), deleting, block);
       }
       heldBytes += block.size();
-      if (heldBytes >= FEED_BYTES) {
+      if (heldBytes >= INLET_BYTES) {
         spillAll();
         reroute();
       } else if (full) {
@@ -285,13 +285,13 @@ public final class BulkLoad {
       heldBytes = 0;
     }
 
-    /** Passes on what is still buffered. Every feed must be closed before the commit. */
+    /** Passes on what is still buffered. Every inlet must be closed before the commit. */
     @Override
     public void close() {
       if (!closed && failure.get() == null) {
         spillAll();
         closed = true;
-        openFeeds.decrementAndGet();
+        openInlets.decrementAndGet();
       }
     }
   }
@@ -423,8 +423,8 @@ public final class BulkLoad {
 
   private Consumer<SplitWrite> finish() {
     check();
-    if (openFeeds.get() != 0) {
-      throw new IllegalStateException("a feed was not closed");
+    if (openInlets.get() != 0) {
+      throw new IllegalStateException("an inlet was not closed");
     }
     for (Lane lane : lanes.values()) {
       if (lane.run != null) {

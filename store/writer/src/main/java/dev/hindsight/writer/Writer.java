@@ -84,7 +84,7 @@ public final class Writer implements AutoCloseable {
               failure -> makeRoom(write, failure).thenCompose(_ -> commitSmall.apply(write)));
     }
     return beginLoad(write.withoutQuads())
-        .thenComposeAsync(load -> feed(load, write), workshop.waiters());
+        .thenComposeAsync(load -> fill(load, write), workshop.waiters());
   }
 
   /** The ledger refuses a write for whose names it has no room as a bad request. */
@@ -126,9 +126,9 @@ public final class Writer implements AutoCloseable {
     return committer.recall(idempotencyKey);
   }
 
-  private static CompletableFuture<Long> feed(BulkLoad load, Write write) {
-    try (BulkLoad.Feed deleter = load.deleter();
-        BulkLoad.Feed inserter = load.inserter()) {
+  private static CompletableFuture<Long> fill(BulkLoad load, Write write) {
+    try (BulkLoad.Inlet deleter = load.deleter();
+        BulkLoad.Inlet inserter = load.inserter()) {
       write.deletes().forEach(deleter::add);
       write.inserts().forEach(inserter::add);
     } catch (RuntimeException failure) {

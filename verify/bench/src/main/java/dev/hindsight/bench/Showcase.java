@@ -44,7 +44,7 @@ public final class Showcase {
   /** One shape: on the stores with its baseline plan and its learned one, and then on the copy. */
   public record Gain(String query, Latency baseline, Latency learned, Latency onCopy) {}
 
-  /** The latency of one planner's queries. */
+  /** The latency of the queries with baseline plans, or of those with learned ones. */
   public record Latency(long queries, double meanMillis, double p50Millis, double p99Millis) {
     private Latency(Tally tally) {
       this(tally.requests(), tally.meanMillis(), tally.millis(50), tally.millis(99));

@@ -2,8 +2,8 @@ package dev.hindsight.faults;
 
 import dev.hindsight.faults.check.Verdict;
 import dev.hindsight.faults.cluster.Cluster;
+import dev.hindsight.faults.history.ChangeReplay;
 import dev.hindsight.faults.history.Episode;
-import dev.hindsight.faults.history.FeedReplay;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Route;
 import dev.hindsight.faults.history.RunClock;
@@ -11,8 +11,8 @@ import dev.hindsight.faults.history.Setting;
 import dev.hindsight.faults.inject.Fault;
 import dev.hindsight.faults.inject.Nemesis;
 import dev.hindsight.faults.load.Backups;
+import dev.hindsight.faults.load.ChangesClient;
 import dev.hindsight.faults.load.Client;
-import dev.hindsight.faults.load.FeedClient;
 import dev.hindsight.faults.load.Gateways;
 import dev.hindsight.faults.load.Rehearsal;
 import dev.hindsight.faults.load.Workload;
@@ -273,7 +273,7 @@ public final class FaultsCommand implements Callable<Integer> {
         tokenFile == null ? null : Files.readString(tokenFile).replace("\uFEFF", "").strip();
     try (Gateways gateways = new Gateways(addresses, token, authority, clock);
         Workload workload = new Workload(gateways, setting(), clock, seed);
-        FeedClient feed = new FeedClient(gateways, clock)) {
+        ChangesClient stream = new ChangesClient(gateways, clock)) {
       workload.start(reads, writes, clients == null ? List.of() : clients);
       System.out.println("The load has begun.");
       if (cluster == null) {
@@ -285,7 +285,7 @@ public final class FaultsCommand implements Callable<Integer> {
       try (backups) {
         backups.start();
         workload.startChurn();
-        feed.start();
+        stream.start();
         episodes =
             new Nemesis(cluster, workload, clock, System.out).run(kinds, seed, duration, draws);
       }
@@ -293,7 +293,7 @@ public final class FaultsCommand implements Callable<Integer> {
         Thread.sleep(settle);
       }
       History history = workload.finish(true, episodes);
-      List<FeedReplay> replays = feed.finish();
+      List<ChangeReplay> replays = stream.finish();
       return history.with(backups.restoreLast(port + RESTORED_PORT), replays);
     }
   }

@@ -26,7 +26,9 @@ public final class ShapeHistory {
     }
   }
 
-  /** Takes in another copy: the decisions of both, and the statistics that rest on more runs. */
+  /**
+   * Takes in another planner's: the decisions of both, and the statistics that rest on more runs.
+   */
   public void merge(ShapeHistory other) {
     other.changes.all().forEach(changes::add);
     if (other.runs > runs) {

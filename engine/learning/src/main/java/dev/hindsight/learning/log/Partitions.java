@@ -5,14 +5,14 @@ import java.util.stream.IntStream;
 
 /** Which planners hold which shapes. Partition p is on planner p and the next two. */
 record Partitions(List<String> planners) {
-  private static final int COPIES = 3;
+  private static final int HOLDERS = 3;
 
   Partitions {
     planners = planners.stream().sorted().toList();
   }
 
   int count() {
-    return planners.size() <= COPIES ? 1 : planners.size();
+    return planners.size() <= HOLDERS ? 1 : planners.size();
   }
 
   int of(String shape) {
@@ -20,8 +20,8 @@ record Partitions(List<String> planners) {
   }
 
   List<String> holders(int partition) {
-    return IntStream.range(0, Math.min(COPIES, planners.size()))
-        .mapToObj(copy -> planners.get((partition + copy) % planners.size()))
+    return IntStream.range(0, Math.min(HOLDERS, planners.size()))
+        .mapToObj(place -> planners.get((partition + place) % planners.size()))
         .toList();
   }
 }

@@ -27,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The planner role: copies of some partitions of the statistics log, and their predictor.
+ * The planner role: some partitions of the statistics log, and their predictor.
  *
  * <p>A record of its file is a flag, then either a batch or the compacted history of one shape.
  */
@@ -175,9 +175,9 @@ public final class PlannerServer implements AutoCloseable {
 
   private void adopt(byte[] repairs) {
     for (Decoder in = new Decoder(repairs); in.hasMore(); ) {
-      ShapeHistory copy = ShapeHistory.read(in);
-      write(record(copy));
-      predictor.merge(copy);
+      ShapeHistory theirs = ShapeHistory.read(in);
+      write(record(theirs));
+      predictor.merge(theirs);
     }
     if (repairs.length > 0) {
       pooled.clear();

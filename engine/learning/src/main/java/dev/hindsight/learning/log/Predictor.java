@@ -19,7 +19,9 @@ final class Predictor {
   private static final int MAX_ORIGINS = 10_000;
   private static final int MAX_REPAIR_BYTES = 4 << 20;
 
-  /** Copies under load always differ by the batches in flight. That much is not worth a repair. */
+  /**
+   * Planners under load always differ by the batches in flight. That much is not worth a repair.
+   */
   private static final double REPAIR_MARGIN = 1.1;
 
   private final Partitions partitions;
@@ -55,9 +57,9 @@ final class Predictor {
     return true;
   }
 
-  void merge(ShapeHistory copy) {
-    ShapeHistory history = history(copy.shape());
-    history.merge(copy);
+  void merge(ShapeHistory theirs) {
+    ShapeHistory history = history(theirs.shape());
+    history.merge(theirs);
     if (!history.changes().all().isEmpty()) {
       publish(history);
     }
@@ -89,7 +91,7 @@ final class Predictor {
             out.string(history.shape()).number(history.runs()).signed(history.changes().digest()));
   }
 
-  /** The shapes of which this copy knows something that the one with these digests does not. */
+  /** The shapes of which this planner knows something that the one with these digests does not. */
   byte[] repairs(int partition, Decoder digests) {
     record Digest(long runs, long decisions) {}
     Map<String, Digest> theirs = new HashMap<>();

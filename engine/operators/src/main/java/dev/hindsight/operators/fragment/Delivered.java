@@ -13,12 +13,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of one fragment that a gateway has taken, so that another copy can supply the rest.
+ * The rows of one fragment that a gateway has taken, so that another replica can supply the rest.
  *
- * <p>Copies hold the same rows in different orders, so a position would mean nothing to the next.
- * Instead each row leaves a keyed 128-bit fingerprint, and the next copy's rows are dropped as
+ * <p>Replicas hold the same rows in different orders, so a position would mean nothing to the next.
+ * Instead each row leaves a keyed 128-bit fingerprint, and the next replica's rows are dropped as
  * often as they were taken. Once every row taken has been met again, the rows taken and those still
- * to come are together exactly that copy's answer, even if the fragment was free to choose.
+ * to come are together exactly that replica's answer, even if the fragment was free to choose.
  *
  * <p>A plain LIMIT need not meet them again: any rows of its input will do, up to its number.
  */
@@ -59,7 +59,7 @@ public final class Delivered implements AutoCloseable {
             : NO_LIMIT;
   }
 
-  /** Whether every copy surely makes the same rows, or a leading part of them in order. */
+  /** Whether every replica surely makes the same rows, or a leading part of them in order. */
   private static boolean isFixed(Plan plan) {
     return switch (plan) {
       case Plan.Match _, Plan.Filter _, Plan.Bind _, Plan.Values _, Plan.Closure _ -> true;
@@ -76,7 +76,7 @@ public final class Delivered implements AutoCloseable {
     };
   }
 
-  /** Drops from an unread page the rows that an earlier copy gave, and notes the others. */
+  /** Drops from an unread page the rows that an earlier replica gave, and notes the others. */
   public void admit(Page page) {
     if (taken == null && table == null) {
       return;
@@ -104,7 +104,7 @@ public final class Delivered implements AutoCloseable {
     return taken != null;
   }
 
-  /** Prepares for another copy's first page, and says whether there was room to. */
+  /** Prepares for another replica's first page, and says whether there was room to. */
   public boolean startAfresh() {
     if (table != null) {
       table.close();
@@ -120,7 +120,9 @@ public final class Delivered implements AutoCloseable {
     return true;
   }
 
-  /** Whether the rows taken from earlier copies are known to fit with those of the present one. */
+  /**
+   * Whether the rows taken from earlier replicas are known to fit with those of the present one.
+   */
   public boolean isBorneOut() {
     if (owed > 0 && allowed == NO_LIMIT) {
       return false;
@@ -147,7 +149,7 @@ public final class Delivered implements AutoCloseable {
       sum += check(high, low, 1);
       long slot = find(slots, high, low);
       long count = slots.get(slot + 2);
-      // A copy may leave repeats out of a distinct fragment, so each is owed once.
+      // A replica may leave repeats out of a distinct fragment, so each is owed once.
       if (count == 0 || !fragment.distinct()) {
         set(slots, slot, high, low, count, Math.max(1, count) + 1);
         rows++;

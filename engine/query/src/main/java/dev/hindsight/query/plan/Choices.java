@@ -34,7 +34,7 @@ public record Choices(List<List<Move>> blocks, double costMicros, int blindRows)
    * @param position the item's position in its block
    * @param rows the predicted rows into it
    * @param catalogFanOut what the catalog alone predicts
-   * @param fanOut what the planner believed
+   * @param fanOut what the optimizer believed
    */
   public record Move(
       int position, Method method, Step step, double rows, double catalogFanOut, double fanOut) {

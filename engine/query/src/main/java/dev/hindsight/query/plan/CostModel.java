@@ -18,7 +18,7 @@ final class CostModel {
   private final Sources sources;
   private final Cardinalities cardinalities;
   private final Estimates estimates;
-  private final BiFunction<Block, Flow, Partial> planner;
+  private final BiFunction<Block, Flow, Partial> optimizer;
 
   /** What an item does, apart from where it runs. */
   private record Effect(double fanOut, double micros, boolean learnable, List<Partial> nested) {}
@@ -27,17 +27,17 @@ final class CostModel {
       Sources sources,
       Cardinalities cardinalities,
       Estimates estimates,
-      BiFunction<Block, Flow, Partial> planner) {
+      BiFunction<Block, Flow, Partial> optimizer) {
     this.sources = sources;
     this.cardinalities = cardinalities;
     this.estimates = estimates;
-    this.planner = planner;
+    this.optimizer = optimizer;
   }
 
   Partial append(Partial plan, int position, Choices.Method method, long entry) {
     Item item = plan.block().items().get(position);
     Flow flow = plan.flow();
-    boolean whole = Planner.sendsAll(item, method);
+    boolean whole = Optimizer.sendsAll(item, method);
     Site site =
         plan.site() == null || !whole
             ? null
@@ -46,7 +46,7 @@ final class CostModel {
     if (!joins) {
       site = Site.start(item, flow.certain(), flow.possible().isEmpty(), sources);
     }
-    Slots keys = Planner.keys(item, method, flow.possible());
+    Slots keys = Optimizer.keys(item, method, flow.possible());
     double keyCount = flow.distinct(keys);
     boolean local = !joins && sources.isLocal(item.id());
     double sharing =
@@ -185,11 +185,11 @@ final class CostModel {
               Cardinalities.selectivity(condition), rows * EXPRESSION_MICROS, true, List.of());
       case Operation.Assign _ -> new Effect(1, rows * EXPRESSION_MICROS, false, List.of());
       case Operation.Extension(Block right) -> {
-        Partial inner = planner.apply(right, flow);
+        Partial inner = optimizer.apply(right, flow);
         yield new Effect(Math.max(1, fanOut(inner)), cost(inner, rows), false, List.of(inner));
       }
       case Operation.Exists(Block pattern, _, var keep) -> {
-        Partial inner = planner.apply(pattern, flow);
+        Partial inner = optimizer.apply(pattern, flow);
         double found = Math.clamp(fanOut(inner), 0.05, 0.8);
         yield new Effect(
             keep == null ? 1 : keep ? found : 1 - found,
@@ -206,7 +206,8 @@ final class CostModel {
             List.of(inner));
       }
       case Operation.Union(var branches) -> {
-        List<Partial> inner = branches.stream().map(branch -> planner.apply(branch, flow)).toList();
+        List<Partial> inner =
+            branches.stream().map(branch -> optimizer.apply(branch, flow)).toList();
         yield new Effect(
             inner.stream().mapToDouble(CostModel::fanOut).sum(),
             inner.stream().mapToDouble(branch -> cost(branch, rows)).sum(),
@@ -214,14 +215,14 @@ final class CostModel {
             inner);
       }
       case Operation.PerGraph each -> {
-        Partial inner = planner.apply(each.body(), flow);
+        Partial inner = optimizer.apply(each.body(), flow);
         yield new Effect(fanOut(inner), cost(inner, rows), false, List.of(inner));
       }
       case Operation.Subquery subquery when !subquery.seeded(method, flow.certain()).isEmpty() -> {
         Slots seeds = subquery.seeded(method, flow.certain());
         double keys = Math.max(flow.distinct(seeds), Double.MIN_NORMAL);
         Partial inner =
-            planner.apply(subquery.body(), new Flow(keys, seeds, seeds, flow.origins()));
+            optimizer.apply(subquery.body(), new Flow(keys, seeds, seeds, flow.origins()));
         yield new Effect(
             modified(subquery, inner.flow()) / entryRows(inner),
             cost(inner, keys),
@@ -231,7 +232,7 @@ final class CostModel {
       case Operation.Subquery subquery -> {
         Slots substituted = subquery.substituted();
         Partial inner =
-            planner.apply(
+            optimizer.apply(
                 subquery.body(),
                 Flow.unit(flow.origins().length).after(Variables.bound(substituted), 1));
         yield new Effect(
@@ -248,8 +249,8 @@ final class CostModel {
               0,
               false,
               List.of(
-                  planner.apply(probe, flow.after(item.variables(), 1)),
-                  planner.apply(scan, flow)));
+                  optimizer.apply(probe, flow.after(item.variables(), 1)),
+                  optimizer.apply(scan, flow)));
       case Operation.Service _ -> new Effect(joined(item, flow, UNKNOWN_ROWS), 0, false, List.of());
     };
   }
@@ -264,10 +265,10 @@ final class CostModel {
       starts = nested.getFirst().flow().rows();
       perRow = starts;
     } else if (walk.checks(path.subject())) {
-      nested.add(planner.apply(walk.membership(), from(walk.closure().from(), starts, flow)));
+      nested.add(optimizer.apply(walk.membership(), from(walk.closure().from(), starts, flow)));
     }
     double micros = nested.isEmpty() ? 0 : nested.getFirst().micros();
-    Partial step = planner.apply(walk.step(), from(path.from(), starts, flow));
+    Partial step = optimizer.apply(walk.step(), from(path.from(), starts, flow));
     nested.add(step);
     double branching = fanOut(step);
     double domain = step.flow().origin(path.to()).domain();
@@ -289,7 +290,7 @@ final class CostModel {
   }
 
   private Partial alone(Block block, Flow flow) {
-    return planner.apply(block, Flow.unit(flow.origins().length));
+    return optimizer.apply(block, Flow.unit(flow.origins().length));
   }
 
   private static Flow from(int slot, double rows, Flow flow) {

@@ -1,6 +1,6 @@
 package dev.hindsight.query.plan;
 
-/** What the planner believes. */
+/** What the optimizer believes. */
 public interface Estimates {
   /** The baseline: the catalog's counts and nothing else. */
   Estimates CATALOG = (_, fromCatalog) -> fromCatalog;

@@ -3,7 +3,7 @@ package dev.hindsight.query.plan;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the planner believes about the rows at one point of a plan.
+ * What the optimizer believes about the rows at one point of a plan.
  *
  * @param origins for each slot, how it came to be bound; null if it is not
  */

@@ -106,7 +106,7 @@ public final class FreeBlock {
       seen.put(item(order.members()[at]).id(), order.fanOuts()[at]);
     }
     Choices other =
-        Planner.reordered(
+        Optimizer.reordered(
             outline,
             catalog,
             (step, fromCatalog) ->

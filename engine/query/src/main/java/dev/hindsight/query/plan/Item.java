@@ -18,7 +18,7 @@ record Item(
     Slots after,
     boolean repeatable,
     boolean draws) {
-  /** Filters and assignments run as soon as they can, so a planner has nothing to choose. */
+  /** Filters and assignments run as soon as they can, so the optimizer has nothing to choose. */
   boolean isEager() {
     return operation instanceof Operation.Test || operation instanceof Operation.Assign;
   }

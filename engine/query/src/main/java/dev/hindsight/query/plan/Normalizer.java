@@ -17,8 +17,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * Flattens algebra into {@link Block}s, so that a planner can reorder as much as SPARQL allows. If
- * something outside an operand could bind one of its {@linkplain BlockDraft fragile} variables
+ * Flattens algebra into {@link Block}s, so that the optimizer can reorder as much as SPARQL allows.
+ * If something outside an operand could bind one of its {@linkplain BlockDraft fragile} variables
  * earlier, the operand becomes a block of its own that hides them. An operand that {@linkplain
  * Chance draws} becomes a subquery, unless nothing is joined before it.
  */

@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shape as blocks of items: what planners order. Immutable, so make one for each shape and keep
- * it.
+ * A shape as blocks of items: what the optimizer orders. Immutable, so make one for each shape and
+ * keep it.
  */
 public final class Outline {
   private static final int MAX_LOCALITIES = 8;

@@ -31,7 +31,7 @@ record Part(
       Item item = block.items().get(move.position());
       if (placed.has(move.position())
           || !item.canRun(placed, bound.certain())
-          || !Planner.methods(item, bound.certain(), bound.possible()).contains(move.method())) {
+          || !Optimizer.methods(item, bound.certain(), bound.possible()).contains(move.method())) {
         throw new IllegalArgumentException("these choices are not legal for the shape");
       }
       placed = placed.with(move.position());
@@ -58,7 +58,7 @@ record Part(
     Site open = null;
     for (Choices.Move move : moves) {
       Item item = block.items().get(move.position());
-      boolean whole = Planner.sendsAll(item, move.method());
+      boolean whole = Optimizer.sendsAll(item, move.method());
       Site longer =
           open == null || !whole
               ? null
@@ -87,7 +87,7 @@ record Part(
     if (item.isEager() || rows < 0.3) {
       return at;
     }
-    Slots keys = Planner.keys(item, part.moves.getFirst().method(), part.before.possible());
+    Slots keys = Optimizer.keys(item, part.moves.getFirst().method(), part.before.possible());
     double perRow = 1 + part.moves.getFirst().fanOut();
     for (int earlier = 0; earlier < at; earlier++) {
       if (parts.get(earlier).before.certain().containsAll(keys)

@@ -262,7 +262,7 @@ public final class PlanBuilder {
       RowDemand demand,
       @Nullable Reduction reduction) {
     Item item = block.items().get(part.moves().getFirst().position());
-    Slots keys = Planner.keys(item, method, part.before().possible());
+    Slots keys = Optimizer.keys(item, method, part.before().possible());
     Slots settled = keys.and(part.before().certain());
     Slots bindable = Slots.NONE;
     List<Part> inner = part.inside(block, new Bound(settled, keys, keys.isEmpty()));

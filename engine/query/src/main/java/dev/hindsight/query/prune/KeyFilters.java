@@ -215,10 +215,10 @@ public final class KeyFilters implements MemoryAccount.Cache {
     HeldFilter held = new HeldFilter(keys);
     place.filters.set(shard.id(), held);
     bytes.addAndGet(held.bytes());
-    List<String> copies = new ArrayList<>(shard.nodes());
-    Collections.shuffle(copies);
+    List<String> replicas = new ArrayList<>(shard.nodes());
+    Collections.shuffle(replicas);
     // Every gateway has its own built, so in cells the voters alone would do that for all.
-    String node = Collections.min(copies, Comparator.comparingInt(network::distance));
+    String node = Collections.min(replicas, Comparator.comparingInt(network::distance));
     network
         .call(
             node,

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Detours {
   /** Plans the same class of the same shape again. It may wait through a fiber. */
-  public interface Replanner {
+  public interface Reoptimizer {
     /** A far better plan than the given one on amended beliefs, if there is one. */
     Optional<Choices> better(Choices plan, Catalog catalog, UnaryOperator<Estimates> amendment);
   }
@@ -91,7 +91,7 @@ public final class Detours {
   }
 
   private final PreparedPlan plan;
-  private final Replanner replanner;
+  private final Reoptimizer reoptimizer;
   private final Map<Hub, Detour> known = new ConcurrentHashMap<>(2);
 
   private final Map<Way, PreparedPlan> scouted = new ConcurrentHashMap<>(2);
@@ -99,9 +99,9 @@ public final class Detours {
   private volatile double unscouted = LEAST_UNSCOUTED;
   private volatile boolean wary;
 
-  Detours(PreparedPlan plan, Replanner replanner) {
+  Detours(PreparedPlan plan, Reoptimizer reoptimizer) {
     this.plan = plan;
-    this.replanner = replanner;
+    this.reoptimizer = reoptimizer;
   }
 
   /** The detour that has saved the most, which may be the better plan for all queries. */
@@ -131,7 +131,7 @@ public final class Detours {
     if (detour == null) {
       double perKey = EMPHASIS * (double) entries / keys;
       UnaryOperator<Estimates> withHub = beliefs -> beliefs.withHub(lookup, perKey);
-      Optional<Choices> other = replanner.better(plan.choices(), query.catalog(), withHub);
+      Optional<Choices> other = reoptimizer.better(plan.choices(), query.catalog(), withHub);
       detour = new Detour(other.map(it -> new PreparedPlan(plan.outline(), it)).orElse(null));
       known.put(hub, detour);
     }

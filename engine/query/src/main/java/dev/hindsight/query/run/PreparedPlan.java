@@ -61,13 +61,14 @@ public final class PreparedPlan {
   }
 
   /** A plan that races other plans around the hubs that it meets in stores. */
-  public PreparedPlan(Outline outline, Choices choices, Detours.@Nullable Replanner replanner) {
+  public PreparedPlan(Outline outline, Choices choices, Detours.@Nullable Reoptimizer reoptimizer) {
     this.outline = outline;
     this.choices = choices;
     foreignPredicates = ForeignFeatures.in(outline);
     id = HexFormat.of().toHexDigits(choices.id());
     outputs = outline.shape().outputs().stream().mapToInt(Integer::intValue).toArray();
-    detours = replanner != null && outline.mayRunAnotherWay() ? new Detours(this, replanner) : null;
+    detours =
+        reoptimizer != null && outline.mayRunAnotherWay() ? new Detours(this, reoptimizer) : null;
   }
 
   public Outline outline() {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs plans. One engine serves all threads of a gateway. */
 public final class QueryEngine {
-  /** Runs that no other copy can take up start again, this often at most. */
+  /** Runs that no other replica can take up start again, this often at most. */
   private static final int MAX_ATTEMPTS = 3;
 
   /**

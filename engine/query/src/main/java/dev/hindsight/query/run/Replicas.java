@@ -18,19 +18,20 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Picks the copy of a shard to ask, from what each event loop has just seen of the nodes. It knows
- * nothing of plans, and plans learn nothing from it, so a pause moves requests and no join order.
+ * Picks the replica of a shard to ask, from what each event loop has just seen of the nodes. It
+ * knows nothing of plans, and plans learn nothing from it, so a pause moves requests and no join
+ * order.
  *
- * <p>A loop keeps to one copy while that answers, so that its requests share packets. It turns to
- * another when its own is silent, has failed, has long been slow, or has a much longer queue. A
- * mirror is used only when no copy at home is well, and then only as fast as it answers.
+ * <p>A loop keeps to one replica while that answers, so that its requests share packets. It turns
+ * to another when its own is silent, has failed, has long been slow, or has a much longer queue. A
+ * mirror is used only when no replica at home is well, and then only as fast as it answers.
  */
 final class Replicas {
   private static final long SILENT_NANOS = 8_000_000;
   private static final long FAILED_NANOS = 500_000_000;
 
   private static final int LOYALTY = 8;
-  private static final int NEAREST_COPIES = 3;
+  private static final int NEAREST_REPLICAS = 3;
   private static final int MIRROR_IN_FLIGHT = 64;
 
   private static final long MIRROR_PENALTY = 1L << 20;
@@ -39,7 +40,7 @@ final class Replicas {
   private static final long FAILED_PENALTY = 1L << 50;
 
   /**
-   * One request in this many goes to each copy in turn, to keep all warm and their speeds known.
+   * One request in this many goes to each replica in turn, to keep all warm and their speeds known.
    */
   private static final int REQUESTS_PER_PROBE = 64;
 
@@ -124,8 +125,10 @@ final class Replicas {
     }
   }
 
-  /** A shard's copies in one loop's order of preference. Mirrors follow the first {@code home}. */
-  static final class Copies {
+  /**
+   * A shard's replicas in one loop's order of preference. Mirrors follow the first {@code home}.
+   */
+  static final class Holders {
     private final Node[] nodes;
     private final int home;
 
@@ -134,10 +137,10 @@ final class Replicas {
 
     private int requests;
 
-    /** The mask of copies that have long been much slower than another. */
+    /** The mask of replicas that have long been much slower than another. */
     private long slow;
 
-    Copies(Node[] nodes, int near, int home) {
+    Holders(Node[] nodes, int near, int home) {
       this.near = near;
       this.nodes = nodes;
       this.home = home;
@@ -147,7 +150,7 @@ final class Replicas {
       return nodes;
     }
 
-    /** The index of the best copy that is not in a mask, or -1. */
+    /** The index of the best replica that is not in a mask, or -1. */
     int best(long excluded, long now) {
       if (excluded == 0 && ++requests % REQUESTS_PER_PROBE == 0) {
         judgeSpeeds();
@@ -174,8 +177,8 @@ final class Replicas {
     }
 
     /**
-     * The mask of the copies at home that are well, and not much farther, busier or slower than the
-     * one that was just chosen. A probe has no equal.
+     * The mask of the replicas at home that are well, and not much farther, busier or slower than
+     * the one that was just chosen. A probe has no equal.
      */
     long asGoodAs(int best, long now) {
       long mask = 1L << best;
@@ -190,14 +193,14 @@ final class Replicas {
       return mask;
     }
 
-    /** Whether this is a mirror, and a copy at home is silent but has not long been slow. */
-    boolean standsIn(int copy, long now) {
-      return copy >= home
+    /** Whether this is a mirror, and a replica at home is silent but has not long been slow. */
+    boolean standsIn(int replica, long now) {
+      return replica >= home
           && IntStream.range(0, home)
               .anyMatch(i -> (slow >>> i & 1) == 0 && nodes[i].silenceNanos(now) > SILENT_NANOS);
     }
 
-    /** A copy turns slow at four times the fastest's time, and well again at twice. */
+    /** A replica turns slow at four times the fastest's time, and well again at twice. */
     private void judgeSpeeds() {
       double fastest = Double.MAX_VALUE;
       for (Node node : nodes) {
@@ -218,7 +221,7 @@ final class Replicas {
     private final Network network;
     private final int preference;
     private final Map<String, Node> nodes = new HashMap<>();
-    private @Nullable Copies[] byShard = new Copies[0];
+    private @Nullable Holders[] byShard = new Holders[0];
     private final List<Node> withPackets = new ArrayList<>();
     private final LongAdder packets;
     private long epoch = -1;
@@ -230,18 +233,18 @@ final class Replicas {
       this.preference = preference;
     }
 
-    Copies copies(Layout layout, Shard shard) {
+    Holders replicas(Layout layout, Shard shard) {
       hedges = Math.min(HEDGE_BURST, hedges + HEDGE_SHARE);
       if (layout.epoch() != epoch) {
         epoch = layout.epoch();
-        byShard = new Copies[layout.shards().size()];
+        byShard = new Holders[layout.shards().size()];
       }
-      Copies copies = byShard[shard.id()];
-      if (copies == null) {
-        copies = order(shard);
-        byShard[shard.id()] = copies;
+      Holders replicas = byShard[shard.id()];
+      if (replicas == null) {
+        replicas = order(shard);
+        byShard[shard.id()] = replicas;
       }
-      return copies;
+      return replicas;
     }
 
     /** Notes a request that is about to be sent. */
@@ -277,23 +280,23 @@ final class Replicas {
     }
 
     /**
-     * Each copy in use costs a connection and probes, so of many, only the voters and a few are.
+     * Each replica in use costs a connection and probes, so of many, only the voters and a few are.
      */
-    private List<String> nearest(List<String> copies, Shard shard) {
+    private List<String> nearest(List<String> replicas, Shard shard) {
       List<String> sorted =
-          copies.stream()
+          replicas.stream()
               .sorted(
                   Comparator.comparingInt(network::distance)
                       .thenComparing(name -> !name.equals(network.self())))
               .toList();
       return Stream.concat(
-              sorted.stream().limit(NEAREST_COPIES),
+              sorted.stream().limit(NEAREST_REPLICAS),
               sorted.stream().filter(shard.voters()::contains))
           .distinct()
           .toList();
     }
 
-    private Copies order(Shard shard) {
+    private Holders order(Shard shard) {
       List<String> home = new ArrayList<>(shard.voters());
       List<String> mirrors = new ArrayList<>();
       shard
@@ -301,14 +304,15 @@ final class Replicas {
           .forEach(
               follower ->
                   (follower.hostStore() == shard.store() ? home : mirrors).add(follower.node()));
-      // Copies on one machine share its cores, so spreading over them only keeps more caches cold.
+      // Replicas on one machine share its cores, so spreading over them only keeps more caches
+      // cold.
       boolean together = home.stream().allMatch(network::sharesMachine);
       Collections.rotate(
           home, together ? (shard.id() * 0x9E3779B9) >>> 16 : preference + shard.id());
       Collections.rotate(mirrors, preference);
       List<String> near = nearest(home, shard);
       int least = network.distance(near.getFirst());
-      return new Copies(
+      return new Holders(
           Stream.concat(near.stream(), mirrors.stream())
               .limit(Long.SIZE - 1)
               .map(name -> nodes.computeIfAbsent(name, this::newNode))

@@ -1,6 +1,6 @@
 package dev.hindsight.query.run;
 
-import dev.hindsight.query.run.Replicas.Copies;
+import dev.hindsight.query.run.Replicas.Holders;
 import dev.hindsight.query.run.Replicas.Node;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,18 +11,18 @@ import org.jspecify.annotations.Nullable;
  * do: first to those that cost no packet, then to whichever can take the most.
  */
 final class Round {
-  /** A request counts a little more for the copy that it would go to anyway. */
+  /** A request counts a little more for the replica that it would go to anyway. */
   private static final int VOTE = 1 << 12;
 
   private static final int FREE = Integer.MAX_VALUE;
 
-  private final List<Copies> shards;
+  private final List<Holders> shards;
   private final int[] chosen;
 
-  /** For each request that may still move, the mask of the copies that would do. */
+  /** For each request that may still move, the mask of the replicas that would do. */
   private final long[] open;
 
-  private Round(List<Copies> shards, long now) {
+  private Round(List<Holders> shards, long now) {
     this.shards = shards;
     chosen = new int[shards.size()];
     open = new long[shards.size()];
@@ -32,8 +32,8 @@ final class Round {
     }
   }
 
-  /** For each shard, the index of the copy to ask. */
-  static int[] choose(List<Copies> shards, long now) {
+  /** For each shard, the index of the replica to ask. */
+  static int[] choose(List<Holders> shards, long now) {
     Round round = new Round(shards, now);
     for (Node next = round.mostWanted(); next != null; next = round.mostWanted()) {
       round.giveAllTo(next);
@@ -43,8 +43,8 @@ final class Round {
 
   /** Null if no node would save a packet. */
   private @Nullable Node mostWanted() {
-    for (Copies copies : shards) {
-      for (Node node : copies.nodes()) {
+    for (Holders replicas : shards) {
+      for (Node node : replicas.nodes()) {
         node.votes = 0;
       }
     }
@@ -52,12 +52,12 @@ final class Round {
     int most = 2 * VOTE - 1;
     for (int i = 0; i < open.length; i++) {
       for (long rest = open[i]; rest != 0; rest &= rest - 1) {
-        int copy = Long.numberOfTrailingZeros(rest);
-        Node node = shards.get(i).nodes()[copy];
+        int replica = Long.numberOfTrailingZeros(rest);
+        Node node = shards.get(i).nodes()[replica];
         if (node.isSelf) {
           return node;
         }
-        node.votes = node.hasPacket ? FREE : node.votes + VOTE + (copy == chosen[i] ? 1 : 0);
+        node.votes = node.hasPacket ? FREE : node.votes + VOTE + (replica == chosen[i] ? 1 : 0);
         if (node.votes > most) {
           best = node;
           most = node.votes;
@@ -70,9 +70,9 @@ final class Round {
   private void giveAllTo(Node node) {
     for (int i = 0; i < open.length; i++) {
       for (long rest = open[i]; rest != 0; rest &= rest - 1) {
-        int copy = Long.numberOfTrailingZeros(rest);
-        if (shards.get(i).nodes()[copy] == node) {
-          chosen[i] = copy;
+        int replica = Long.numberOfTrailingZeros(rest);
+        if (shards.get(i).nodes()[replica] == node) {
+          chosen[i] = replica;
           open[i] = 0;
         }
       }

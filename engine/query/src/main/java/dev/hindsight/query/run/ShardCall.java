@@ -21,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One fragment on one shard. It asks another copy when the first fails or is slow, and reads on
+ * One fragment on one shard. It asks another replica when the first fails or is slow, and reads on
  * from the one that answers first. If that one fails or falls silent midway, another starts afresh,
  * and the rows that have been {@link Delivered} are left out.
  */
@@ -31,20 +31,22 @@ final class ShardCall {
   /** After this long, a hedge needs no budget. */
   private static final long OVERDUE_NANOS = 400_000_000;
 
-  /** Once a page has been wanted for this long, copies that have failed are not asked again. */
+  /** Once a page has been wanted for this long, replicas that have failed are not asked again. */
   private static final long RETRY_NANOS = 4_000_000_000L;
 
-  /** A copy that is alive may keep a request for so long. The network finds out one that is not. */
+  /**
+   * A replica that is alive may keep a request for so long. The network finds out one that is not.
+   */
   private static final long TIMEOUT_MILLIS = 30_000;
 
-  /** Starting afresh repeats work, so the wait for a silent copy grows with the call's age. */
+  /** Starting afresh repeats work, so the wait for a silent replica grows with the call's age. */
   private static final long MOST_PATIENCE_NANOS = 1_000_000_000;
 
-  /** A fault in the fragment itself would stop every copy at the same row. */
+  /** A fault in the fragment itself would stop every replica at the same row. */
   private static final int MOST_RESTARTS = 8;
 
   /**
-   * Copies that cannot be reached are tried this often; one that is getting ready, until the
+   * Replicas that cannot be reached are tried this often; one that is getting ready, until the
    * timeout.
    */
   private static final int PASSES = 3;
@@ -58,15 +60,15 @@ final class ShardCall {
     }
   }
 
-  /** A request to the copy of that index, for its first page or for its next. */
-  private record Attempt(int copy, boolean opens, CompletableFuture<byte[]> reply) {}
+  /** A request to the replica of that index, for its first page or for its next. */
+  private record Attempt(int replica, boolean opens, CompletableFuture<byte[]> reply) {}
 
   private final QueryRun run;
   private final Shard shard;
   private final Fragment fragment;
   private final byte[] request;
   private final Replicas.View view;
-  private final Replicas.Copies copies;
+  private final Replicas.Holders replicas;
   private final List<Attempt> attempts = new ArrayList<>(1);
 
   private final ArrivedPages arrived;
@@ -83,10 +85,10 @@ final class ShardCall {
   /** Whether it holds a permit to ask its store, as it does until the first page comes. */
   private boolean asking;
 
-  /** The copy whose rows are being read, once one has answered. */
+  /** The replica whose rows are being read, once one has answered. */
   private int chosen = -1;
 
-  /** Where that copy waits, or 0 if it does not. */
+  /** Where that replica waits, or 0 if it does not. */
   private long cursor;
 
   /** Null while no page has left rows to come. */
@@ -102,7 +104,7 @@ final class ShardCall {
     this.request = request;
     arrived = new ArrivedPages(run.account());
     view = run.federation().replicas().view();
-    copies = view.copies(run.query().catalog().layout(), shard);
+    replicas = view.replicas(run.query().catalog().layout(), shard);
     // A long query's requests give way at a replica, so their time says nothing of its capacity.
     if (!Fiber.isLong()) {
       if (run.query().congestion().asks(storeName(), run::sendRound)) {
@@ -119,13 +121,15 @@ final class ShardCall {
     long now = System.nanoTime();
     // A long query's requests are worth spreading over the replicas' cores.
     int[] choices =
-        Fiber.isLong() ? null : Round.choose(calls.stream().map(call -> call.copies).toList(), now);
+        Fiber.isLong()
+            ? null
+            : Round.choose(calls.stream().map(call -> call.replicas).toList(), now);
     for (int i = 0; i < calls.size(); i++) {
       ShardCall call = calls.get(i);
 
       call.startNanos = now;
       call.wantedNanos = now;
-      call.ask(choices == null ? call.copies.best(0, now) : choices[i], now);
+      call.ask(choices == null ? call.replicas.best(0, now) : choices[i], now);
     }
   }
 
@@ -218,22 +222,22 @@ final class ShardCall {
 
   private void abandonAttempts() {
     for (Attempt attempt : attempts) {
-      attempt.reply.thenAccept(reply -> discard(attempt.copy, reply));
+      attempt.reply.thenAccept(reply -> discard(attempt.replica, reply));
     }
     attempts.clear();
   }
 
-  private void discard(int copy, byte[] reply) {
+  private void discard(int replica, byte[] reply) {
     Page page = new Page(reply);
     if (!page.isLast()) {
-      release(copy, page.cursor());
+      release(replica, page.cursor());
     }
   }
 
-  private void release(int copy, long waiting) {
+  private void release(int replica, long waiting) {
     run.federation()
         .network()
-        .tell(copies.nodes()[copy].name, Service.FRAGMENT, FragmentRequests.close(waiting));
+        .tell(replicas.nodes()[replica].name, Service.FRAGMENT, FragmentRequests.close(waiting));
   }
 
   private long patienceNanos(long now) {
@@ -247,9 +251,9 @@ final class ShardCall {
         chosen < 0
             || (restarts < MOST_RESTARTS / 2
                 && requireNonNull(delivered).isComplete()
-                && copies.nodes()[chosen].silenceNanos(now) > patience / 2);
+                && replicas.nodes()[chosen].silenceNanos(now) > patience / 2);
     if (worthIt
-        && Long.bitCount(tried) < copies.nodes().length
+        && Long.bitCount(tried) < replicas.nodes().length
         && (view.takeHedge() || now - wantedNanos > OVERDUE_NANOS)) {
       askAnother(now);
     }
@@ -258,14 +262,14 @@ final class ShardCall {
   private Page accept(Attempt winner) {
     abandonAttempts();
     Page page = new Page(winner.reply.resultNow());
-    chosen = winner.copy;
+    chosen = winner.replica;
     cursor = page.cursor();
     if (delivered == null && page.isLast()) {
       finish();
       return page;
     }
     if (stalled) {
-      // Pages are cut by time too, and another copy repeats what the last one did.
+      // Pages are cut by time too, and another replica repeats what the last one did.
       run.detoured();
     }
     tried = 1L << chosen;
@@ -281,13 +285,13 @@ final class ShardCall {
         footprint.overflow();
       }
       if (!delivered.startAfresh()) {
-        throw cutShort("a copy was lost midway, and the gateway had no room to note its rows");
+        throw cutShort("a replica was lost midway, and the gateway had no room to note its rows");
       }
     }
     delivered.admit(page);
     if (page.isLast()) {
       if (!delivered.isBorneOut()) {
-        throw cutShort("a copy was lost midway, and the next chose other rows");
+        throw cutShort("a replica was lost midway, and the next chose other rows");
       }
       close();
     }
@@ -296,12 +300,13 @@ final class ShardCall {
 
   private void failed(HindsightException failure) {
     if (failure instanceof MemoryAccount.Spent) {
-      // There was no room here for a page, and another copy's would be no smaller.
+      // There was no room here for a page, and another replica's would be no smaller.
       throw failure;
     }
     run.query().deadline().check();
     disturbed();
-    // A copy that is only busy, or lacks the version, says more of the store than one that is down.
+    // A replica that is only busy, or lacks the version, says more of the store than one that is
+    // down.
     if (!isBusy() && (!lacksVersion() || failure.code() == ErrorCode.OVERLOADED)) {
       lastFailure = failure;
     }
@@ -309,7 +314,7 @@ final class ShardCall {
     if (failure.code() == ErrorCode.MEMORY_LIMIT) {
       throw new CutShort(failure.code(), failure.getMessage());
     }
-    if (!isAboutTheCopy(failure)) {
+    if (!isAboutTheReplica(failure)) {
       throw failure;
     }
     if (restarts >= MOST_RESTARTS) {
@@ -379,34 +384,34 @@ final class ShardCall {
   }
 
   private boolean askAnother(long now) {
-    int best = copies.best(tried, now);
+    int best = replicas.best(tried, now);
     if (best >= 0) {
       ask(best, now);
     }
     return best >= 0;
   }
 
-  private void ask(int copy, long now) {
-    if (copies.standsIn(copy, now)) {
+  private void ask(int replica, long now) {
+    if (replicas.standsIn(replica, now)) {
       run.disturbed();
     }
-    tried |= 1L << copy;
-    send(copy, true, request, now);
+    tried |= 1L << replica;
+    send(replica, true, request, now);
   }
 
-  private void send(int copy, boolean opens, byte[] message, long now) {
-    Replicas.Node node = copies.nodes()[copy];
+  private void send(int replica, boolean opens, byte[] message, long now) {
+    Replicas.Node node = replicas.nodes()[replica];
     sentNanos = now;
     view.sending(node, now);
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
-    attempts.add(new Attempt(copy, opens, reply));
+    attempts.add(new Attempt(replica, opens, reply));
     run.federation()
         .network()
         .call(node.name, Service.FRAGMENT, message, TIMEOUT_MILLIS)
         .whenComplete(
             (bytes, failure) -> {
               node.answered(
-                  now, failure == null || !isAboutTheCopy(HindsightException.of(failure)));
+                  now, failure == null || !isAboutTheReplica(HindsightException.of(failure)));
               if (failure == null) {
                 heard();
               }
@@ -415,7 +420,7 @@ final class ShardCall {
               } else if (arrived.admit(bytes.length)) {
                 reply.complete(bytes);
               } else {
-                discard(copy, bytes);
+                discard(replica, bytes);
                 reply.completeExceptionally(MemoryAccount.spent());
               }
             });
@@ -437,8 +442,8 @@ final class ShardCall {
     }
   }
 
-  /** Whether another copy might do better. */
-  private static boolean isAboutTheCopy(HindsightException failure) {
+  /** Whether another replica might do better. */
+  private static boolean isAboutTheReplica(HindsightException failure) {
     return failure.code() == ErrorCode.OVERLOADED
         || (failure.code().httpStatus() >= 500 && failure.code() != ErrorCode.DEADLINE);
   }

@@ -15,8 +15,8 @@ import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.Served;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.Outline;
-import dev.hindsight.query.plan.Planner;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.sparql.ParsedQuery;
@@ -415,7 +415,8 @@ class ResultCacheTest {
       stores.run(
           engine,
           query,
-          new PreparedPlan(outline, Planner.choose(outline, query.catalog(), 0, Estimates.CATALOG)),
+          new PreparedPlan(
+              outline, Optimizer.choose(outline, query.catalog(), 0, Estimates.CATALOG)),
           Double.POSITIVE_INFINITY,
           sink);
     };

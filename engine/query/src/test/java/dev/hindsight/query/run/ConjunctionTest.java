@@ -11,8 +11,8 @@ import dev.hindsight.query.RunStats;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.Outline;
-import dev.hindsight.query.plan.Planner;
 import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -242,7 +242,7 @@ class ConjunctionTest {
     Query query =
         federation.query(Queries.parse("PREFIX : <urn:x:> SELECT * { " + where + " }", null));
     Outline outline = Outline.of(query.shape());
-    Choices baseline = Planner.choose(outline, federation.catalog(), 0, Estimates.CATALOG);
+    Choices baseline = Optimizer.choose(outline, federation.catalog(), 0, Estimates.CATALOG);
     TestFederation.Rows rows = new TestFederation.Rows();
     RunStats stats =
         federation.run(

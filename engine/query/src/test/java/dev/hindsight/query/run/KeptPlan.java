@@ -8,8 +8,8 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.RunStats;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.Outline;
-import dev.hindsight.query.plan.Planner;
 import dev.hindsight.sparql.Queries;
 import java.util.List;
 import java.util.Set;
@@ -33,7 +33,7 @@ final class KeptPlan {
       Outline outline = Outline.of(query.shape());
       plan =
           new PreparedPlan(
-              outline, Planner.choose(outline, stores.catalog(), 0, Estimates.CATALOG));
+              outline, Optimizer.choose(outline, stores.catalog(), 0, Estimates.CATALOG));
     }
     TestFederation.Rows rows = new TestFederation.Rows();
     RunStats stats = stores.run(engine, query, plan, Double.POSITIVE_INFINITY, rows);

@@ -13,8 +13,8 @@ import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.Outline;
-import dev.hindsight.query.plan.Planner;
 import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -129,7 +129,7 @@ class LargeBindsTest {
     QueryEngine engine = new QueryEngine(federation, Endpoints.NONE, limits, scratch);
     Outline outline = Outline.of(query.shape());
     PreparedPlan plan =
-        new PreparedPlan(outline, Planner.choose(outline, query.catalog(), 0, Estimates.CATALOG));
+        new PreparedPlan(outline, Optimizer.choose(outline, query.catalog(), 0, Estimates.CATALOG));
     assertDoesNotThrow(
         () -> federation.run(engine, query, plan, Double.POSITIVE_INFINITY, streaming));
     assertEquals(IntStream.range(0, SUBJECTS).boxed().toList(), numbers.stream().sorted().toList());

@@ -12,9 +12,9 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.PlanBuilder;
-import dev.hindsight.query.plan.Planner;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
@@ -95,7 +95,7 @@ class PreparedPlanTest {
   private static PreparedPlan plan(TestFederation stores, String text) {
     Outline outline = Outline.of(Queries.parse(PREFIX + text, null).shape());
     return new PreparedPlan(
-        outline, Planner.choose(outline, stores.catalog(), 0, Estimates.CATALOG));
+        outline, Optimizer.choose(outline, stores.catalog(), 0, Estimates.CATALOG));
   }
 
   private static void insert(

@@ -14,8 +14,8 @@ import dev.hindsight.query.RunStats;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.Outline;
-import dev.hindsight.query.plan.Planner;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.plan.Work;
 import dev.hindsight.sparql.Queries;
@@ -235,7 +235,8 @@ class ProductsTest {
     Outline outline = Outline.of(query.shape());
     PreparedPlan plan =
         new PreparedPlan(
-            outline, Planner.choose(outline, federation.catalog(), shapeClass, Estimates.CATALOG));
+            outline,
+            Optimizer.choose(outline, federation.catalog(), shapeClass, Estimates.CATALOG));
     TestFederation.Rows answer = new TestFederation.Rows();
     Work work =
         federation

@@ -389,7 +389,7 @@ class QueryEngineTest {
   }
 
   @Test
-  void aLostCopyCostsNothingAndALostStoreIsNamed() {
+  void aLostReplicaCostsNothingAndALostStoreIsNamed() {
     insert(0, "a p 1");
     insert(1, "a q 2");
     insert(2, "a r 3");

@@ -13,8 +13,8 @@ import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Lookup;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.Outline;
-import dev.hindsight.query.plan.Planner;
 import dev.hindsight.query.plan.Work;
 import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
@@ -72,7 +72,7 @@ class RaceTest {
   @BeforeEach
   void plan() {
     outline = Outline.of(query(0, 0).shape());
-    choices = Planner.choose(outline, federation.catalog(), 0, Estimates.CATALOG);
+    choices = Optimizer.choose(outline, federation.catalog(), 0, Estimates.CATALOG);
 
     fromMaker =
         outline.describe(choices.blocks().getFirst().getFirst().step().item()).contains("madeBy");
@@ -82,7 +82,8 @@ class RaceTest {
             choices,
             (plan, catalog, amendment) -> {
               plannings++;
-              return Planner.better(outline, catalog, 0, amendment.apply(Estimates.CATALOG), plan);
+              return Optimizer.better(
+                  outline, catalog, 0, amendment.apply(Estimates.CATALOG), plan);
             });
   }
 
@@ -129,7 +130,7 @@ class RaceTest {
     for (String each : List.of(text.formatted(0, 500), text.formatted(500, 0))) {
       Query query = federation.query(Queries.parse(each, null));
       Outline shape = Outline.of(query.shape());
-      Choices baseline = Planner.choose(shape, federation.catalog(), 0, Estimates.CATALOG);
+      Choices baseline = Optimizer.choose(shape, federation.catalog(), 0, Estimates.CATALOG);
 
       Outcome outcome =
           run(new PreparedPlan(shape, baseline, (_, _, _) -> Optional.empty()), query);
@@ -224,7 +225,7 @@ class RaceTest {
   /** The patterns by a part of their text, with a method for the last. */
   private static PreparedPlan inOrder(Outline shape, Choices.Method last, String... patterns) {
     List<Choices.Move> any =
-        Planner.choose(shape, federation.catalog(), 0, Estimates.CATALOG).blocks().getFirst();
+        Optimizer.choose(shape, federation.catalog(), 0, Estimates.CATALOG).blocks().getFirst();
     List<Choices.Move> moves = new ArrayList<>();
     for (String pattern : patterns) {
       Choices.Move move =

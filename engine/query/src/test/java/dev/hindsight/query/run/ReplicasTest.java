@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class ReplicasTest {
 
   @Test
-  void ofManyCopiesTheNearestComeFirstAndTheVotersAreKept() {
+  void ofManyReplicasTheNearestComeFirstAndTheVotersAreKept() {
     List<String> byDistance = List.of("cell", "zone", "far", "farther", "voter");
     Layout layout = Layout.EMPTY.with(new LayoutChange.AddStore("a", List.of(List.of("voter"))));
     for (String follower : byDistance.subList(0, 4).reversed()) {
@@ -21,10 +21,11 @@ class ReplicasTest {
     try (NettyNetwork network = new NettyNetwork("test", "gateway", 1, null)) {
       network.measureBy(byDistance::indexOf);
 
-      Replicas.Node[] used = new Replicas(network).view().copies(layout, layout.shard(0)).nodes();
+      Replicas.Node[] used = new Replicas(network).view().replicas(layout, layout.shard(0)).nodes();
 
       assertEquals(
-          List.of("cell", "zone", "far", "voter"), Stream.of(used).map(copy -> copy.name).toList());
+          List.of("cell", "zone", "far", "voter"),
+          Stream.of(used).map(replica -> replica.name).toList());
     }
   }
 }

@@ -2,7 +2,7 @@ package dev.hindsight.query.run;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.hindsight.query.run.Replicas.Copies;
+import dev.hindsight.query.run.Replicas.Holders;
 import dev.hindsight.query.run.Replicas.Node;
 import java.util.HashMap;
 import java.util.List;
@@ -20,8 +20,8 @@ class RoundTest {
     return nodes.computeIfAbsent(name, _ -> new Node(name, name.equals("s")));
   }
 
-  private Copies shard(String letters, int near) {
-    return new Copies(
+  private Holders shard(String letters, int near) {
+    return new Holders(
         Stream.of(letters.split("")).map(this::node).toArray(Node[]::new), near, letters.length());
   }
 
@@ -29,7 +29,7 @@ class RoundTest {
     return choose(Stream.of(shards).map(letters -> shard(letters, letters.length())).toList(), 0);
   }
 
-  private static String choose(List<Copies> shards, long laterNanos) {
+  private static String choose(List<Holders> shards, long laterNanos) {
     int[] chosen = Round.choose(shards, System.nanoTime() + laterNanos);
     return IntStream.range(0, chosen.length)
         .mapToObj(i -> shards.get(i).nodes()[chosen[i]].name)
@@ -42,7 +42,7 @@ class RoundTest {
   }
 
   @Test
-  void aRequestKeepsToItsUsualCopyWhenNothingIsSaved() {
+  void aRequestKeepsToItsUsualReplicaWhenNothingIsSaved() {
     assertEquals("ad", choose("abc", "def"));
     assertEquals("bb", choose("bac", "bca"));
   }

@@ -11,8 +11,8 @@ import dev.hindsight.query.RunStats;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.Outline;
-import dev.hindsight.query.plan.Planner;
 import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -99,7 +99,7 @@ class ScoutingTest {
       Query query = query(i % 2 == 0 ? where.toString() : "SELECT DISTINCT ?v0 { " + where + " }");
       Outline outline = Outline.of(query.shape());
       Choices upsideDown =
-          Planner.choose(outline, federation.catalog(), 0, (_, fanOut) -> 1 / (1 + fanOut));
+          Optimizer.choose(outline, federation.catalog(), 0, (_, fanOut) -> 1 / (1 + fanOut));
       PreparedPlan restless = plan(outline, upsideDown, random.nextInt(3));
 
       assertEquals(
@@ -107,7 +107,7 @@ class ScoutingTest {
                   query,
                   plan(
                       outline,
-                      Planner.choose(outline, federation.catalog(), 0, Estimates.CATALOG),
+                      Optimizer.choose(outline, federation.catalog(), 0, Estimates.CATALOG),
                       NEVER))
               .rows,
           run(query, restless).rows,
@@ -124,7 +124,7 @@ class ScoutingTest {
     Outline outline = Outline.of(query.shape());
     // On these beliefs the tags are worth asking for before it is known who is chosen.
     Choices hasty =
-        Planner.choose(
+        Optimizer.choose(
             outline,
             federation.catalog(),
             0,
@@ -145,7 +145,7 @@ class ScoutingTest {
     Query query = query(":right :holds ?leaf . ?twig :leaf ?leaf . :left :twig ?twig");
     Outline outline = Outline.of(query.shape());
     Choices fromRight =
-        Planner.choose(
+        Optimizer.choose(
             outline,
             federation.catalog(),
             0,

@@ -10,8 +10,8 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.Outline;
-import dev.hindsight.query.plan.Planner;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
@@ -97,7 +97,7 @@ class SplitScanTest {
     PreparedPlan plan =
         new PreparedPlan(
             outline,
-            Planner.choose(outline, query.catalog(), ShapeClass.ON_COPY, Estimates.CATALOG));
+            Optimizer.choose(outline, query.catalog(), ShapeClass.ON_COPY, Estimates.CATALOG));
     // In the smaller memory, helpers give up their parts and the main run spills.
     for (long bytes : new long[] {1L << 30, 1L << 20}) {
       QueryEngine engine =

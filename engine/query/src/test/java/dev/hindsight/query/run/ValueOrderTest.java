@@ -12,8 +12,8 @@ import dev.hindsight.query.RunStats;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.Outline;
-import dev.hindsight.query.plan.Planner;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
@@ -153,7 +153,7 @@ class ValueOrderTest {
     PreparedPlan plan =
         new PreparedPlan(
             outline,
-            Planner.choose(outline, query.catalog(), ShapeClass.ON_COPY, Estimates.CATALOG));
+            Optimizer.choose(outline, query.catalog(), ShapeClass.ON_COPY, Estimates.CATALOG));
     for (int run = 0; run < 3; run++) {
       TestFederation.Rows rows = new TestFederation.Rows();
       stats.add(

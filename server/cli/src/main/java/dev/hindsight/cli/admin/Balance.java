@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** A model of where read work falls, on which to choose read-only copies to add. */
+/** A model of where read work falls, on which to choose read-only replicas to add. */
 final class Balance {
   /**
-   * A copy is worth its disk and its writes only if it cuts the busiest holder's load this much.
+   * A replica is worth its disk and its writes only if it cuts the busiest holder's load this much.
    */
   private static final double WORTHWHILE = 0.9;
 
@@ -25,8 +25,8 @@ final class Balance {
   private final Map<String, Double> fixedCores;
 
   /**
-   * @param shardCores the work of each shard, which its copies share evenly
-   * @param fixedCores for each node that may take copies, the work that it has apart from shards
+   * @param shardCores the work of each shard, which its replicas share evenly
+   * @param fixedCores for each node that may take replicas, the work that it has apart from shards
    */
   Balance(Layout layout, Map<Integer, Double> shardCores, Map<String, Double> fixedCores) {
     this.shardCores = shardCores;
@@ -52,19 +52,19 @@ final class Balance {
       if (next.isEmpty()) {
         break;
       }
-      copies(next.get().shard()).add(next.get().node());
+      replicas(next.get().shard()).add(next.get().node());
       additions.add(next.get());
     }
     return additions;
   }
 
   private Optional<Addition> relief(int shard, Map<String, Double> loads) {
-    double share = shardCores.getOrDefault(shard, 0.0) / (copies(shard).size() + 1);
+    double share = shardCores.getOrDefault(shard, 0.0) / (replicas(shard).size() + 1);
     double peak = peak(shard, loads);
-    double relieved = peak - share / copies(shard).size();
+    double relieved = peak - share / replicas(shard).size();
     double mean = loads.values().stream().mapToDouble(load -> load).average().orElse(0);
     return loads.entrySet().stream()
-        .filter(node -> !copies(shard).contains(node.getKey()))
+        .filter(node -> !replicas(shard).contains(node.getKey()))
         .min(Map.Entry.comparingByValue())
         .filter(node -> Math.max(relieved, node.getValue() + share) < WORTHWHILE * peak)
         .filter(_ -> WORTHWHILE * peak > mean)
@@ -72,13 +72,13 @@ final class Balance {
   }
 
   private double peak(int shard, Map<String, Double> loads) {
-    return copies(shard).stream()
+    return replicas(shard).stream()
         .mapToDouble(node -> loads.getOrDefault(node, 0.0))
         .max()
         .orElse(0);
   }
 
-  private List<String> copies(int shard) {
+  private List<String> replicas(int shard) {
     return requireNonNull(holders.get(shard));
   }
 

@@ -40,15 +40,15 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Changes a cluster while it serves, one safe step at a time: a copy votes only once it has caught
- * up, and a voter leaves only after its successor has joined. A command that was interrupted can be
- * run again.
+ * Changes a cluster while it serves, one safe step at a time: a replica votes only once it has
+ * caught up, and a voter leaves only after its successor has joined. A command that was interrupted
+ * can be run again.
  */
 final class Changer implements AutoCloseable {
   /** For how long a node may be missing before a command that needs it refuses to begin. */
   static final Duration SPARE_LIMIT = Duration.ofSeconds(15);
 
-  private static final Duration CATCH_UP_LIMIT = MoveSteps.LONGEST_COPY;
+  private static final Duration CATCH_UP_LIMIT = MoveSteps.LONGEST_CATCH_UP;
   private static final long EXIT_MILLIS = 1500;
   private static final Duration SILENCE_LIMIT = Duration.ofMinutes(5);
   private static final Duration SETTLE_LIMIT = Duration.ofMinutes(10);
@@ -141,7 +141,7 @@ final class Changer implements AutoCloseable {
     amend(MoveSteps.NOTHING);
   }
 
-  /** No copy of a waived or fenced store would catch up. */
+  /** No replica of a waived or fenced store would catch up. */
   void requireInService(Shard shard) {
     OutageGate.requireInService(catalog(), 1L << shard.store());
   }
@@ -158,13 +158,13 @@ final class Changer implements AutoCloseable {
     Usage.require(operator.report(node).state().answers(), node + " does not answer");
   }
 
-  void addCopy(Shard shard, String node, boolean voting) throws IOException {
-    beginCopy(shard, node);
-    finishCopy(shard, node, voting);
+  void addReplica(Shard shard, String node, boolean voting) throws IOException {
+    beginReplica(shard, node);
+    finishReplica(shard, node, voting);
   }
 
-  /** The node starts to fetch the shard. Many copies can be on their way at once. */
-  void beginCopy(Shard shard, String node) throws IOException {
+  /** The node starts to fetch the shard. Many replicas can be on their way at once. */
+  void beginReplica(Shard shard, String node) throws IOException {
     requireReplicaNode(node);
     requireInService(shard);
     if (!shard.nodes().contains(node)) {
@@ -190,19 +190,19 @@ final class Changer implements AutoCloseable {
         });
   }
 
-  void finishCopy(Shard shard, String node, boolean voting) throws IOException {
-    awaitCopy(shard, node);
+  void finishReplica(Shard shard, String node, boolean voting) throws IOException {
+    awaitReplica(shard, node);
     if (voting && !shard.voters().contains(node)) {
       Mirrors.noteAll(operator);
       amend(new LayoutChange.AddVoter(shard.id(), node));
     }
-    announceCopy(shard, node, voting);
+    announceReplica(shard, node, voting);
   }
 
   /** A new voter also gets its part of the mirrors that its store hosts. */
-  void announceCopy(Shard shard, String node, boolean voting) throws IOException {
+  void announceReplica(Shard shard, String node, boolean voting) throws IOException {
     System.out.printf(
-        "%s has a %s copy of %s.%n", node, voting ? "voting" : "read-only", nameOf(shard));
+        "%s has a %s replica of %s.%n", node, voting ? "voting" : "read-only", nameOf(shard));
     if (voting) {
       Mirrors.extend(shard.store(), node, this);
     }
@@ -228,7 +228,7 @@ final class Changer implements AutoCloseable {
     }
   }
 
-  void dropCopy(Shard shard, String node) throws IOException {
+  void dropReplica(Shard shard, String node) throws IOException {
     requireOthers(shard, node);
     Mirrors.noteAll(operator);
     // A planner may be dropping it too.
@@ -260,7 +260,7 @@ final class Changer implements AutoCloseable {
     awaitShards(shards(store, null));
   }
 
-  /** Waits until most voters of each, and every copy that answers, have caught up. */
+  /** Waits until most voters of each, and every replica that answers, have caught up. */
   void awaitShards(List<Shard> shards) throws IOException {
     for (Shard shard : shards) {
       String name = nameOf(shard);
@@ -304,11 +304,11 @@ final class Changer implements AutoCloseable {
     return List.copyOf(reports.values());
   }
 
-  void awaitCopy(Shard shard, String node) throws IOException {
-    awaitCopy(shard, node, () -> false);
+  void awaitReplica(Shard shard, String node) throws IOException {
+    awaitReplica(shard, node, () -> false);
   }
 
-  void awaitCopy(Shard shard, String node, BooleanSupplier needless) throws IOException {
+  void awaitReplica(Shard shard, String node, BooleanSupplier needless) throws IOException {
     await(
         node + " to catch up with " + nameOf(shard),
         CATCH_UP_LIMIT,

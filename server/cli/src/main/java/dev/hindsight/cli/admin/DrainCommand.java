@@ -27,7 +27,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Empties a node. Each copy is added elsewhere before it is dropped. */
+/** Empties a node. Each replica is added elsewhere before it is dropped. */
 @Command(name = "drain", description = "Move every replica that a node holds to other nodes.")
 final class DrainCommand extends ChangeCommand {
   /** Disks that are about as full go by the number of their shards. */
@@ -93,16 +93,17 @@ final class DrainCommand extends ChangeCommand {
     for (Shard shard : held(changer)) {
       if (shard.voters().contains(name)) {
         Usage.require(
-            move(changer, shard, Shard::voters), "no other node can take a copy; add one");
+            move(changer, shard, Shard::voters), "no other node can take a replica; add one");
       }
     }
     for (Shard shard : held(changer)) {
-      // Where every node that could take a read-only copy has the shard already, there is nothing
+      // Where every node that could take a read-only replica has the shard already, there is
+      // nothing
       // to move.
       if (!shard.voters().contains(name)
           && (shard.isMirror(name) || !move(changer, shard, Shard::nodes))) {
         Mirrors.complete(shard, changer);
-        changer.dropCopy(shard, name);
+        changer.dropReplica(shard, name);
       }
     }
   }
@@ -113,7 +114,9 @@ final class DrainCommand extends ChangeCommand {
         .toList();
   }
 
-  /** Goes on with a move that has begun, or else begins one. False if no node can take the copy. */
+  /**
+   * Goes on with a move that has begun, or else begins one. False if no node can take the replica.
+   */
   private boolean move(Changer changer, Shard shard, Function<Shard, List<String>> taken)
       throws IOException {
     Mover mover = new Mover(changer);

@@ -6,48 +6,49 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Mirror;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.cli.local.AdminClient;
-import dev.hindsight.node.sharding.MirrorCopies;
+import dev.hindsight.node.sharding.MirrorReplicas;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Gives mirrors the copies that {@link MirrorCopies} wants, and keeps the catalog's notes of them.
+ * Gives mirrors the replicas that {@link MirrorReplicas} wants, and keeps the catalog's notes of
+ * them.
  */
 final class Mirrors {
 
   private Mirrors() {}
 
-  /** A node has one copy of a shard, so a mirror may have lost its own with another's. */
+  /** A node has one replica of a shard, so a mirror may have lost its own with another's. */
   static void complete(Changer changer) throws IOException {
-    giveCopies(_ -> true, changer);
+    giveReplicas(_ -> true, changer);
   }
 
   static void complete(Shard shard, Changer changer) throws IOException {
-    giveCopies(copy -> copy.shard() == shard.id(), changer);
+    giveReplicas(replica -> replica.shard() == shard.id(), changer);
   }
 
   /** Gives a voter of a store its part of the mirrors that the store hosts. */
   static void extend(int host, String node, Changer changer) throws IOException {
-    giveCopies(copy -> copy.hostStore() == host && copy.node().equals(node), changer);
+    giveReplicas(replica -> replica.hostStore() == host && replica.node().equals(node), changer);
   }
 
-  private static void giveCopies(Predicate<LayoutChange.AddMirrorCopy> which, Changer changer)
+  private static void giveReplicas(Predicate<LayoutChange.AddMirrorReplica> which, Changer changer)
       throws IOException {
-    for (var copy : new MirrorCopies(changer.catalog()).wanted()) {
-      if (which.test(copy)) {
-        Shard shard = changer.catalog().layout().shard(copy.shard());
+    for (var replica : new MirrorReplicas(changer.catalog()).wanted()) {
+      if (which.test(replica)) {
+        Shard shard = changer.catalog().layout().shard(replica.shard());
         // A planner may be adding it too.
         if (changer.amend(
             now ->
-                Optional.of(copy)
-                    .filter(new MirrorCopies(now)::lacks)
+                Optional.of(replica)
+                    .filter(new MirrorReplicas(now)::lacks)
                     .map(LayoutChange.class::cast))) {
-          System.out.println(copy.node() + " mirrors " + changer.nameOf(shard) + ".");
+          System.out.println(replica.node() + " mirrors " + changer.nameOf(shard) + ".");
         }
-        if (changer.operator().report(copy.node()).state().answers()) {
-          changer.awaitCopy(shard, copy.node());
+        if (changer.operator().report(replica.node()).state().answers()) {
+          changer.awaitReplica(shard, replica.node());
         }
       }
     }
@@ -55,7 +56,7 @@ final class Mirrors {
 
   /** For before a change that may leave a mirror with no follower. */
   static void noteAll(AdminClient operator) {
-    new MirrorCopies(snapshot(operator))
+    new MirrorReplicas(snapshot(operator))
         .missingNotes()
         .forEach(note -> Fiber.await(operator.ledger().amend(note)));
   }

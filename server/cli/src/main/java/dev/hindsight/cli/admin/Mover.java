@@ -13,7 +13,7 @@ import java.util.function.BiFunction;
 
 /**
  * Moves replicas for a command. Each move is noted in the ledger, so that a later run, or the
- * cluster itself, finishes one that was interrupted, and adds no second copy.
+ * cluster itself, finishes one that was interrupted, and adds no second replica.
  */
 record Mover(Changer changer) {
   private MoveSteps steps() {
@@ -58,7 +58,7 @@ record Mover(Changer changer) {
   /** It stops early if another takes a step of the move, or splits its shard. */
   void finish(Shard shard, Move move) throws IOException {
     String name = changer.nameOf(shard);
-    changer.awaitCopy(shard, move.to(), () -> isOver(move));
+    changer.awaitReplica(shard, move.to(), () -> isOver(move));
     if (isOver(move)) {
       return;
     }
@@ -67,14 +67,14 @@ record Mover(Changer changer) {
     if (!last.equals(move) && !take(move, MoveSteps::advance)) {
       return;
     }
-    changer.announceCopy(shard, move.to(), last.promoted());
+    changer.announceReplica(shard, move.to(), last.promoted());
     changer.requireOthers(shard, move.from());
     if (take(last, MoveSteps::advance)) {
       changer.awaitLeaving(name, move.from());
     }
   }
 
-  /** A long copy outlasts a time without the ledger. */
+  /** A long catch-up outlasts a time without the ledger. */
   private boolean isOver(Move move) {
     return Fiber.await(
         changer

@@ -25,7 +25,7 @@ final class RebalanceCommand extends ChangeCommand {
       names = "--copies",
       paramLabel = "N",
       description = "The most to add, in each cell. Default: 16.")
-  int copies = 16;
+  int replicas = 16;
 
   @Option(names = "--dry-run", description = "Only say what would be added.")
   boolean dryRun;
@@ -42,22 +42,23 @@ final class RebalanceCommand extends ChangeCommand {
     List<Balance> balances = measure(changer, layout);
     double before = busiest(balances);
     List<Balance.Addition> additions =
-        balances.stream().flatMap(balance -> balance.plan(copies).stream()).toList();
+        balances.stream().flatMap(balance -> balance.plan(replicas).stream()).toList();
     for (Balance.Addition addition : additions) {
       Shard shard = layout.shard(addition.shard());
       if (dryRun) {
-        System.out.printf("%s would get a copy of %s.%n", addition.node(), changer.nameOf(shard));
+        System.out.printf(
+            "%s would get a replica of %s.%n", addition.node(), changer.nameOf(shard));
       } else {
-        changer.beginCopy(shard, addition.node());
+        changer.beginReplica(shard, addition.node());
       }
     }
     if (!dryRun) {
       for (Balance.Addition addition : additions) {
-        changer.finishCopy(layout.shard(addition.shard()), addition.node(), false);
+        changer.finishReplica(layout.shard(addition.shard()), addition.node(), false);
       }
     }
     System.out.printf(
-        "The busiest replica node uses %.2f cores. With %d more copies, it should use %.2f.%n",
+        "The busiest replica node uses %.2f cores. With %d more replicas, it should use %.2f.%n",
         before, additions.size(), busiest(balances));
   }
 

@@ -19,7 +19,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The commands that change stores, their shards and their copies. */
+/** The commands that change stores, their shards and their replicas. */
 final class StoreCommands {
   private StoreCommands() {}
 
@@ -60,13 +60,13 @@ final class StoreCommands {
       List<List<String>> voters = new ArrayList<>();
       for (int shard = 0; shard < shards; shard++) {
         voters.add(new ArrayList<>());
-        for (int copy = 0; copy < replicas; copy++) {
+        for (int replica = 0; replica < replicas; replica++) {
           voters
               .getLast()
               .add(
                   on.isEmpty()
                       ? changer.spawn(RolePlacement.replicaPrefix(name, shard), Role.REPLICA).name()
-                      : on.get((shard * replicas + copy) % on.size()));
+                      : on.get((shard * replicas + replica) % on.size()));
         }
       }
       changer.place(new LayoutChange.AddStore(name, voters), on);
@@ -119,8 +119,8 @@ final class StoreCommands {
       for (Shard shard : changer.shards(target.store, target.shard)) {
         Usage.require(
             !readOnly || on == null || !shard.voters().contains(on),
-            on + " already has a voting copy");
-        changer.addCopy(shard, on == null ? changer.spawnFor(shard) : on, !readOnly);
+            on + " already has a voting replica");
+        changer.addReplica(shard, on == null ? changer.spawnFor(shard) : on, !readOnly);
       }
     }
   }
@@ -140,9 +140,9 @@ final class StoreCommands {
           changer.shards(target.store, target.shard).stream()
               .filter(shard -> shard.nodes().contains(on))
               .toList();
-      Usage.require(!held.isEmpty(), on + " has no such copy");
+      Usage.require(!held.isEmpty(), on + " has no such replica");
       for (Shard shard : held) {
-        changer.dropCopy(shard, on);
+        changer.dropReplica(shard, on);
       }
       if (held.stream().noneMatch(this::isMirroredHere)) {
         Mirrors.complete(changer);
@@ -151,7 +151,7 @@ final class StoreCommands {
 
     private boolean isMirroredHere(Shard shard) {
       return shard.followers().stream()
-          .anyMatch(copy -> copy.node().equals(on) && copy.hostStore() != shard.store());
+          .anyMatch(replica -> replica.node().equals(on) && replica.hostStore() != shard.store());
     }
   }
 

@@ -20,8 +20,8 @@ import java.util.regex.Pattern;
  * changes/head                          the {@link Head}
  * </pre>
  *
- * A batch is a gzip member, so it has a checksum. It holds the feed's text between two comments,
- * which name the versions that it spans.
+ * A batch is a gzip member, so it has a checksum. It holds the change stream's text between two
+ * comments, which name the versions that it spans.
  */
 record Chain(Path folder, Backup base) {
   static final String AFTER = "# After version ";

@@ -1,6 +1,6 @@
 package dev.hindsight.cli.backup;
 
-import dev.hindsight.cli.client.FeedAnswer;
+import dev.hindsight.cli.client.ChangesAnswer;
 import dev.hindsight.core.Folders;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -10,7 +10,7 @@ import java.nio.file.Files;
 import org.apache.commons.io.output.CloseShieldOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Adds answers of the feed to a {@link Chain}. A batch counts once the head names it. */
+/** Adds answers of the change stream to a {@link Chain}. A batch counts once the head names it. */
 final class ChainWriter {
   private static final long FILE_BYTES = 16 << 20;
 
@@ -39,19 +39,19 @@ final class ChainWriter {
   }
 
   /** Saves an answer to its end. */
-  void append(FeedAnswer feed) throws IOException {
+  void append(ChangesAnswer stream) throws IOException {
     chain.requireFiles(head);
-    String line = feed.nextLine();
-    while (line != null || head.through() < feed.through()) {
-      appendBatch(line, feed);
-      line = feed.nextLine();
+    String line = stream.nextLine();
+    while (line != null || head.through() < stream.through()) {
+      appendBatch(line, stream);
+      line = stream.nextLine();
     }
-    if (head.millis() < feed.askedMillis()) {
-      move(head.asOf(feed.askedMillis()));
+    if (head.millis() < stream.askedMillis()) {
+      move(head.asOf(stream.askedMillis()));
     }
   }
 
-  private void appendBatch(@Nullable String first, FeedAnswer feed) throws IOException {
+  private void appendBatch(@Nullable String first, ChangesAnswer stream) throws IOException {
     boolean full = head.bytes() >= FILE_BYTES;
     long file = full ? head.through() : head.file();
     long start = full ? 0 : head.bytes();
@@ -66,24 +66,24 @@ final class ChainWriter {
       try (BufferedWriter out =
           Gzip.writer(CloseShieldOutputStream.wrap(Channels.newOutputStream(channel)))) {
         out.write(Chain.AFTER + head.through() + "\n");
-        through = copy(first, feed, out);
+        through = copy(first, stream, out);
         out.write(Chain.THROUGH + through + "\n");
       }
       channel.force(false);
       if (start == 0) {
         Folders.sync(Chain.changesIn(chain.folder()));
       }
-      long millis = Math.max(head.millis(), through == feed.through() ? feed.askedMillis() : 0);
+      long millis = Math.max(head.millis(), through == stream.through() ? stream.askedMillis() : 0);
       move(new Head(through, millis, file, channel.position(), earlierBytes, head.eras()));
     }
   }
 
   /** Copies whole writes, and gives the version that they reach. */
-  private static long copy(@Nullable String first, FeedAnswer feed, BufferedWriter out)
+  private static long copy(@Nullable String first, ChangesAnswer stream, BufferedWriter out)
       throws IOException {
     long version = 0;
     long characters = 0;
-    for (String line = first; line != null; line = feed.nextLine()) {
+    for (String line = first; line != null; line = stream.nextLine()) {
       out.append(line).append('\n');
       characters += line.length();
       if (line.startsWith(Chain.VERSION)) {
@@ -92,6 +92,6 @@ final class ChainWriter {
         return version;
       }
     }
-    return feed.through();
+    return stream.through();
   }
 }

@@ -20,7 +20,10 @@ import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Follows the headers of the feed's writes: which stores, homes and idempotency keys there are. */
+/**
+ * Follows the headers of the change stream's writes: which stores, homes and idempotency keys there
+ * are.
+ */
 final class ManifestEditor {
   /** No more than a restore can keep. */
   private static final int MOST_KEYS = 250_000;

@@ -62,7 +62,10 @@ final class SavedVersion implements AutoCloseable {
     manifest = version == chain.base().version() ? chain.base() : editor.at(version);
   }
 
-  /** The feed has blank nodes in brackets. Only a literal, which is an object, may hold a space. */
+  /**
+   * The change stream has blank nodes in brackets. Only a literal, which is an object, may hold a
+   * space.
+   */
   private static String asExported(String quad) {
     if (!quad.contains("<_:")) {
       return quad;

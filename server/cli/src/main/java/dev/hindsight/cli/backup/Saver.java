@@ -1,7 +1,7 @@
 package dev.hindsight.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.hindsight.cli.client.FeedAnswer;
+import dev.hindsight.cli.client.ChangesAnswer;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -75,8 +75,8 @@ final class Saver {
 
   private void addChanges(ChainWriter chain) throws IOException {
     while (true) {
-      try (FeedAnswer feed =
-          new FeedAnswer(
+      try (ChangesAnswer stream =
+          new ChangesAnswer(
               client,
               "since",
               chain.head().through(),
@@ -84,9 +84,9 @@ final class Saver {
               store,
               "all-stores",
               store == null)) {
-        if (feed.era() == chain.head().era()) {
+        if (stream.era() == chain.head().era()) {
 
-          chain.append(feed);
+          chain.append(stream);
           return;
         }
       } catch (HindsightException refusal) {

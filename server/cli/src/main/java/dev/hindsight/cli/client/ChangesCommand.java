@@ -87,11 +87,11 @@ public final class ChangesCommand implements Callable<Integer> {
 
   private void read(GatewayClient client) throws IOException {
     int wait = follow && answered ? WAIT_SECONDS : 0;
-    try (FeedAnswer feed =
-        new FeedAnswer(client, "since", since, "until", until, "store", store, "wait", wait)) {
+    try (ChangesAnswer stream =
+        new ChangesAnswer(client, "since", since, "until", until, "store", store, "wait", wait)) {
       answered = true;
       long version = since;
-      for (String line = feed.nextLine(); line != null; line = feed.nextLine()) {
+      for (String line = stream.nextLine(); line != null; line = stream.nextLine()) {
         version =
             line.startsWith("H version ")
                 ? Long.parseLong("0" + line.replaceAll("\\D", ""))
@@ -99,7 +99,7 @@ public final class ChangesCommand implements Callable<Integer> {
         add(line, version);
       }
       print(whole);
-      since = feed.through();
+      since = stream.through();
     }
   }
 

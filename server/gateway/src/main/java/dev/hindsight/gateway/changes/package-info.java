@@ -1,5 +1,5 @@
 /**
- * The feed of changes. Start at {@link dev.hindsight.gateway.changes.ChangeFeed}.
+ * The change stream. Start at {@link dev.hindsight.gateway.changes.ChangeStream}.
  *
  * <p>Each replica keeps its shard's commits, and the ledger their times, homes and keys. A request
  * merges those by version, on its own fiber, and holds one page of each at a time. The latest small

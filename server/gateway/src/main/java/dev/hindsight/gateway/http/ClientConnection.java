@@ -286,7 +286,7 @@ final class ClientConnection extends ChannelDuplexHandler {
   }
 
   /** Waits to see whether the current request is followed by something that is no request. */
-  boolean isFollowedByStrayBytes() {
+  boolean hasTrailingBytes() {
     long start = System.nanoTime();
     do {
       Fiber.sleepNanos(STRAGGLER_NANOS);

@@ -327,7 +327,7 @@ public final class Exchange {
             || header(HttpHeaderNames.CONTENT_ENCODING) != null
             || HttpUtil.is100ContinueExpected(request)
             || isProxied()
-            || connection.isFollowedByStrayBytes());
+            || connection.hasTrailingBytes());
   }
 
   /** Whether a proxy says that it has passed this request on. */

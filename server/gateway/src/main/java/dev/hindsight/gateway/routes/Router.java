@@ -9,7 +9,7 @@ import dev.hindsight.gateway.audit.AuditLog;
 import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Call;
-import dev.hindsight.gateway.changes.ChangeFeed;
+import dev.hindsight.gateway.changes.ChangeStream;
 import dev.hindsight.gateway.forward.Forwarder;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.write.StandbyGate;
@@ -34,7 +34,7 @@ public final class Router implements Consumer<Exchange> {
   private final SparqlRoutes sparql;
   private final GraphRoutes graphs;
   private final AdminRoutes admin;
-  private final ChangeFeed changes;
+  private final ChangeStream changes;
   private final LongAdder dataRequests = new LongAdder();
 
   public Router(
@@ -43,7 +43,7 @@ public final class Router implements Consumer<Exchange> {
       Forwarder forwarder,
       CopyRoutes copies,
       RunningRoutes running,
-      ChangeFeed changes,
+      ChangeStream changes,
       Policies policies,
       Readiness readiness,
       Probes probes,

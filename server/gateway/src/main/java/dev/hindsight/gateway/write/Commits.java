@@ -388,7 +388,7 @@ public final class Commits {
                 .toList());
   }
 
-  /** The same for a load whose feeds are closed, and what goes with it. */
+  /** The same for a load whose inlets are closed, and what goes with it. */
   long commit(BulkLoad load, Write rest, Pending pending) {
     Write allowed =
         authorize(

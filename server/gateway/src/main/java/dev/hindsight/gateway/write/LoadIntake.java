@@ -158,7 +158,7 @@ final class LoadIntake {
 
     // However small, a replacement or a restore is a bulk write, so that it can be rolled back.
     if (bulk != null || rest.stores().bulk() != 0 || mode == UploadedFiles.Mode.REPLACE_STORE) {
-      sinks.forEach(sink -> sink.feed().close());
+      sinks.forEach(sink -> sink.inlet().close());
     }
   }
 
@@ -225,7 +225,7 @@ final class LoadIntake {
     private byte[] checked = {};
     private long bytes;
     private long count;
-    private BulkLoad.@Nullable Feed feed;
+    private BulkLoad.@Nullable Inlet inlet;
 
     Sink(boolean deletes) {
       this.deletes = deletes;
@@ -257,20 +257,20 @@ final class LoadIntake {
       }
       // What is held is charged to no account, so a long statement counts before it is held.
       bytes += subject.length() + predicate.length() + object.length() + graph.length();
-      if (feed == null && count < HELD_QUADS && bytes < HELD_BYTES) {
+      if (inlet == null && count < HELD_QUADS && bytes < HELD_BYTES) {
         held.add(new Quad(subject.toTerm(), predicate.toTerm(), object.toTerm(), graph.toTerm()));
       } else {
-        feed().add(subject, predicate, object, graph);
+        inlet().add(subject, predicate, object, graph);
       }
     }
 
-    BulkLoad.Feed feed() {
-      if (feed == null) {
-        feed = deletes ? bulk().deleter() : bulk().inserter();
-        held.forEach(feed::add);
+    BulkLoad.Inlet inlet() {
+      if (inlet == null) {
+        inlet = deletes ? bulk().deleter() : bulk().inserter();
+        held.forEach(inlet::add);
         held.clear();
       }
-      return feed;
+      return inlet;
     }
   }
 }

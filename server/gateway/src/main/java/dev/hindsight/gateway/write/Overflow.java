@@ -33,11 +33,11 @@ final class Overflow implements AutoCloseable {
 
   private final NamedGraphs graphs = new NamedGraphs();
   private @Nullable Load load;
-  private CompletableFuture<Void> feeding = CompletableFuture.completedFuture(null);
+  private CompletableFuture<Void> adding = CompletableFuture.completedFuture(null);
   private long deleted;
   private long inserted;
 
-  private record Load(BulkLoad bulk, BulkLoad.Feed deleter, BulkLoad.Feed inserter) {}
+  private record Load(BulkLoad bulk, BulkLoad.Inlet deleter, BulkLoad.Inlet inserter) {}
 
   Overflow(Call call, Commits commits, Pending pending) {
     this.call = call;
@@ -98,22 +98,22 @@ final class Overflow implements AutoCloseable {
           open.deleter.close();
           open.inserter.close();
         });
-    Fiber.await(feeding);
+    Fiber.await(adding);
     RequestEvents.note(held, graphs, inserted, deleted, call.exchange());
     return commits.commit(open.bulk, held.withoutQuads(), pending);
   }
 
-  /** Feeds block. They take one piece while the next is found. */
+  /** Inlets block. They take one piece while the next is found. */
   private void onWorker(Runnable work) {
-    Fiber.await(feeding);
-    feeding = CompletableFuture.runAsync(work, call.backend().workers());
+    Fiber.await(adding);
+    adding = CompletableFuture.runAsync(work, call.backend().workers());
   }
 
   @Override
   public void close() {
     if (load != null) {
       BulkLoad bulk = load.bulk;
-      feeding.whenComplete((_, _) -> bulk.abort());
+      adding.whenComplete((_, _) -> bulk.abort());
     }
   }
 }

@@ -318,11 +318,11 @@ public final class StrayGraphs {
   private void load(Write write, Consumer<Consumer<Quad>> source) {
     BulkLoad load = Fiber.await(backend.writer().beginLoad(write));
     try {
-      BulkLoad.Feed feed = load.inserter();
+      BulkLoad.Inlet inlet = load.inserter();
       List<Quad> batch = new ArrayList<>();
       Runnable pass =
           () -> {
-            batch.forEach(feed::add);
+            batch.forEach(inlet::add);
             batch.clear();
           };
       source.accept(
@@ -333,14 +333,14 @@ public final class StrayGraphs {
             }
           });
       onWorker(pass);
-      onWorker(feed::close);
+      onWorker(inlet::close);
       Fiber.await(load.commit());
     } finally {
       load.abort();
     }
   }
 
-  /** Feeds block. */
+  /** Inlets block. */
   private void onWorker(Runnable work) {
     Fiber.await(CompletableFuture.runAsync(work, backend.workers()));
   }

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which node plays what. The members of a group (a shard's copies, the ledger, the
+ * Decides which node plays what. The members of a group (a shard's replicas, the ledger, the
  * planners, the gateways) always go to different nodes, and to different zones as far as there are
  * zones.
  */
@@ -33,7 +33,7 @@ public final class RolePlacement {
     final Set<Role> roles = EnumSet.noneOf(Role.class);
     final Set<String> groups = new HashSet<>();
     int load;
-    int copies;
+    int replicas;
 
     Slot(Site site) {
       this.site = site;
@@ -148,7 +148,7 @@ public final class RolePlacement {
     return config;
   }
 
-  /** Followed by a number, this names a process that holds one copy of the shard. */
+  /** Followed by a number, this names a process that holds one replica of the shard. */
   public static String replicaPrefix(String store, int shard) {
     return store + "-s" + shard + "-r";
   }
@@ -158,15 +158,15 @@ public final class RolePlacement {
   }
 
   private Packing packing(Topology topology) {
-    int copies =
+    int replicas =
         topology.replicas() * topology.stores().stream().mapToInt(topology::shardsOf).sum();
     int[] loads =
         slots.stream().mapToInt(slot -> slot.load).filter(load -> load < SET_APART).toArray();
     return !packed || loads.length == 0
         ? new Packing(1, 0)
         : new Packing(
-            Math.clamp(copies / loads.length / LEAST_RUNS, 1, MOST_TOGETHER),
-            Math.ceilDiv(copies + IntStream.of(loads).sum(), loads.length));
+            Math.clamp(replicas / loads.length / LEAST_RUNS, 1, MOST_TOGETHER),
+            Math.ceilDiv(replicas + IntStream.of(loads).sum(), loads.length));
   }
 
   private ClusterConfig.StoreConfig spread(String store, Topology topology, Packing packing) {
@@ -208,7 +208,7 @@ public final class RolePlacement {
     return cells;
   }
 
-  /** Gives each cell one copy of each shard. Those that do not vote follow. */
+  /** Gives each cell one replica of each shard. Those that do not vote follow. */
   private static ClusterConfig.StoreConfig inCells(
       String store, Topology topology, List<List<Slot>> cells) {
     List<List<String>> voters = new ArrayList<>();
@@ -219,9 +219,9 @@ public final class RolePlacement {
         Slot holder =
             cell.stream()
                 .filter(slot -> !slot.roles.contains(Role.GATEWAY))
-                .min(Comparator.comparingInt(slot -> slot.copies))
+                .min(Comparator.comparingInt(slot -> slot.replicas))
                 .orElseThrow();
-        holder.copies++;
+        holder.replicas++;
         holders.add(holder);
       }
       List<Slot> voting = new ArrayList<>();

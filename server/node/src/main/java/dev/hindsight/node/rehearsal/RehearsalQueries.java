@@ -11,7 +11,7 @@ import java.util.SplittableRandom;
 final class RehearsalQueries {
   private static final int RECURRING_SHAPES = 100;
 
-  /** Far more often than in real traffic, or the parser and the planner would stay cold. */
+  /** Far more often than in real traffic, or the parser and the optimizer would stay cold. */
   private static final int ONE_NEW_SHAPE_IN = 8;
 
   private static final int ONE_WRITE_IN = 20;

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
  * @param disk the same for nodes that share one
  * @param heldBytes all of its replicas' files, also those that will pass, or give way when room is
  *     short
- * @param keptBytes those of them that only rollbacks and the feed of changes need
+ * @param keptBytes those of them that only rollbacks and the change stream need
  */
 public record DiskReport(
     String zone,

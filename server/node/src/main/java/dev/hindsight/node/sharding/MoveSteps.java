@@ -21,7 +21,7 @@ public record MoveSteps(Catalog catalog, boolean automatic) {
   public static final LayoutChange NOTHING = new LayoutChange.SetAddress(Secrets.OPERATOR, "");
 
   /** For a node that answers but does not catch up. Commands and planners must agree on it. */
-  public static final Duration LONGEST_COPY = Duration.ofHours(6);
+  public static final Duration LONGEST_CATCH_UP = Duration.ofHours(6);
 
   public List<Move> moves() {
     return Moves.of(catalog).all();
@@ -51,7 +51,7 @@ public record MoveSteps(Catalog catalog, boolean automatic) {
         : callOff(move);
   }
 
-  /** An operator who has dropped it meant the shard to have one copy fewer. */
+  /** An operator who has dropped it meant the shard to have one replica fewer. */
   boolean hasSource(Move move) {
     return shardOf(move).nodes().contains(move.from());
   }

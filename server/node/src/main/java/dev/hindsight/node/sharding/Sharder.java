@@ -142,7 +142,7 @@ final class Sharder {
     private final Layout layout;
     private final ShardingSettings settings;
     private final MoveSteps steps;
-    private final MirrorCopies mirrors;
+    private final MirrorReplicas mirrors;
     private final Disks disks;
     private final ShardPlan plan;
 
@@ -151,7 +151,7 @@ final class Sharder {
       layout = catalog.layout();
       settings = new ShardingSettings(catalog);
       steps = new MoveSteps(catalog, true);
-      mirrors = new MirrorCopies(catalog);
+      mirrors = new MirrorReplicas(catalog);
       disks = new Disks(layout, survey.apply(layout));
       plan = new ShardPlan(catalog, disks, rules);
       if (!plan.obstacle().isEmpty() && hasPassed(BETWEEN_WARNINGS, warnedNanos)) {
@@ -255,7 +255,7 @@ final class Sharder {
       long answered =
           answeredNanos.merge(move, now, (before, _) -> disks.answers(move.to()) ? now : before);
       return !disks.serves(steps.shardOf(move), move.to())
-          && (hasPassed(PATIENCE, answered) || hasPassed(MoveSteps.LONGEST_COPY, begun));
+          && (hasPassed(PATIENCE, answered) || hasPassed(MoveSteps.LONGEST_CATCH_UP, begun));
     }
 
     /** What an operator's change has left of the mirrors is meant to be so. */
@@ -268,14 +268,14 @@ final class Sharder {
       if (!mirrorsLag()) {
         return false;
       }
-      LayoutChange.AddMirrorCopy missing = mirrors.missing().orElse(null);
+      LayoutChange.AddMirrorReplica missing = mirrors.missing().orElse(null);
       if (missing != null) {
         return take(
             steps.beside(missing),
             "%s mirrors %s"
                 .formatted(missing.node(), layout.nameOf(layout.shard(missing.shard()))));
       }
-      LayoutChange.AddMirrorCopy left = mirrors.unwanted().orElseThrow();
+      LayoutChange.AddMirrorReplica left = mirrors.unwanted().orElseThrow();
       Shard shard = layout.shard(left.shard());
       return layout.mirroringNodes(shard, left.hostStore()).stream()
               .allMatch(node -> disks.serves(shard, node))

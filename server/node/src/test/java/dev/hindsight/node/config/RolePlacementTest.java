@@ -46,7 +46,7 @@ class RolePlacementTest {
   }
 
   @Test
-  void byDefaultEveryRoleAndCopyHasAProcess() {
+  void byDefaultEveryRoleAndReplicaHasAProcess() {
     ClusterConfig config = place(Topology.of(STORES, 2, 3, 2), 0, 1);
     assertEquals(4 * 2 * 3 + 2 + 3 + 3, config.nodes().size());
     for (NodeConfig node : config.nodes()) {
@@ -57,7 +57,7 @@ class RolePlacementTest {
   }
 
   @Test
-  void packingKeepsAShardsCopiesApartAndUsesEveryNode() {
+  void packingKeepsAShardsReplicasApartAndUsesEveryNode() {
     for (int nodes = 3; nodes <= 32; nodes++) {
       ClusterConfig config = place(Topology.of(STORES, 2, 3, 2), nodes, 1);
       Layout layout = config.firstLayout();
@@ -182,7 +182,7 @@ class RolePlacementTest {
   }
 
   @Test
-  void tooFewNodesForTheCopiesIsRefused() {
+  void tooFewNodesForTheReplicasIsRefused() {
     assertEquals(
         "3 replicas need as many nodes, but there are only 2",
         assertThrows(HindsightException.class, () -> place(Topology.of(STORES, 1, 3, 1), 2, 1))

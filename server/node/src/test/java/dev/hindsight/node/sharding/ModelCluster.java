@@ -51,7 +51,7 @@ final class ModelCluster implements Sharder.Ledger {
   /** Of one subject of each store, whose key is 0. */
   long hubBytes;
 
-  int copySeconds = 3;
+  int catchUpSeconds = 3;
 
   Runnable beforeChange = () -> {};
   Catalog catalog;
@@ -110,10 +110,10 @@ final class ModelCluster implements Sharder.Ledger {
     Encoder out = new Encoder();
     Change.encode(out, change);
     catalog = catalog.apply(Change.decode(new Decoder(out.toBytes())));
-    List<String> copies =
+    List<String> replicas =
         live().flatMap(shard -> shard.nodes().stream().map(node -> shard.id() + node)).toList();
-    arrivals.keySet().retainAll(Set.copyOf(copies));
-    copies.forEach(copy -> arrivals.putIfAbsent(copy, seconds));
+    arrivals.keySet().retainAll(Set.copyOf(replicas));
+    replicas.forEach(replica -> arrivals.putIfAbsent(replica, seconds));
   }
 
   long bytes(Shard shard) {
@@ -145,7 +145,10 @@ final class ModelCluster implements Sharder.Ledger {
                 sizes.put(
                     shard.id(),
                     new ShardSize(
-                        shard.id(), bytes(shard) * (inRange ? 1 : 2), age >= copySeconds, inRange));
+                        shard.id(),
+                        bytes(shard) * (inRange ? 1 : 2),
+                        age >= catchUpSeconds,
+                        inRange));
               });
       reports.put(
           node,

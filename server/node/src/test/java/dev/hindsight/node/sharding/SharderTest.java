@@ -100,7 +100,7 @@ class SharderTest {
                     .mapToObj(
                         shard ->
                             IntStream.range(0, 3)
-                                .mapToObj(copy -> "n" + (3 * shard + copy) % 28)
+                                .mapToObj(replica -> "n" + (3 * shard + replica) % 28)
                                 .toList())
                     .toList()));
     Sharder planner = cluster.planner();
@@ -186,7 +186,7 @@ class SharderTest {
   }
 
   @Test
-  void eachCellKeepsOneCopyOfEveryShard() {
+  void eachCellKeepsOneReplicaOfEveryShard() {
     ModelCluster cluster =
         new ModelCluster(9, store("a", 1, FIRST), new LayoutChange.AddFollower(0, "n3"));
     List<List<String>> cells =
@@ -299,12 +299,12 @@ class SharderTest {
   }
 
   @Test
-  void aDrainsCopyMayTakeHours() {
+  void aDrainsReplicaMayTakeHours() {
     ModelCluster cluster = new ModelCluster(4, store("a", 1, FIRST));
-    cluster.copySeconds = 2 * 3600;
+    cluster.catchUpSeconds = 2 * 3600;
     cluster.operate(
         new MoveSteps(cluster.catalog, false).begin(new Move(0, "n0", "n3", false, "a drain")));
-    cluster.run(cluster.planner(), cluster.copySeconds + 10);
+    cluster.run(cluster.planner(), cluster.catchUpSeconds + 10);
     assertEquals(List.of("n1", "n2", "n3"), cluster.layout().shard(0).nodes());
   }
 

@@ -21,10 +21,11 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a {@link CatalogCopy} fed by one parent at a time: the member or relay that its rounds last
- * used. A copy that replays changes always has a request open there, and any other asks only when a
- * round has found it behind. Every request names the offset to go on from, so nothing is hedged,
- * and another parent can take over at any point. Thread-safe; its state is on one thread.
+ * Keeps a {@link FollowedCatalog} fed by one parent at a time: the member or relay that its rounds
+ * last used. A catalog that replays changes always has a request open there, and any other asks
+ * only when a round has found it behind. Every request names the offset to go on from, so nothing
+ * is hedged, and another parent can take over at any point. Thread-safe; its state is on one
+ * thread.
  */
 final class FeedFollower {
   private static final long TICK_MICROS = 10_000;
@@ -83,7 +84,7 @@ final class FeedFollower {
     }
   }
 
-  final CatalogCopy copy;
+  final FollowedCatalog followed;
   private final Network network;
   private final Scheduler home;
   private final long readerId;
@@ -109,16 +110,16 @@ final class FeedFollower {
   private volatile boolean closed;
 
   FeedFollower(
-      Network network, Scheduler home, CatalogCopy copy, long readerId, Observer observer) {
+      Network network, Scheduler home, FollowedCatalog followed, long readerId, Observer observer) {
     this.network = network;
     this.home = home;
-    this.copy = copy;
+    this.followed = followed;
     this.readerId = readerId;
     this.observer = observer;
   }
 
   Offset offset() {
-    return Offset.of(readerId, copy.catalog());
+    return Offset.of(readerId, followed.catalog());
   }
 
   long confirmed() {
@@ -146,7 +147,7 @@ final class FeedFollower {
 
   private Answer take(Parent from, Offset asked, long paceNanos, Decoder in) {
     Introduction sender = Introduction.read(in);
-    if (!copy.accepts(sender)) {
+    if (!followed.accepts(sender)) {
       throw new HindsightException(
           ErrorCode.NOT_READY, from.node + " lacks commits that this node has seen");
     }
@@ -154,12 +155,14 @@ final class FeedFollower {
     if (from.isRelay) {
       confirm(news.known());
     }
-    // A whole catalog follows the version that the sender could not go on from. A copy that has
+    // A whole catalog follows the version that the sender could not go on from. A catalog that has
     // since got further may need no jump, which would cost its listeners all that they keep.
-    if (in.hasMore() && in.signed() >= copy.version() && sender.version() > copy.version()) {
-      copy.jumpTo(Catalog.decode(in));
+    if (in.hasMore()
+        && in.signed() >= followed.version()
+        && sender.version() > followed.version()) {
+      followed.jumpTo(Catalog.decode(in));
     }
-    copy.follow(asked, news);
+    followed.follow(asked, news);
     return new Answer(paceNanos, sender, news.known());
   }
 
@@ -175,8 +178,8 @@ final class FeedFollower {
   }
 
   /**
-   * Brings the copy to a version that a node has named. It takes as long as that needs, but gives
-   * false once the node fails, or stops bringing anything.
+   * Brings the catalog to a version that a node has named. It takes as long as that needs, but
+   * gives false once the node fails, or stops bringing anything.
    */
   CompletableFuture<Boolean> reach(Parent source, long version) {
     Want want = new Want(source, version);
@@ -198,7 +201,7 @@ final class FeedFollower {
   }
 
   private void step() {
-    end(want -> closed || want.version <= copy.version());
+    end(want -> closed || want.version <= followed.version());
     if (closed) {
       return;
     }
@@ -217,7 +220,7 @@ final class FeedFollower {
           .filter(want -> !isHeldAt(want.parent) || want.idleTicks >= PUSH_TICKS)
           .ifPresent(want -> ask(want.parent, true));
     } else if (current != null
-        && copy.replays()
+        && followed.replays()
         && !isHeldAt(current)
         && !fetches.containsKey(current)) {
       ask(current, parentHasMore);
@@ -232,7 +235,7 @@ final class FeedFollower {
     List<Want> ended = wants.stream().filter(over).toList();
     wants.removeAll(ended);
     // Later, since a round that goes on may come straight back here.
-    ended.forEach(want -> home.after(0, () -> want.complete(want.version <= copy.version())));
+    ended.forEach(want -> home.after(0, () -> want.complete(want.version <= followed.version())));
   }
 
   private void ask(Parent node, boolean urgent) {
@@ -249,7 +252,7 @@ final class FeedFollower {
             request
                 .offset
                 .encode(LedgerRequest.FEED.begin())
-                .bool(copy.replays())
+                .bool(followed.replays())
                 .bool(urgent)
                 .toBytes(),
             CALL_TIMEOUT_MILLIS)
@@ -259,11 +262,11 @@ final class FeedFollower {
 
   private void returned(Request request, @Nullable Answer answer) {
     boolean urgent = fetches.remove(request.parent, request);
-    boolean moved = copy.version() > request.offset.version();
+    boolean moved = followed.version() > request.offset.version();
     if (urgent || held == request) {
       held = held == request ? null : held;
       boolean fruitless = answer == null || (urgent && !moved);
-      parentHasMore = answer != null && !fruitless && answer.known > copy.version();
+      parentHasMore = answer != null && !fruitless && answer.known > followed.version();
       if (fruitless) {
         end(want -> want.parent.equals(request.parent));
       }
@@ -279,7 +282,7 @@ final class FeedFollower {
   }
 
   private void seekParent(int left) {
-    if (left > 0 && !seeking && parent == null && copy.replays() && !closed) {
+    if (left > 0 && !seeking && parent == null && followed.replays() && !closed) {
       seeking = true;
       home.after(
           ORPHAN_MICROS,
@@ -296,8 +299,8 @@ final class FeedFollower {
   /** Patience is counted in ticks, so a pause of this process uses none. */
   private void tick() {
     ticks++;
-    boolean moved = copy.version() > versionAtTick;
-    versionAtTick = copy.version();
+    boolean moved = followed.version() > versionAtTick;
+    versionAtTick = followed.version();
     wants.forEach(want -> want.idleTicks = moved ? 0 : want.idleTicks + 1);
     end(want -> want.idleTicks >= PATIENCE_TICKS);
     ticking = false;

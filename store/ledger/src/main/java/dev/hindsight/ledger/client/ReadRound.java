@@ -71,7 +71,7 @@ final class ReadRound {
 
   private final MemberCalls members;
   private final FeedFollower follower;
-  private final CatalogCopy copy;
+  private final FollowedCatalog followed;
   private final long returnedBefore;
   private final ScheduledExecutorService home;
   private final CompletableFuture<Result> result = new CompletableFuture<>();
@@ -95,7 +95,7 @@ final class ReadRound {
     this.follower = follower;
     this.returnedBefore = returnedBefore;
     this.home = home;
-    copy = follower.copy;
+    followed = follower.followed;
     members.preferred().forEach(name -> witnesses.add(new Witness(name)));
   }
 
@@ -129,8 +129,8 @@ final class ReadRound {
               "no majority of the ledger " + members.names() + " answers: " + lastFailure));
       return;
     }
-    int next = fetching && copy.version() > versionAtRetry ? RETRIES : left - 1;
-    versionAtRetry = copy.version();
+    int next = fetching && followed.version() > versionAtRetry ? RETRIES : left - 1;
+    versionAtRetry = followed.version();
     timer = home.schedule(() -> retry(next), RETRY_MILLIS, TimeUnit.MILLISECONDS);
     if (!fetching) {
       witnesses.forEach(witness -> witness.barren = false);
@@ -169,7 +169,8 @@ final class ReadRound {
     witness.awaited = true;
     witness.questions++;
     Offset offset = follower.offset();
-    News writeBack = witness.known < 0 || chosen == null ? News.NONE : copy.after(witness.known);
+    News writeBack =
+        witness.known < 0 || chosen == null ? News.NONE : followed.after(witness.known);
     members
         .call(
             witness.parent.node(),
@@ -233,8 +234,8 @@ final class ReadRound {
     if (result.isDone() || target == Long.MAX_VALUE) {
       return;
     }
-    if (chosen == null && copy.version() >= target) {
-      chosen = copy.catalog();
+    if (chosen == null && followed.version() >= target) {
+      chosen = followed.catalog();
     }
     if (chosen == null) {
       catchUp();
@@ -255,7 +256,7 @@ final class ReadRound {
     }
     List<Witness> sources =
         witnesses.stream()
-            .filter(each -> each.gaveTail && !each.barren && each.known > copy.version())
+            .filter(each -> each.gaveTail && !each.barren && each.known > followed.version())
             .toList();
     if (sources.isEmpty()) {
       // The parent was a moment behind. By now it has most likely heard, and needs no telling.

@@ -37,12 +37,12 @@ final class RelayedRounds {
 
   private final Relays relays;
   private final FeedFollower follower;
-  private final CatalogCopy copy;
+  private final FollowedCatalog followed;
 
   RelayedRounds(Relays relays, FeedFollower follower) {
     this.relays = relays;
     this.follower = follower;
-    copy = follower.copy;
+    followed = follower.followed;
   }
 
   /** The result completes at home. */
@@ -52,7 +52,7 @@ final class RelayedRounds {
       Supplier<CompletableFuture<ReadRound.Result>> direct) {
     return relays.used().isEmpty()
         ? direct.get()
-        : run(home, slackNanos, direct, copy.version() < 0 ? FIRST_CATALOG_ATTEMPTS : ATTEMPTS);
+        : run(home, slackNanos, direct, followed.version() < 0 ? FIRST_CATALOG_ATTEMPTS : ATTEMPTS);
   }
 
   private CompletableFuture<ReadRound.Result> run(
@@ -61,7 +61,7 @@ final class RelayedRounds {
       Supplier<CompletableFuture<ReadRound.Result>> direct,
       int attempts) {
     // Connections are new at first, and so are the relays' catalogs.
-    long firstNanos = copy.version() < 0 ? RelayedRequest.HEDGE_NANOS : FIRST_HEDGE_NANOS;
+    long firstNanos = followed.version() < 0 ? RelayedRequest.HEDGE_NANOS : FIRST_HEDGE_NANOS;
     return new RelayedRequest<Rest>(
             relays,
             home,
@@ -105,7 +105,7 @@ final class RelayedRounds {
         .thenApply(
             reply -> {
               Answer answer = follower.answer(relay, offset, reply);
-              if (answer.known() < confirmedBefore || copy.version() > follower.confirmed()) {
+              if (answer.known() < confirmedBefore || followed.version() > follower.confirmed()) {
                 // The ledger has lost commits, or a member told of a version that a later round
                 // might miss.
                 throw new HindsightException(
@@ -118,7 +118,7 @@ final class RelayedRounds {
 
   private CompletableFuture<Optional<ReadRound.Result>> catchUp(
       Parent relay, Answer answer, ScheduledExecutorService home) {
-    return copy.version() >= answer.known()
+    return followed.version() >= answer.known()
         ? CompletableFuture.completedFuture(result(relay, answer))
         : follower
             .reach(relay, answer.known())
@@ -126,7 +126,7 @@ final class RelayedRounds {
   }
 
   private Optional<ReadRound.Result> result(Parent relay, Answer answer) {
-    Catalog catalog = copy.catalog();
+    Catalog catalog = followed.catalog();
     if (catalog == null
         || catalog.version() < answer.known()
         || catalog.version() > follower.confirmed()

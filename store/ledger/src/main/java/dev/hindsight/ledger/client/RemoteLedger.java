@@ -35,7 +35,7 @@ public final class RemoteLedger implements LedgerClient {
 
   private final MemberCalls quickestFirst;
 
-  private final CatalogCopy copy = new CatalogCopy();
+  private final FollowedCatalog followed = new FollowedCatalog();
   private final Snapshots snapshots;
   private final Relays relays;
   private final CommandSenders senders;
@@ -61,7 +61,7 @@ public final class RemoteLedger implements LedgerClient {
 
     MemberCalls readers = new MemberCalls(network, members);
     this.relays = new Relays(network, new Scheduler.Loop(LoopTimers.current()), relays);
-    snapshots = new Snapshots(readers, copy, this.relays, Pacer.newReaderId(false));
+    snapshots = new Snapshots(readers, followed, this.relays, Pacer.newReaderId(false));
     senders =
         new CommandSenders(network, readers, this.relays, BUNCH_GAP_MICROS, SUBMIT_LIMIT_MILLIS);
   }
@@ -88,7 +88,7 @@ public final class RemoteLedger implements LedgerClient {
 
   @Override
   public @Nullable Catalog latest() {
-    return snapshots.returned() == null ? null : copy.catalog();
+    return snapshots.returned() == null ? null : followed.catalog();
   }
 
   /** A node that has taken no snapshot has no use for the catalog that one brings. */
@@ -189,7 +189,7 @@ public final class RemoteLedger implements LedgerClient {
 
   @Override
   public void listen(CommitListener listener) {
-    copy.listen(listener);
+    followed.listen(listener);
   }
 
   @Override

@@ -77,13 +77,13 @@ public final class Snapshots {
   private volatile @Nullable Catalog returned;
   private volatile Runnable onFed = () -> {};
 
-  public Snapshots(MemberCalls members, CatalogCopy copy, Relays relays, long readerId) {
+  public Snapshots(MemberCalls members, FollowedCatalog followed, Relays relays, long readerId) {
     this.members = members;
     follower =
         new FeedFollower(
             members.network(),
             new Scheduler.Loop(requireNonNullElse(members.sideLoop(), LoopTimers.current())),
-            copy,
+            followed,
             readerId,
             new FeedFollower.Observer() {
               @Override

@@ -6,7 +6,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.client.CatalogCopy;
+import dev.hindsight.ledger.client.FollowedCatalog;
 import dev.hindsight.ledger.client.LookUp;
 import dev.hindsight.ledger.client.Relays;
 import dev.hindsight.ledger.client.Snapshots;
@@ -37,7 +37,7 @@ import java.util.function.Function;
  */
 public final class Relay {
   private final Feed feed = Feed.forReplay();
-  private final CatalogCopy copy = new CatalogCopy(feed);
+  private final FollowedCatalog followed = new FollowedCatalog(feed);
   private final Pacer pacer = new Pacer();
   private final Map<LookUp, CompletableFuture<byte[]>> passedOn = new ConcurrentHashMap<>();
   private final SharedAnswer<Boolean> syncs = new SharedAnswer<>();
@@ -51,7 +51,8 @@ public final class Relay {
     Scheduler home = new Scheduler.Loop(LoopTimers.current());
     quickestFirst = new MemberCalls(network, readers.names());
     snapshots =
-        new Snapshots(readers, copy, new Relays(network, home, List.of()), Pacer.newReaderId(true));
+        new Snapshots(
+            readers, followed, new Relays(network, home, List.of()), Pacer.newReaderId(true));
     parent = new FeedService(feed, new Confirmed(), home, ForkJoinPool.commonPool());
     snapshots.onFed(this::confirm);
   }
@@ -94,7 +95,7 @@ public final class Relay {
   private void confirm() {
     Catalog confirmed = snapshots.returned();
     if (confirmed != null
-        && copy.version() > confirmed.version()
+        && followed.version() > confirmed.version()
         && confirming.compareAndSet(false, true)) {
       snapshots
           .take()

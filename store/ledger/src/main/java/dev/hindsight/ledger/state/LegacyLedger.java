@@ -215,7 +215,7 @@ public final class LegacyLedger {
           "run 'cluster ledger-rebuild', since %s knows of commits that the ledger lacks"
               .formatted(recovery.objector));
     }
-    return Store.idsIn(recovery.waived())
+    return Store.idsIn(recovery.bypassed())
         .mapToObj(
             store ->
                 "end the waiver of store %s, by starting its replicas or by 'cluster drop-store'"

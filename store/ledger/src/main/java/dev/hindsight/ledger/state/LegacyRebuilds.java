@@ -41,7 +41,7 @@ final class LegacyRebuilds {
       long era,
       long leastVersion,
       Map<Integer, Long> drops,
-      List<String> waived,
+      List<String> bypassed,
       byte[] keys) {}
 
   private final Books books;
@@ -251,9 +251,9 @@ final class LegacyRebuilds {
             .catalog
             .relaid(layout().inEpoch(version))
             .skippedTo(books.catalog.version(), lastCommits);
-    layout().liveStores().forEach(store -> recovery.setWaived(store.id(), false));
+    layout().liveStores().forEach(store -> recovery.setBypassed(store.id(), false));
     recovery.objector = "";
-    recovery.renew(LegacyEras.NONE.then(renewal.era, version - 1), version, renewal.waived);
+    recovery.renew(LegacyEras.NONE.then(renewal.era, version - 1), version, renewal.bypassed);
     books.settled.remember(renewal.keys, same -> same);
   }
 

@@ -20,18 +20,21 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What the cold starts, objections and waivers of formats 4 to 6 did. */
+/**
+ * What the cold starts, objections and bypasses of formats 4 to 6 did. A bypass is what their
+ * {@code ledger-waive} made of a store. Unlike a waiver, it began no new history.
+ */
 final class LegacyRecovery implements KeeperRules {
   /** How many versions they skipped, past any that were lost unseen. */
   static final long SKIP = 1_000_000_000;
 
-  private static final String WAIVED = "waived/v1/";
+  private static final String BYPASSED = "waived/v1/";
   private static final String HELD = "held/v1/";
   private static final String WEIGHED = "weighed/v1";
-  static final List<String> SETTINGS = List.of(LegacyEras.KEY, WAIVED, HELD, WEIGHED);
+  static final List<String> SETTINGS = List.of(LegacyEras.KEY, BYPASSED, HELD, WEIGHED);
   private static final int REMEMBERED_GAPS = 8;
 
-  /** A staged write that a waived store may have committed. */
+  /** A staged write that a bypassed store may have committed. */
   private record Hold(int shard, WriteId id, long stores) {
     static Hold decode(Decoder in) {
       return new Hold(in.natural(), WriteId.decode(in), in.fixed());
@@ -67,7 +70,7 @@ final class LegacyRecovery implements KeeperRules {
 
   LegacyRecovery(Books books) {
     this.books = books;
-    followWaivers();
+    followBypasses();
   }
 
   private Layout layout() {
@@ -78,31 +81,32 @@ final class LegacyRecovery implements KeeperRules {
     books.catalog = books.catalog.apply(new Change.Setting(key, value));
   }
 
-  long waived() {
+  long bypassed() {
     return books.catalog.outages().waived();
   }
 
-  private boolean isWaived(Shard shard) {
+  private boolean isBypassed(Shard shard) {
     return !shard.isDropped() && books.catalog.outages().covers(shard.store());
   }
 
   /** It takes a version. */
-  void setWaived(int store, boolean waived) {
-    set(WAIVED + store, waived ? firstShard(store) : "");
-    followWaivers();
+  void setBypassed(int store, boolean bypassed) {
+    set(BYPASSED + store, bypassed ? firstShard(store) : "");
+    followBypasses();
   }
 
   private String firstShard(int store) {
     return Integer.toString(layout().shardsOf(store).getFirst().id());
   }
 
-  private void followWaivers() {
-    List<Integer> waived =
+  private void followBypasses() {
+    List<Integer> bypassed =
         layout().liveStores().stream()
             .map(Store::id)
-            .filter(store -> firstShard(store).equals(books.catalog.settings().get(WAIVED + store)))
+            .filter(
+                store -> firstShard(store).equals(books.catalog.settings().get(BYPASSED + store)))
             .toList();
-    books.catalog = books.catalog.with(new Outages(Store.maskOf(waived), 0));
+    books.catalog = books.catalog.with(new Outages(Store.maskOf(bypassed), 0));
   }
 
   private List<Hold> holds() {
@@ -113,7 +117,7 @@ final class LegacyRecovery implements KeeperRules {
   }
 
   private boolean isInForce(Hold hold) {
-    return (hold.stores & waived()) != 0;
+    return (hold.stores & bypassed()) != 0;
   }
 
   private void endSpentHolds() {
@@ -136,7 +140,7 @@ final class LegacyRecovery implements KeeperRules {
 
   @Override
   public void begin(Layout before) {
-    followWaivers();
+    followBypasses();
   }
 
   /** Oldest first. */
@@ -175,24 +179,24 @@ final class LegacyRecovery implements KeeperRules {
     }
   }
 
-  void resume(long era, List<String> waivedStores) {
+  void resume(long era, List<String> bypassedStores) {
     LegacyEras eras = LegacyEras.of(books.catalog);
     long version = books.catalog.version();
     if (!eras.lists(era)) {
       endSpentHolds();
-      renew(eras.then(era, version), version + SKIP, waivedStores);
+      renew(eras.then(era, version), version + SKIP, bypassedStores);
     }
   }
 
-  void renew(Change.Setting eras, long version, List<String> waivedStores) {
+  void renew(Change.Setting eras, long version, List<String> bypassedStores) {
     books.catalog = books.catalog.apply(eras);
     layout().liveStores().stream()
-        .filter(store -> waivedStores.contains(store.name()))
-        .forEach(store -> setWaived(store.id(), true));
+        .filter(store -> bypassedStores.contains(store.name()))
+        .forEach(store -> setBypassed(store.id(), true));
     endSpentHolds();
     Map<Integer, Long> unknown = new HashMap<>();
     for (Shard shard : layout().shards()) {
-      if (isWaived(shard)) {
+      if (isBypassed(shard)) {
         books.shards.get(shard.id()).keepOnly(List.of());
         unknown.put(shard.id(), version);
       }
@@ -202,7 +206,7 @@ final class LegacyRecovery implements KeeperRules {
 
   private void leaveGaps(long version, Map<Integer, Long> lastCommits) {
     layout().shards().stream()
-        .filter(shard -> !shard.retired() && !isWaived(shard))
+        .filter(shard -> !shard.retired() && !isBypassed(shard))
         .forEach(shard -> leaveGap(shard.id(), version - 1));
     skipTo(version, lastCommits);
   }
@@ -238,29 +242,29 @@ final class LegacyRecovery implements KeeperRules {
     String weighed = books.catalog.settings().get(WEIGHED);
     return weighed != null
         && noted > Long.parseLong(weighed.substring(0, weighed.indexOf(' ')))
-        && layout().shardsOn(node).stream().anyMatch(this::isWaived);
+        && layout().shardsOn(node).stream().anyMatch(this::isBypassed);
   }
 
   private boolean lacks(int shard, long applied, LegacyEras eras) {
     return !books.shards.has(shard)
         || (applied > books.shards.get(shard).lastCommit()
-            && (isWaived(layout().shard(shard)) || applied > eras.bygone()));
+            && (isBypassed(layout().shard(shard)) || applied > eras.bygone()));
   }
 
-  /** Reads which waived stores have returned, and which writes wait for the others. */
+  /** Reads which bypassed stores have returned, and which writes wait for the others. */
   void proceed(Decoder in) {
-    long readmitted = in.fixed() & waived();
-    long waivedAt =
-        Store.idsIn(waived())
+    long readmitted = in.fixed() & bypassed();
+    long bypassedAt =
+        Store.idsIn(bypassed())
             .mapToLong(store -> books.catalog.lastCommit(layout().shardsOf(store).getFirst().id()))
             .findFirst()
             .orElse(0);
     layout().shards().stream()
         .filter(shard -> !shard.retired() && (layout().storesOf(shard.id()) & readmitted) != 0)
-        .forEach(shard -> leaveGap(shard.id(), waivedAt - 1));
+        .forEach(shard -> leaveGap(shard.id(), bypassedAt - 1));
     Store.idsIn(readmitted).forEach(this::readmit);
     for (Hold hold : in.list(Hold::decodeWhole)) {
-      if (hold.id.begin() < waivedAt && isInDoubt(hold)) {
+      if (hold.id.begin() < bypassedAt && isInDoubt(hold)) {
         set(hold.key(), hold.value());
         books.settled.raiseFloor(books.catalog.version());
       }
@@ -278,7 +282,7 @@ final class LegacyRecovery implements KeeperRules {
 
   void readmit(int store) {
     if (books.catalog.outages().covers(store)) {
-      setWaived(store, false);
+      setBypassed(store, false);
       books.catalog =
           books.catalog.skippedTo(
               books.catalog.version(),

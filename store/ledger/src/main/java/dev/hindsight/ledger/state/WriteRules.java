@@ -133,7 +133,7 @@ final class WriteRules {
         && (next.homes() != books.catalog.homes() || !commit.homeless().isEmpty())) {
       return new Refused(Reason.NOT_SETTLED, Outages.HOMES_UNKNOWN);
     }
-    // An earlier release's commits are not in the feed of changes.
+    // An earlier release's commits are not in the change stream.
     if (books.times.covers(books.catalog.version())) {
       books.homeChanges.add(next.version(), record, books.catalog.homes(), next.homes());
     }

@@ -247,19 +247,19 @@ class FeedFollowerTest {
   @Test
   void aLateAnswerAboutAGapThatWasCrossedIsNoSecondJump() {
     connect(false);
-    CatalogCopy copy = new CatalogCopy();
-    copy.jumpTo(catalog);
+    FollowedCatalog followed = new FollowedCatalog();
+    followed.jumpTo(catalog);
     FeedFollower follower =
         new FeedFollower(
             networks.start("late"),
             new Scheduler.Loop(LoopTimers.current()),
-            copy,
+            followed,
             1,
             new FeedFollower.Observer() {});
     Offset asked = follower.offset();
     feed.skipTo(5);
     catalog = catalog.skippedTo(5, Map.of());
-    copy.jumpTo(catalog);
+    followed.jumpTo(catalog);
     commit(1);
 
     Decoder request = new Decoder(asked.encode(new Encoder()).bool(true).bool(true).toBytes());
@@ -269,6 +269,6 @@ class FeedFollowerTest {
         asked,
         new Encoder().number(0).raw(whole, 0, whole.length).toBytes());
 
-    assertEquals(5, copy.version());
+    assertEquals(5, followed.version());
   }
 }

@@ -75,14 +75,14 @@ class ReadRoundTest {
   private long readWithout(String... members) {
     paused.clear();
     paused.addAll(List.of(members));
-    CatalogCopy copy = new CatalogCopy();
-    copy.jumpTo(Catalog.of(Writes.LAYOUT));
+    FollowedCatalog followed = new FollowedCatalog();
+    followed.jumpTo(Catalog.of(Writes.LAYOUT));
     ScheduledExecutorService home = LoopTimers.current();
     MemberCalls calls = new MemberCalls(network, NAMES);
     NAMES.reversed().forEach(name -> calls.prefer(List.of(name)));
     FeedFollower follower =
         new FeedFollower(
-            network, new Scheduler.Loop(home), copy, 1, new FeedFollower.Observer() {});
+            network, new Scheduler.Loop(home), followed, 1, new FeedFollower.Observer() {});
     return Fiber.await(
             CompletableFuture.supplyAsync(
                     () -> new ReadRound(calls, follower, -1, home).run(0), home)
@@ -133,14 +133,14 @@ class ReadRoundTest {
   @Test
   void aLaterEraIsFollowedOnlyIfItLeadsThroughWhatTheReaderHasSeen() {
     History first = History.NONE.then(Ancestry.FIRST, new History.Era(1, 0, 0, 1));
-    CatalogCopy copy = new CatalogCopy();
-    copy.jumpTo(Catalog.of(Writes.LAYOUT).with(first).skippedTo(10, Map.of()));
+    FollowedCatalog followed = new FollowedCatalog();
+    followed.jumpTo(Catalog.of(Writes.LAYOUT).with(first).skippedTo(10, Map.of()));
 
     for (long after : List.of(9L, 10L)) {
       History next = first.then(Ancestry.FIRST, new History.Era(2, after, after + 1, 1));
       Encoder reply = new Encoder();
       Introduction.write(Catalog.of(Writes.LAYOUT).with(next).skippedTo(20, Map.of()), 1, reply);
-      assertEquals(after == 10, copy.accepts(Introduction.read(new Decoder(reply.toBytes()))));
+      assertEquals(after == 10, followed.accepts(Introduction.read(new Decoder(reply.toBytes()))));
     }
   }
 

@@ -131,9 +131,9 @@ final class RelayTest {
       RELAYS.forEach(
           name -> networks.start(name).serve(Service.RELAY, _ -> new CompletableFuture<>()));
       Catalog catalog = Catalog.of(Writes.LAYOUT);
-      CatalogCopy copy = new CatalogCopy();
-      copy.jumpTo(catalog);
-      RelayedRounds rounds = rounds(networks.start("g"), copy);
+      FollowedCatalog followed = new FollowedCatalog();
+      followed.jumpTo(catalog);
+      RelayedRounds rounds = rounds(networks.start("g"), followed);
       long beganNanos = System.nanoTime();
       Fiber.await(
           rounds.run(
@@ -177,14 +177,14 @@ final class RelayTest {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
       Relay.start(ledger.networks.start("r0"), ledger.names, RELAYS.size());
       Catalog known = ledger.read();
-      CatalogCopy copy = new CatalogCopy();
-      copy.jumpTo(known.apply(new Change.Setting("key", "set")));
+      FollowedCatalog followed = new FollowedCatalog();
+      followed.jumpTo(known.apply(new Change.Setting("key", "set")));
       ReadRound.Result fromMembers = new ReadRound.Result(known, 0);
 
       assertEquals(
           fromMembers,
           Fiber.await(
-              rounds(ledger.networks.start("g"), copy)
+              rounds(ledger.networks.start("g"), followed)
                   .run(
                       LoopTimers.current(),
                       TimeUnit.MINUTES.toNanos(1),
@@ -196,10 +196,11 @@ final class RelayTest {
     return new Relays(network, new Scheduler.Loop(LoopTimers.current()), RELAYS);
   }
 
-  private static RelayedRounds rounds(Network network, CatalogCopy copy) {
+  private static RelayedRounds rounds(Network network, FollowedCatalog followed) {
     Scheduler home = new Scheduler.Loop(LoopTimers.current());
     return new RelayedRounds(
-        relays(network), new FeedFollower(network, home, copy, 1, new FeedFollower.Observer() {}));
+        relays(network),
+        new FeedFollower(network, home, followed, 1, new FeedFollower.Observer() {}));
   }
 
   private static News news(Relays relays, Encoder request, boolean paced) {

@@ -39,11 +39,11 @@ class SnapshotsTest {
   private final Snapshots snapshots = started();
 
   private Snapshots started() {
-    CatalogCopy copy = new CatalogCopy();
-    copy.jumpTo(Catalog.of(Writes.LAYOUT));
+    FollowedCatalog followed = new FollowedCatalog();
+    followed.jumpTo(Catalog.of(Writes.LAYOUT));
     return new Snapshots(
         new MemberCalls(network, List.of("member")),
-        copy,
+        followed,
         new Relays(network, new Scheduler.Loop(LoopTimers.current()), List.of()),
         1);
   }

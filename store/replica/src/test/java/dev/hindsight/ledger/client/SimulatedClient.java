@@ -75,7 +75,7 @@ public class SimulatedClient implements LedgerClient {
   private final Simulator.Host host;
   private final RandomGenerator random;
   private final Loop loop = new Loop();
-  private final CatalogCopy copy = new CatalogCopy();
+  private final FollowedCatalog followed = new FollowedCatalog();
   private final MemberCalls members;
   private final FeedFollower follower;
   private final CommandSender sender;
@@ -87,7 +87,7 @@ public class SimulatedClient implements LedgerClient {
     members = new MemberCalls(host, names);
     follower =
         new FeedFollower(
-            host, host, copy, random.nextLong(Long.MAX_VALUE), new FeedFollower.Observer() {});
+            host, host, followed, random.nextLong(Long.MAX_VALUE), new FeedFollower.Observer() {});
     sender =
         new CommandSender(
             host,
@@ -103,7 +103,7 @@ public class SimulatedClient implements LedgerClient {
 
   /** As a gateway's, to which the feed is pushed. */
   public SimulatedClient following() {
-    copy.listen(
+    followed.listen(
         new CommitListener() {
           @Override
           public void changed(Change change, Catalog after) {}
@@ -184,7 +184,7 @@ public class SimulatedClient implements LedgerClient {
 
   @Override
   public void listen(CommitListener listener) {
-    copy.listen(listener);
+    followed.listen(listener);
   }
 
   @Override

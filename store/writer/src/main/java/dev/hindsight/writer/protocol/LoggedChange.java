@@ -5,7 +5,7 @@ import dev.hindsight.core.Encoder;
 import java.util.List;
 
 /**
- * One commit of one shard, as the feed of changes needs it.
+ * One commit of one shard, as the change stream needs it.
  *
  * @param previous the shard's commit before it
  * @param change an encoded {@code storage.ShardChange}. Where few quads were cleared, they are

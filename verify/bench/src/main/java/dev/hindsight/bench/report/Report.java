@@ -90,7 +90,7 @@ public final class Report {
     }
   }
 
-  /** The workload's queries, whichever planner they asked for. */
+  /** The workload's queries, whichever plans they asked for. */
   public Tally queries() {
     return new Tally().add(totals.get(Tallies.QUERIES)).add(totals.get(Tallies.BASELINE));
   }

@@ -8,10 +8,15 @@ import java.util.TreeMap;
 
 /** Tallies by name. */
 public final class Tallies {
-  /** The workload's queries; in a run that mixes planners, those that may use learned plans. */
+  /**
+   * The workload's queries; in a run that mixes baseline and learned plans, those that may use
+   * learned plans.
+   */
   public static final String QUERIES = "queries";
 
-  /** In a run that mixes planners, the queries sent with {@code planner=baseline}. */
+  /**
+   * In a run that mixes baseline and learned plans, the queries sent with {@code planner=baseline}.
+   */
   public static final String BASELINE = "baseline";
 
   public static final String WRITES = "writes";

@@ -33,9 +33,9 @@ import org.apache.jena.sparql.core.DatasetGraphFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The feed of changes, as Jena's own reader applies it to an export. */
+/** The change stream, as Jena's own reader applies it to an export. */
 class ChangesTest extends OnSmallCluster {
-  /** An export, kept up by the feed. */
+  /** An export, kept up by the change stream. */
   private static final class Follower {
     private final Client client;
     private final DatasetGraph data;
@@ -59,10 +59,10 @@ class ChangesTest extends OnSmallCluster {
     }
 
     void catchUp(Client through) {
-      Client.Reply feed = through.get("/changes?end-mark=true&since=" + version).ok();
-      RDFPatchOps.applyChange(data, new ByteArrayInputStream(feed.body().getBytes(UTF_8)));
-      version = versionOf(feed);
-      assertTrue(feed.body().endsWith("# End of changes through version " + version + ".\n"));
+      Client.Reply stream = through.get("/changes?end-mark=true&since=" + version).ok();
+      RDFPatchOps.applyChange(data, new ByteArrayInputStream(stream.body().getBytes(UTF_8)));
+      version = versionOf(stream);
+      assertTrue(stream.body().endsWith("# End of changes through version " + version + ".\n"));
       assertEquals(
           new Follower(through).data.stream().collect(Collectors.toSet()),
           data.stream().collect(Collectors.toSet()));

@@ -16,7 +16,7 @@ public enum Promise {
   WRITABLE("losing a minority fails no write"),
   RECOVERS("the cluster recovers by itself"),
   BACKUP("a backup holds, and restores, exactly one fresh version, or does not look complete"),
-  CHANGES("the feed of changes, applied to an export, gives a later export, blank nodes included"),
+  CHANGES("the change stream, applied to an export, gives a later export, blank nodes included"),
   TOKEN_KEPT("a token works on every gateway from when it is made until it is revoked"),
   REVOKED("a revoked token never works again"),
   CANCELLED("I11: a query that is cancelled, or loses its client, stops"),

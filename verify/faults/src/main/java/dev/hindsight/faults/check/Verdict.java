@@ -24,7 +24,7 @@ public final class Verdict {
     new Service(history, verdict).check();
     new Tokens(history, verdict).check();
     new Rules(history, verdict).check();
-    new Feed(history, verdict).check();
+    new ChangeRules(history, verdict).check();
     Plans.check(history, verdict);
     new Routes(history, verdict).check();
     new CopyRules(history, verdict).check();

@@ -14,8 +14,8 @@
  *   <li>Available: While only a minority is hit, it fails nothing except with 429, or a load whose
  *       shard is split. Some query and some write succeed in every 10 s.
  *   <li>Recovers: No node stops unasked, and all serve within two minutes of a fault's end.
- *   <li>Changes: An export with the feed applied equals a later export. The feed is gone only after
- *       a forced start or a dropped store.
+ *   <li>Changes: An export with the change stream applied equals a later export. The change stream
+ *       is gone only after a forced start or a dropped store.
  *   <li>Tokens, cancels: A token works everywhere until it is revoked, and nowhere after. A
  *       cancelled query stops within 3 s.
  *   <li>Plans: After a calm minute, no shape's median latency is above the baseline's by more than

@@ -19,7 +19,7 @@ public record History(
     List<Read> reads,
     List<Write> writes,
     List<Backup> backups,
-    List<FeedReplay> replays,
+    List<ChangeReplay> replays,
     List<TokenRequest> tokenRequests,
     List<RuleRequest> ruleRequests,
     List<Cancellation> cancellations,
@@ -30,7 +30,7 @@ public record History(
     long loadBegan,
     long end) {
 
-  public History with(List<Backup> taken, List<FeedReplay> replayed) {
+  public History with(List<Backup> taken, List<ChangeReplay> replayed) {
     return new History(
         setting,
         stores,

@@ -107,8 +107,8 @@ final class AimedLedgerLosses {
   }
 
   /**
-   * All copies move to new nodes. Then the first nodes lose their disks and start before those, so
-   * that all who answer look like a new cluster.
+   * All replicas move to new nodes. Then the first nodes lose their disks and start before those,
+   * so that all who answer look like a new cluster.
    */
   void loseTheFirstNodes() throws IOException, InterruptedException {
     NodeChanges nodes =

@@ -20,7 +20,7 @@ record FileFaults(Operator operator, Workload workload, Status status, Splittabl
   private static final List<String> ROLES =
       List.of("replica", "replica", "gateway", "gateway", "ledger", "planner");
 
-  /** Damages every kind of file on a node while loads pass through it, and copies are made. */
+  /** Damages every kind of file on a node while loads pass through it, and replicas are added. */
   void decay() throws IOException, InterruptedException {
     String node = Choices.any(status.withRole(Choices.any(ROLES, random)), random);
     Cluster cluster = operator.cluster();
@@ -39,7 +39,7 @@ record FileFaults(Operator operator, Workload workload, Status status, Splittabl
       Future<Map<String, Integer>> hits = thread.submit(decay::run);
       try {
         if (meanwhile == 1) {
-          new CopyChanges(operator, status, random).addReadOnly();
+          new ShardChanges(operator, status, random).addReadOnly();
         } else if (meanwhile == 2) {
           // A clean stop writes snapshots, and the start reads them.
           operator.run("stop", node);
@@ -65,8 +65,10 @@ record FileFaults(Operator operator, Workload workload, Status status, Splittabl
     cluster.start(List.of(node));
   }
 
-  /** Kills a copy while long answers stream. One gateway's notes on them may be damaged first. */
-  void loseCopyAmidAnswers() throws IOException, InterruptedException {
+  /**
+   * Kills a replica while long answers stream. One gateway's notes on them may be damaged first.
+   */
+  void loseReplicaAmidAnswers() throws IOException, InterruptedException {
     String store = workload.requests().stores().getFirst();
     List<Status.Shard> shards =
         status.shards().stream().filter(shard -> shard.store().equals(store)).toList();

@@ -74,11 +74,11 @@ final class Injection {
       case CRASH_AND_LOST_LEDGER -> ledger().loseInACrash();
       case LOST_LEDGER_AND_GATEWAYS -> ledger().loseWithGateways();
       case ROLLED_BACK_LEDGER -> ledger().rollBack();
-      case OLD_LEDGER_UNDER_GATEWAYS -> ledger().rollBackAlone(copies());
+      case OLD_LEDGER_UNDER_GATEWAYS -> ledger().rollBackAlone(shards());
       case TWO_REBUILDS -> ledger().loseTwice();
       case OVERRIDE -> ledger().override();
-      case WAIVE -> new Waivers(ledger()).waive();
-      case FENCE -> new Waivers(ledger()).fence();
+      case WAIVE -> new ForcedStarts(ledger()).waive();
+      case FENCE -> new ForcedStarts(ledger()).fence();
       case OLD_LEDGER_AND_EMPTY_VOTER -> ledger().rollBackWithAnEmptyVoter();
       case UNSYNCED_AND_LOST_LEDGER -> new AimedLedgerLosses(ledger()).loseASeenCommit();
       case MOVED_AND_LOST_LEDGER -> new AimedLedgerLosses(ledger()).loseTheFirstNodes();
@@ -163,12 +163,12 @@ final class Injection {
       }
       case MISLEADING, SAMPLES_DELAYED, SAMPLES_LOST, SAMPLES_CUT ->
           cures.add(learning().mislead(fault)::run);
-      case LAYOUT -> copies().any();
-      case SPLIT_SHARD -> copies().split();
-      case MOVE_COPY -> copies().move();
-      case READ_ONLY_COPY -> copies().addReadOnly();
-      case MIRROR -> copies().mirror();
-      case UPSET_CHANGE -> copies().upset();
+      case LAYOUT -> shards().any();
+      case SPLIT_SHARD -> shards().split();
+      case MOVE_COPY -> shards().move();
+      case READ_ONLY_COPY -> shards().addReadOnly();
+      case MIRROR -> shards().mirror();
+      case UPSET_CHANGE -> shards().upset();
       case ADD_STORE -> nodes().addStore();
       case STORE_LIFE -> nodes().storeLife();
       case ADD_GATEWAY -> nodes().addGateway();
@@ -177,7 +177,7 @@ final class Injection {
       case DRAIN -> nodes().drain();
       case REBALANCE -> nodes().rebalance();
       case DECAY -> files().decay();
-      case MID_ANSWER -> files().loseCopyAmidAnswers();
+      case MID_ANSWER -> files().loseReplicaAmidAnswers();
       case MISS_FEED, OUTLAST_FEED -> servingCopies().missFeed(fault);
       case SPOIL_COPY -> servingCopies().spoil();
       case RELOAD -> {
@@ -200,8 +200,8 @@ final class Injection {
     return new Operator(cluster, log, victims);
   }
 
-  private CopyChanges copies() {
-    return new CopyChanges(operator(), status, random);
+  private ShardChanges shards() {
+    return new ShardChanges(operator(), status, random);
   }
 
   private FileFaults files() {

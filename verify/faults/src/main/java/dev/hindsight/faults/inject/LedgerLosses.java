@@ -117,7 +117,7 @@ record LedgerLosses(Operator operator, Workload workload, Status status, Splitta
   }
 
   /** The gateways run on. What is lost is a split, or only what the clients did meanwhile. */
-  void rollBackAlone(CopyChanges layout) throws IOException, InterruptedException {
+  void rollBackAlone(ShardChanges layout) throws IOException, InterruptedException {
     List<String> members = status.withRole("ledger");
     save(members);
     if (random.nextBoolean()) {

@@ -115,7 +115,7 @@ final class LedgerMishap {
     Thread.sleep(random.nextInt(5000));
     cluster.start(late);
     if (!goneStores().isEmpty() && (draw.loss != Loss.NOTHING || draw.twice)) {
-      new Waivers(ledger).salvageIfFenced(goneStores());
+      new ForcedStarts(ledger).salvageIfFenced(goneStores());
     }
     if (draw.late == Late.MEMBER && !late.isEmpty()) {
       dependOnTheLateMember();
@@ -137,8 +137,8 @@ final class LedgerMishap {
     }
     switch (draw.before) {
       case ONLY_COMMITS_TO_NO_SHARD, WRITES -> {}
-      case SPLIT -> new CopyChanges(operator, status, random).split();
-      case MOVE -> new CopyChanges(operator, status, random).move();
+      case SPLIT -> new ShardChanges(operator, status, random).split();
+      case MOVE -> new ShardChanges(operator, status, random).move();
       case DRAIN -> new NodeChanges(operator, workload, status, random).drain();
     }
     status = cluster.status();
@@ -190,7 +190,7 @@ final class LedgerMishap {
   /** For a ledger that has lost nothing. Four of five members start by themselves. */
   private void resume() throws IOException, InterruptedException {
     if (!goneStores().isEmpty()) {
-      new Waivers(ledger).goOnWithout(late);
+      new ForcedStarts(ledger).goOnWithout(late);
     } else if (members.size() == 3 && without(members, late).size() == 2) {
       ledger.run("ledger-override");
     }
@@ -200,7 +200,9 @@ final class LedgerMishap {
   private void tryToResume() throws InterruptedException {
     try {
       ledger.run(
-          goneStores().isEmpty() ? new String[] {"ledger-override"} : Waivers.of(goneStores()));
+          goneStores().isEmpty()
+              ? new String[] {"ledger-override"}
+              : ForcedStarts.of(goneStores()));
       workload.memos().readEverywhere();
     } catch (IOException refused) {
       operator.log().accept(String.valueOf(refused.getMessage()));

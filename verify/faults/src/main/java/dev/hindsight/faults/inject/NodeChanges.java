@@ -53,7 +53,7 @@ record NodeChanges(Operator operator, Workload workload, Status status, Splittab
     operator.run("remove-node", node);
   }
 
-  /** Moves all of a node's copies to a new node, and back. */
+  /** Moves all of a node's replicas to a new node, and back. */
   void drain() throws IOException, InterruptedException {
     String drained = Choices.any(status.names(node -> !node.shards().isEmpty()), random);
     String added = moveOff(drained);
@@ -61,7 +61,7 @@ record NodeChanges(Operator operator, Workload workload, Status status, Splittab
     moveBack(drained, added);
   }
 
-  /** Gives the new node that has taken its copies. */
+  /** Gives the new node that has taken its replicas. */
   String moveOff(String drained) throws IOException, InterruptedException {
     String added = add("add-node");
     operator.run("drain", drained, "--on", added);
@@ -76,8 +76,8 @@ record NodeChanges(Operator operator, Workload workload, Status status, Splittab
   /** The new node is idle, so that there is something to even out. */
   void rebalance() throws IOException, InterruptedException {
     String added = add("add-node");
-    long copies = operator.run("rebalance", "--watch", "5s").lines().count() - 1;
-    operator.log().accept(copies + " copies added");
+    long replicas = operator.run("rebalance", "--watch", "5s").lines().count() - 1;
+    operator.log().accept(replicas + " replicas added");
     Thread.sleep(IN_USE);
     operator.run("drain", added);
     operator.run("remove-node", added);

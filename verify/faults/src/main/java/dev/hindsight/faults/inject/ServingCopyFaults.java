@@ -49,7 +49,7 @@ record ServingCopyFaults(
         }
       }
       if (random.nextBoolean() && !status.withRole("replica").contains(gateway)) {
-        new CopyChanges(operator, status, random).split();
+        new ShardChanges(operator, status, random).split();
       }
     } finally {
       cluster.links().remove(cut);

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 
 /**
  * Fills, copies, clears and drops graphs of blank nodes. No model follows it: its writes are judged
- * by the {@link FeedClient} alone.
+ * by the {@link ChangesClient} alone.
  */
 record ChurnClient(Gateways gateways, Requests requests) {
   private static final int GRAPHS = 4;

@@ -155,7 +155,7 @@ public final class Workload implements AutoCloseable {
             ask(new View(Shape.PANEL, 1 + random.nextInt(Entries.PANEL_BOUNDS)), Mode.DEFAULT));
   }
 
-  /** Adds the kinds of write that only the feed of changes can judge. */
+  /** Adds the kinds of write that only the change stream can judge. */
   public void startChurn() {
     ChurnClient churn = new ChurnClient(gateways, requests);
     streams.writes(

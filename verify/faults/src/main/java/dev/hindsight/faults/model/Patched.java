@@ -8,7 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The lines of an export, kept up by those of the feed of changes. For any thread. */
+/** The lines of an export, kept up by those of the change stream. For any thread. */
 public final class Patched {
   private static final int MOST_FLAWS = 5;
   private static final Pattern VERSION = Pattern.compile("H version (\\d+) \\.");

@@ -3,9 +3,9 @@ package dev.hindsight.faults.report;
 import dev.hindsight.faults.check.Promise;
 import dev.hindsight.faults.check.Verdict;
 import dev.hindsight.faults.history.Backup;
+import dev.hindsight.faults.history.ChangeReplay;
 import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
-import dev.hindsight.faults.history.FeedReplay;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.View;
@@ -38,7 +38,7 @@ public final class Summary {
         .append(history.copies().rebuilds());
     text.append("\nWrite attempts: ").append(outcomes(history.attempts()));
     text.append("\nReplays of changes: ")
-        .append(outcomes(history.replays().stream().map(FeedReplay::exchange)));
+        .append(outcomes(history.replays().stream().map(ChangeReplay::exchange)));
     text.append("\nBackups and restores: ");
     text.append(outcomes(history.backups().stream().map(Backup::exchange))).append("\n\n");
     for (Promise promise : Promise.values()) {

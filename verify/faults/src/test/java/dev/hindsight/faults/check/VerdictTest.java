@@ -7,11 +7,11 @@ import dev.hindsight.faults.history.Cancellation;
 import dev.hindsight.faults.history.Change;
 import dev.hindsight.faults.history.Change.Contents;
 import dev.hindsight.faults.history.Change.Range;
+import dev.hindsight.faults.history.ChangeReplay;
 import dev.hindsight.faults.history.Copies;
 import dev.hindsight.faults.history.Digest;
 import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
-import dev.hindsight.faults.history.FeedReplay;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.Route;
@@ -46,7 +46,7 @@ class VerdictTest {
   private final List<Read> reads = new ArrayList<>();
   private final List<Write> writes = new ArrayList<>();
   private final List<Backup> backups = new ArrayList<>();
-  private final List<FeedReplay> replays = new ArrayList<>();
+  private final List<ChangeReplay> replays = new ArrayList<>();
   private final List<TokenRequest> tokenRequests = new ArrayList<>();
   private final List<RuleRequest> ruleRequests = new ArrayList<>();
   private final List<Cancellation> cancellations = new ArrayList<>();
@@ -112,13 +112,13 @@ class VerdictTest {
   }
 
   @Test
-  void theFeedMustMatchAndEndsOnlyAfterADropOrAForcedStart() {
+  void theChangeStreamMustMatchAndEndsOnlyAfterADropOrAForcedStart() {
     Exchange gone = new Exchange(at(20), at(21), 0, 503, "VERSION_GONE", "", "", 0);
-    replays.add(new FeedReplay(1, at(5), 9, ok(20, 9), List.of()));
+    replays.add(new ChangeReplay(1, at(5), 9, ok(20, 9), List.of()));
     assertBroken();
-    replays.set(0, new FeedReplay(1, at(5), 9, ok(20, 9), List.of("it lacks a quad")));
+    replays.set(0, new ChangeReplay(1, at(5), 9, ok(20, 9), List.of("it lacks a quad")));
     assertBroken(Promise.CHANGES);
-    replays.set(0, new FeedReplay(1, at(5), 9, gone, List.of()));
+    replays.set(0, new ChangeReplay(1, at(5), 9, gone, List.of()));
     episode(6, 7, true);
     assertBroken(Promise.CHANGES);
     episodes.add(
@@ -132,7 +132,7 @@ class VerdictTest {
             Set.of(),
             List.of()));
     assertBroken();
-    replays.set(0, new FeedReplay(1, at(10), 9, gone, List.of()));
+    replays.set(0, new ChangeReplay(1, at(10), 9, gone, List.of()));
     assertBroken(Promise.CHANGES);
   }
 

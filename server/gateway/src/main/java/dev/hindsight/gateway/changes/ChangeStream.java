@@ -28,7 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Answers {@code GET /changes}. One serves a gateway. */
-public final class ChangeFeed {
+public final class ChangeStream {
   private static final List<String> PARAMETERS =
       List.of("since", "until", "store", "all-stores", "wait", "end-mark", "timeout");
   private static final long LONGEST_WAIT_MILLIS = 300_000;
@@ -44,7 +44,7 @@ public final class ChangeFeed {
   private final RecentCommits recent = new RecentCommits();
   private final AtomicBoolean listening = new AtomicBoolean();
 
-  public ChangeFeed(Network network, LedgerClient ledger) {
+  public ChangeStream(Network network, LedgerClient ledger) {
     this.ledger = ledger;
     replicas = new ChangeReplicas(network, ledger);
   }

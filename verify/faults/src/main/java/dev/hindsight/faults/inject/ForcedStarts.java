@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Starts that are forced without some stores, and what the operator does when those return. */
-final class Waivers {
+final class ForcedStarts {
   private static final Duration WRITTEN = Duration.ofSeconds(30);
   private static final Pattern LISTED_WRITE =
       Pattern.compile("(?:, to|went to) ([\\w-]+(?:(?: and|,(?! in )) [\\w-]+)*)");
@@ -24,7 +24,7 @@ final class Waivers {
   private final Cluster cluster;
   private final List<String> stores;
 
-  Waivers(LedgerLosses ledger) {
+  ForcedStarts(LedgerLosses ledger) {
     this.ledger = ledger;
     status = ledger.status();
     cluster = ledger.operator().cluster();

@@ -19,8 +19,8 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.Outline;
-import dev.hindsight.query.plan.Planner;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -46,15 +46,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Loses the copy that a result streams from. The other holds the same rows in another order. */
-class LostCopyTest implements Network {
+/** Loses the replica that a result streams from. The other holds the same rows in another order. */
+class LostReplicaTest implements Network {
   private static final Term GRAPH = Term.iri("urn:store:s0");
 
   @TempDir Path folder;
   private TestFederation first;
   private TestFederation second;
   private String reading = "";
-  private boolean losesCopyAfterShortPage;
+  private boolean losesReplicaAfterShortPage;
   private CompletableFuture<?> busy = CompletableFuture.completedFuture(true);
   private Runnable beforeRows = () -> {};
 
@@ -72,7 +72,7 @@ class LostCopyTest implements Network {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void everyRowComesOnceThoughCopiesDieOrPauseInTurn(boolean pause) {
+  void everyRowComesOnceThoughReplicasDieOrPauseInTurn(boolean pause) {
     insert(3000);
     for (String text :
         List.of(
@@ -82,7 +82,7 @@ class LostCopyTest implements Network {
   }
 
   @Test
-  void busyCopiesAreWaitedFor() {
+  void busyReplicasAreWaitedFor() {
     insert(3);
     busy = new CompletableFuture<>().completeOnTimeout(true, 5, TimeUnit.SECONDS);
     assertEquals(3, select("SELECT * { ?s ?p ?o }", 64, false).size());
@@ -123,7 +123,7 @@ class LostCopyTest implements Network {
 
   @ParameterizedTest
   @ValueSource(strings = {"}", "} OFFSET 1 LIMIT 2000", "FILTER(RAND() < 2) } LIMIT 2000"})
-  void copiesThatDisagreeAreNeverMixed(String ending) {
+  void replicasThatDisagreeAreNeverMixed(String ending) {
     first.insert(0, quads(0, 3000));
     second.insert(0, quads(3000, 6000));
     var failure =
@@ -134,7 +134,7 @@ class LostCopyTest implements Network {
   }
 
   @Test
-  void rowsFromALostCopyAreNotCachedOnTheWordOfTheNext() {
+  void rowsFromALostReplicaAreNotCachedOnTheWordOfTheNext() {
     insert(3000);
     Quad other = TestFederation.quad(0, "s", "q", "v");
     first.insert(0, List.of(other));
@@ -145,7 +145,7 @@ class LostCopyTest implements Network {
                 Queries.parse(
                     "SELECT ?s { ?s <urn:p> ?o OPTIONAL { ?s <urn:x:q> ?v } } LIMIT 10", null))
             .watched();
-    losesCopyAfterShortPage = true;
+    losesReplicaAfterShortPage = true;
 
     assertEquals(10, select(query, 64, false).size());
     assertTrue(requireNonNull(query.footprint()).isTooLarge());
@@ -169,7 +169,7 @@ class LostCopyTest implements Network {
     return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
   }
 
-  /** Streams a result that cannot start again, and swaps the copies at some numbers of rows. */
+  /** Streams a result that cannot start again, and swaps the replicas at some numbers of rows. */
   private List<List<Term>> select(String text, int pageRows, boolean pause, Integer... losses) {
     return select(first.query(Queries.parse(text, null)), pageRows, pause, losses);
   }
@@ -186,7 +186,7 @@ class LostCopyTest implements Network {
             if (!due.isEmpty() && rows.all.size() >= due.getFirst()) {
               due.remove();
               reviveAll();
-              Consumer<String> fault = pause ? copy(reading)::pause : copy(reading)::kill;
+              Consumer<String> fault = pause ? replica(reading)::pause : replica(reading)::kill;
               fault.accept(reading);
             }
           }
@@ -205,7 +205,7 @@ class LostCopyTest implements Network {
             new QueryEngine.Limits(pageRows, pageRows, 1L << 30, 1L << 31, Long.MAX_VALUE),
             folder),
         query,
-        new PreparedPlan(outline, Planner.choose(outline, first.catalog(), 0, Estimates.CATALOG)),
+        new PreparedPlan(outline, Optimizer.choose(outline, first.catalog(), 0, Estimates.CATALOG)),
         Double.POSITIVE_INFINITY,
         sink);
     return rows.all;
@@ -216,7 +216,7 @@ class LostCopyTest implements Network {
     second.revive("s0-b");
   }
 
-  private TestFederation copy(String node) {
+  private TestFederation replica(String node) {
     return node.equals("s0-a") ? first : second;
   }
 
@@ -228,13 +228,13 @@ class LostCopyTest implements Network {
   @Override
   public CompletableFuture<byte[]> call(
       String node, Service service, byte[] request, long timeoutMillis) {
-    if (losesCopyAfterShortPage && service == Service.FRAGMENT) {
-      losesCopyAfterShortPage = false;
+    if (losesReplicaAfterShortPage && service == Service.FRAGMENT) {
+      losesReplicaAfterShortPage = false;
       var reply = call(node, service, withShortPage(request), timeoutMillis);
-      copy(node).kill(node);
+      replica(node).kill(node);
       return reply;
     }
-    return copy(node)
+    return replica(node)
         .call(node, service, request, timeoutMillis)
         .thenCombine(busy, (reply, _) -> reply)
         .thenApplyAsync(
@@ -272,6 +272,6 @@ class LostCopyTest implements Network {
 
   @Override
   public void tell(String node, Service service, byte[] request) {
-    copy(node).tell(node, service, request);
+    replica(node).tell(node, service, request);
   }
 }

@@ -12,13 +12,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One answer of {@code /changes}. Reading fails unless it ends with its mark. */
-public final class FeedAnswer implements AutoCloseable {
+public final class ChangesAnswer implements AutoCloseable {
   private final long askedMillis = System.currentTimeMillis();
   private final HttpResponse<InputStream> response;
   private final BufferedReader lines;
   private boolean ended;
 
-  public FeedAnswer(GatewayClient client, @Nullable Object... namesAndValues) {
+  public ChangesAnswer(GatewayClient client, @Nullable Object... namesAndValues) {
     Object[] parameters =
         Stream.concat(Stream.of(namesAndValues), Stream.of("end-mark", true)).toArray();
     response = Transfers.remote(() -> client.send(client.request("/changes", parameters)));

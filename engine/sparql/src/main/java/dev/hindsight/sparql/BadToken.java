@@ -4,10 +4,10 @@ import java.util.Locale;
 import java.util.Objects;
 
 /** Words for text that is no token, which has often passed through a word processor. */
-final class StrayText {
+final class BadToken {
   private static final int MAX_QUOTED = 40;
 
-  private StrayText() {}
+  private BadToken() {}
 
   /**
    * Takes the text from the start of the would-be token to the first character that did not fit.
@@ -25,11 +25,9 @@ final class StrayText {
                   text.codePoints().filter(it -> !plain(it).isEmpty()).findFirst().orElse(first));
     }
     int last = text.codePointBefore(text.length());
-    int stray = isOdd(first) ? first : last;
-    if (isOdd(stray)) {
-      return "unexpected "
-          + named(stray)
-          + (plain(stray).isEmpty() ? "" : "; write " + plain(stray));
+    int odd = isOdd(first) ? first : last;
+    if (isOdd(odd)) {
+      return "unexpected " + named(odd) + (plain(odd).isEmpty() ? "" : "; write " + plain(odd));
     }
     return Character.isLetter(first)
         ? "unknown keyword or function " + quoted(text.replaceFirst("[^\\p{L}\\p{N}_]\\z", ""))

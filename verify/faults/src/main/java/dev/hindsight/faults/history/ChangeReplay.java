@@ -3,14 +3,15 @@ package dev.hindsight.faults.history;
 import java.util.List;
 
 /**
- * An export, with the feed of changes applied to it up to a later export.
+ * An export, with the change stream applied to it up to a later export.
  *
- * @param since the version from which the feed was asked for
+ * @param since the version from which the change stream was asked for
  * @param sinceMicros a time at which the cluster had not passed that version
- * @param exchange the last request for the feed
- * @param flaws how the result differs from the later export, or the feed from its documented form
+ * @param exchange the last request for the change stream
+ * @param flaws how the result differs from the later export, or the change stream from its
+ *     documented form
  */
-public record FeedReplay(
+public record ChangeReplay(
     long since, long sinceMicros, long until, Exchange exchange, List<String> flaws) {
   public boolean isGone() {
     return exchange.code().equals("VERSION_GONE");

@@ -16,20 +16,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A client's catalog, which follows the feed and tells listeners. Thread-safe. */
-public final class CatalogCopy {
-  private static final Logger LOG = LoggerFactory.getLogger(CatalogCopy.class);
+public final class FollowedCatalog {
+  private static final Logger LOG = LoggerFactory.getLogger(FollowedCatalog.class);
 
   private final List<CommitListener> listeners = new ArrayList<>();
   private final Feed feed;
   private volatile boolean replays;
   private volatile @Nullable Catalog catalog;
 
-  public CatalogCopy() {
+  public FollowedCatalog() {
     feed = Feed.forWriteBack();
   }
 
   /** A relay's, which passes every block on. */
-  public CatalogCopy(Feed feed) {
+  public FollowedCatalog(Feed feed) {
     this.feed = feed;
     replays = true;
   }

@@ -4,9 +4,9 @@ import java.util.Arrays;
 
 /**
  * A hash table from keys of term ids to a count of solutions and the state of some aggregates.
- * Cells are numbered densely, and one whose solutions are gone stays, with a count of 0.
+ * Subgroups are numbered densely, and one whose solutions are gone stays, with a count of 0.
  */
-final class Cells {
+final class Subgroups {
   private static final int FIRST_CAPACITY = 4;
 
   private final int width;
@@ -16,7 +16,7 @@ final class Cells {
   private int[] buckets = new int[2 * FIRST_CAPACITY];
   private int size;
 
-  Cells(int width, Column[] columns) {
+  Subgroups(int width, Column[] columns) {
     this.width = width;
     this.columns = columns;
     keys = new int[width * FIRST_CAPACITY];
@@ -29,12 +29,12 @@ final class Cells {
     return size;
   }
 
-  boolean isLive(int cell) {
-    return solutions[cell] != 0;
+  boolean isLive(int subgroup) {
+    return solutions[subgroup] != 0;
   }
 
-  int key(int cell, int place) {
-    return keys[cell * width + place];
+  int key(int subgroup, int place) {
+    return keys[subgroup * width + place];
   }
 
   Column column(int index) {
@@ -42,29 +42,30 @@ final class Cells {
   }
 
   /**
-   * Adds a row of a feed, whose first ids are the key, or takes it away if its counts are negative.
+   * Adds a row of an input, whose first ids are the key, or takes it away if its counts are
+   * negative.
    */
   void add(int[] ids, long[] counts) {
-    int cell = cellOf(ids, 0);
-    solutions[cell] += counts[0];
+    int subgroup = subgroupOf(ids, 0);
+    solutions[subgroup] += counts[0];
     for (Column column : columns) {
-      column.add(cell, ids, counts);
+      column.add(subgroup, ids, counts);
     }
   }
 
-  /** Adds a cell of another table, whose keys begin as this one's. */
-  void merge(Cells other, int theirs) {
-    int cell = cellOf(other.keys, theirs * other.width);
-    solutions[cell] += other.solutions[theirs];
+  /** Adds a subgroup of another table, whose keys begin as this one's. */
+  void merge(Subgroups other, int theirs) {
+    int subgroup = subgroupOf(other.keys, theirs * other.width);
+    solutions[subgroup] += other.solutions[theirs];
     for (int i = 0; i < columns.length; i++) {
-      columns[i].merge(cell, other.columns[i], theirs);
+      columns[i].merge(subgroup, other.columns[i], theirs);
     }
   }
 
-  void mergeAll(Cells other) {
-    for (int cell = 0; cell < other.size; cell++) {
-      if (other.isLive(cell)) {
-        merge(other, cell);
+  void mergeAll(Subgroups other) {
+    for (int subgroup = 0; subgroup < other.size; subgroup++) {
+      if (other.isLive(subgroup)) {
+        merge(other, subgroup);
       }
     }
   }
@@ -77,8 +78,8 @@ final class Cells {
     return bytes;
   }
 
-  /** The cell of the key that begins at some place. It is made if there is none. */
-  int cellOf(int[] source, int from) {
+  /** The subgroup of the key that begins at some place. It is made if there is none. */
+  int subgroupOf(int[] source, int from) {
     int bucket = bucketOf(source, from);
     if (buckets[bucket] != 0) {
       return buckets[bucket] - 1;
@@ -99,12 +100,14 @@ final class Cells {
     }
     int mask = buckets.length - 1;
     for (int bucket = (hash ^ hash >>> 15) & mask; ; bucket = (bucket + 1) & mask) {
-      int cell = buckets[bucket] - 1;
+      int subgroup = buckets[bucket] - 1;
       int same = 0;
-      while (cell >= 0 && same < width && keys[cell * width + same] == source[from + same]) {
+      while (subgroup >= 0
+          && same < width
+          && keys[subgroup * width + same] == source[from + same]) {
         same++;
       }
-      if (cell < 0 || same == width) {
+      if (subgroup < 0 || same == width) {
         return bucket;
       }
     }
@@ -118,8 +121,8 @@ final class Cells {
       column.grow(capacity);
     }
     buckets = new int[2 * capacity];
-    for (int cell = 0; cell < size; cell++) {
-      buckets[bucketOf(keys, cell * width)] = cell + 1;
+    for (int subgroup = 0; subgroup < size; subgroup++) {
+      buckets[bucketOf(keys, subgroup * width)] = subgroup + 1;
     }
   }
 }

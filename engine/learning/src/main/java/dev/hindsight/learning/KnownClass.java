@@ -7,7 +7,7 @@ import dev.hindsight.learning.history.FanOut;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
-import dev.hindsight.query.plan.Planner;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.run.PreparedPlan;
 import java.util.Arrays;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The catalog knows which constants are hubs, but not which lie next to one. So each class has a
  * twin, for the constants that proved far heavier than the rest when they ran.
  */
-final class Cell {
+final class KnownClass {
   private static final int MAX_HEAVY_CONSTANTS = 2_048;
 
   final KnownShape shape;
@@ -61,7 +61,7 @@ final class Cell {
 
   private volatile boolean hasHeavyConstants;
 
-  Cell(KnownShape shape, long key) {
+  KnownClass(KnownShape shape, long key) {
     this.shape = shape;
     this.key = key;
   }
@@ -121,11 +121,11 @@ final class Cell {
   }
 
   Choices choose(Catalog catalog, Estimates estimates) {
-    return Planner.choose(shape.outline, catalog, shapeClass(), estimates);
+    return Optimizer.choose(shape.outline, catalog, shapeClass(), estimates);
   }
 
   Choices cost(Catalog catalog, Estimates estimates, Choices fixed) {
-    return Planner.cost(shape.outline, catalog, shapeClass(), estimates, fixed);
+    return Optimizer.cost(shape.outline, catalog, shapeClass(), estimates, fixed);
   }
 
   PreparedPlan prepare(Choices choices) {

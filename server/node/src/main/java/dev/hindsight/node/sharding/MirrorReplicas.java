@@ -14,14 +14,14 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The copies that a catalog's mirrors take. The layout knows a mirror only by its followers, and
+ * The replicas that a catalog's mirrors take. The layout knows a mirror only by its followers, and
  * has none while both stores are on the same nodes, so each is also noted in the catalog.
  */
-public record MirrorCopies(Catalog catalog) {
+public record MirrorReplicas(Catalog catalog) {
   /** Those that are there, and those that are missing. */
-  public List<LayoutChange.AddMirrorCopy> wanted() {
+  public List<LayoutChange.AddMirrorReplica> wanted() {
     Layout layout = catalog.layout();
-    List<LayoutChange.AddMirrorCopy> wanted = new ArrayList<>();
+    List<LayoutChange.AddMirrorReplica> wanted = new ArrayList<>();
     for (Mirror mirror :
         Stream.concat(followed(), catalog.mirrors().stream()).distinct().toList()) {
       Store store = layout.store(mirror.store());
@@ -31,7 +31,8 @@ public record MirrorCopies(Catalog catalog) {
           layout
               .mirroringNodes(shard, host.id())
               .forEach(
-                  node -> wanted.add(new LayoutChange.AddMirrorCopy(shard.id(), node, host.id())));
+                  node ->
+                      wanted.add(new LayoutChange.AddMirrorReplica(shard.id(), node, host.id())));
         }
       }
     }
@@ -46,22 +47,22 @@ public record MirrorCopies(Catalog catalog) {
         .toList();
   }
 
-  Optional<LayoutChange.AddMirrorCopy> missing() {
+  Optional<LayoutChange.AddMirrorReplica> missing() {
     return wanted().stream().filter(this::lacks).findFirst();
   }
 
   /** False too if its shard has been split. */
-  public boolean lacks(LayoutChange.AddMirrorCopy copy) {
-    Shard shard = catalog.layout().shard(copy.shard());
-    return !shard.retired() && !shard.nodes().contains(copy.node());
+  public boolean lacks(LayoutChange.AddMirrorReplica replica) {
+    Shard shard = catalog.layout().shard(replica.shard());
+    return !shard.retired() && !shard.nodes().contains(replica.node());
   }
 
-  Optional<LayoutChange.AddMirrorCopy> unwanted() {
-    Set<LayoutChange.AddMirrorCopy> wanted = Set.copyOf(wanted());
-    return present().filter(copy -> !wanted.contains(copy)).findFirst();
+  Optional<LayoutChange.AddMirrorReplica> unwanted() {
+    Set<LayoutChange.AddMirrorReplica> wanted = Set.copyOf(wanted());
+    return present().filter(replica -> !wanted.contains(replica)).findFirst();
   }
 
-  private Stream<LayoutChange.AddMirrorCopy> present() {
+  private Stream<LayoutChange.AddMirrorReplica> present() {
     return catalog.layout().shards().stream()
         .filter(shard -> !shard.retired())
         .flatMap(
@@ -70,7 +71,7 @@ public record MirrorCopies(Catalog catalog) {
                     .filter(follower -> follower.hostStore() != shard.store())
                     .map(
                         follower ->
-                            new LayoutChange.AddMirrorCopy(
+                            new LayoutChange.AddMirrorReplica(
                                 shard.id(), follower.node(), follower.hostStore())));
   }
 
@@ -78,10 +79,10 @@ public record MirrorCopies(Catalog catalog) {
     Layout layout = catalog.layout();
     return present()
         .map(
-            copy ->
+            replica ->
                 new Mirror(
-                    layout.store(layout.shard(copy.shard()).store()).name(),
-                    layout.store(copy.hostStore()).name()))
+                    layout.store(layout.shard(replica.shard()).store()).name(),
+                    layout.store(replica.hostStore()).name()))
         .distinct();
   }
 }

@@ -1,7 +1,7 @@
 package dev.hindsight.faults.load;
 
+import dev.hindsight.faults.history.ChangeReplay;
 import dev.hindsight.faults.history.Exchange;
-import dev.hindsight.faults.history.FeedReplay;
 import dev.hindsight.faults.history.RunClock;
 import dev.hindsight.faults.model.Patched;
 import java.io.IOException;
@@ -15,10 +15,10 @@ import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replays the feed of changes onto exports, and compares the result with later ones, on a thread of
+ * Replays the change stream onto exports, and compares the result with later ones, on a thread of
  * its own. One reader keeps up, one comes back every minute, and one reads everything at the end.
  */
-public final class FeedClient implements AutoCloseable {
+public final class ChangesClient implements AutoCloseable {
   private static final long ROUND_MICROS = 10_000_000;
   private static final long LAST_TRIES_MICROS = 60_000_000;
   private static final int ROUNDS_OF_LATE_READER = 6;
@@ -57,8 +57,8 @@ public final class FeedClient implements AutoCloseable {
       if (exchange.succeeded()) {
         state.compare(later.quads);
       }
-      FeedReplay replay =
-          new FeedReplay(origin.version(), origin.start(), until, exchange, state.flaws());
+      ChangeReplay replay =
+          new ChangeReplay(origin.version(), origin.start(), until, exchange, state.flaws());
       if (!exchange.succeeded() && !replay.isGone() && exchange.status() != 400 && !lastTry) {
         return false;
       }
@@ -71,12 +71,12 @@ public final class FeedClient implements AutoCloseable {
 
   private final Gateways gateways;
   private final RunClock clock;
-  private final List<FeedReplay> replays = new CopyOnWriteArrayList<>();
+  private final List<ChangeReplay> replays = new CopyOnWriteArrayList<>();
   private final FutureTask<Boolean> task = new FutureTask<>(this::follow);
   private volatile boolean stopped;
 
   /** Nothing is read until {@link #start}. */
-  public FeedClient(Gateways gateways, RunClock clock) {
+  public ChangesClient(Gateways gateways, RunClock clock) {
     this.gateways = gateways;
     this.clock = clock;
   }
@@ -146,7 +146,7 @@ public final class FeedClient implements AutoCloseable {
   }
 
   /** Has each reader catch up, and gives all that was compared. */
-  public List<FeedReplay> finish() throws IOException, InterruptedException {
+  public List<ChangeReplay> finish() throws IOException, InterruptedException {
     stopped = true;
     try {
       task.get();

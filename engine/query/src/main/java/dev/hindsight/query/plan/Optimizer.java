@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * most promising sets of each size are kept, so a block of a few items is searched in full and one
  * of forty still takes milliseconds.
  */
-public final class Planner {
+public final class Optimizer {
   /** About how many moves are costed in one block. */
   private static final int MOVES_PER_BLOCK = 1500;
 
@@ -58,7 +58,7 @@ public final class Planner {
   /** How often a policy has left more than one move to cost. */
   private int choices;
 
-  private Planner(
+  private Optimizer(
       Outline outline,
       Catalog catalog,
       long stores,
@@ -89,23 +89,25 @@ public final class Planner {
         catalog,
         shapeClass,
         estimates,
-        ShapeClass.isOnCopy(shapeClass) ? Planner::sensibleOnCopy : Planner::sensible);
+        ShapeClass.isOnCopy(shapeClass) ? Optimizer::sensibleOnCopy : Optimizer::sensible);
   }
 
   /**
    * As {@link #choose} for a single run on a copy, whose search must not cost more than it saves.
    */
   public static Choices chooseForOneRun(Outline outline, Catalog catalog, long shapeClass) {
-    Planner planner =
-        new Planner(outline, catalog, -1L, shapeClass, Estimates.CATALOG, Planner::sensibleOnCopy);
-    planner.goodEnoughMicros = WIDE_SEARCH_MICROS;
-    return planner.best(outline);
+    Optimizer optimizer =
+        new Optimizer(
+            outline, catalog, -1L, shapeClass, Estimates.CATALOG, Optimizer::sensibleOnCopy);
+    optimizer.goodEnoughMicros = WIDE_SEARCH_MICROS;
+    return optimizer.best(outline);
   }
 
   /** The baseline on the stores if those in a mask were all. No other store's counts shape it. */
   public static Choices within(long stores, Outline outline, Term[] parameters, Catalog catalog) {
     long shapeClass = ShapeClass.within(stores, outline, parameters, catalog);
-    return new Planner(outline, catalog, stores, shapeClass, Estimates.CATALOG, Planner::sensible)
+    return new Optimizer(
+            outline, catalog, stores, shapeClass, Estimates.CATALOG, Optimizer::sensible)
         .best(outline);
   }
 
@@ -173,7 +175,7 @@ public final class Planner {
 
   private static Choices search(
       Outline outline, Catalog catalog, long shapeClass, Estimates estimates, Policy policy) {
-    return new Planner(outline, catalog, -1L, shapeClass, estimates, policy).best(outline);
+    return new Optimizer(outline, catalog, -1L, shapeClass, estimates, policy).best(outline);
   }
 
   private Choices best(Outline outline) {
@@ -278,7 +280,7 @@ public final class Planner {
         }
       }
       level = new ArrayList<>(bySet.values());
-      level.sort(Comparator.comparingDouble(Planner::promise));
+      level.sort(Comparator.comparingDouble(Optimizer::promise));
       level = level.subList(0, Math.min(width, level.size()));
     }
     return level.isEmpty() ? null : level.getFirst();

@@ -14,8 +14,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
-/** Changes to one shard, drawn at random, and to its copies. */
-final class CopyChanges {
+/** Changes to one shard, drawn at random, and to its replicas. */
+final class ShardChanges {
   private static final int MAX_SHARDS = 12;
   private static final Duration IN_USE = Duration.ofSeconds(3);
 
@@ -27,7 +27,7 @@ final class CopyChanges {
   private final String voter;
   private final List<String> spare;
 
-  CopyChanges(Operator operator, Status status, SplittableRandom random) {
+  ShardChanges(Operator operator, Status status, SplittableRandom random) {
     this.operator = operator;
     this.status = status;
     this.random = random;
