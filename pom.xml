@@ -31,6 +31,7 @@
     <module>engine/query</module>
     <module>engine/learning</module>
     <module>engine/views</module>
+    <module>engine/update</module>
     <module>server/copy</module>
     <module>server/gateway</module>
     <module>server/node</module>

@@ -22,6 +22,11 @@
     </dependency>
     <dependency>
       <groupId>dev.hindsight</groupId>
+      <artifactId>hindsight-update</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.hindsight</groupId>
       <artifactId>hindsight-copy</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -67,6 +67,12 @@
     </dependency>
     <dependency>
       <groupId>dev.hindsight</groupId>
+      <artifactId>hindsight-update</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
+      <groupId>dev.hindsight</groupId>
       <artifactId>hindsight-copy</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

@@ -6,6 +6,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.admission.Permits;
 import dev.hindsight.gateway.admission.WriteGate;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.update.Pending;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.ReadsChanged;
 import java.util.concurrent.ThreadLocalRandom;

@@ -7,6 +7,7 @@ import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
+import dev.hindsight.update.Pending;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.Write;
 import java.util.BitSet;

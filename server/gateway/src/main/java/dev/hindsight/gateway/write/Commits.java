@@ -23,6 +23,7 @@ import dev.hindsight.gateway.call.OutageGate;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.rdf.TermRules;
+import dev.hindsight.update.Pending;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.Write;

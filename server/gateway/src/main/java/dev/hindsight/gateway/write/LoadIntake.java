@@ -14,6 +14,7 @@ import dev.hindsight.gateway.call.Call;
 import dev.hindsight.rdf.Document;
 import dev.hindsight.rdf.Patch;
 import dev.hindsight.rdf.QuadSink;
+import dev.hindsight.update.Pending;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.Write;

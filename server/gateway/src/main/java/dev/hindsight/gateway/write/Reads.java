@@ -2,7 +2,6 @@ package dev.hindsight.gateway.write;
 
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.GraphHomes;
-import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Region;
@@ -13,6 +12,7 @@ import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.call.OutageGate;
 import dev.hindsight.query.Transaction;
 import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.update.Pending;
 import dev.hindsight.wire.Fiber;
 import java.util.BitSet;
 import java.util.Collection;
@@ -64,8 +64,7 @@ final class Reads {
     if (stores == Rights.ALL) {
       pending.readGraphNames();
     } else {
-      BitSet.valueOf(new long[] {stores}).stream()
-          .forEach(store -> pending.reads().add(ReadSet.graphNamesOf(store)));
+      BitSet.valueOf(new long[] {stores}).stream().forEach(pending::readGraphNames);
     }
     return call.catalog().homes();
   }

@@ -4,6 +4,8 @@ import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.query.Query;
 import dev.hindsight.sparql.Queries;
+import dev.hindsight.update.Modification;
+import dev.hindsight.update.Pending;
 import dev.hindsight.wire.Fiber;
 import java.util.List;
 import java.util.Locale;
@@ -31,7 +33,7 @@ public final class UpdatePlans {
     call.exchange().check();
     Map<String, Object> report = Json.object("operation", nameOf(operation));
     if (Modification.spelledOut(operation) instanceof UpdateModify modify) {
-      Modification parts = Modification.of(call, modify);
+      Modification parts = Modification.of(modify, CallContext.datasetOf(call));
       try (Pending unused = new Pending(call.exchange().memory())) {
         Map<String, Object> plan =
             explainer.apply(call.query(parts.where(), parts.dataset(), unused));

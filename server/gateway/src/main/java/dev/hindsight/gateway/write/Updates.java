@@ -2,31 +2,21 @@ package dev.hindsight.gateway.write;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Region;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.WriteGate;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Json;
-import dev.hindsight.sparql.DataUpdates;
-import dev.hindsight.sparql.Queries;
+import dev.hindsight.update.ParsedUpdate;
+import dev.hindsight.update.Pending;
 import dev.hindsight.writer.Write;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.jena.sparql.modify.request.UpdateDataDelete;
-import org.apache.jena.sparql.modify.request.UpdateDeleteWhere;
-import org.apache.jena.sparql.modify.request.UpdateModify;
-import org.apache.jena.update.Update;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a SPARQL update as one serializable write. */
 public final class Updates {
-  /** What an update does, and what it is likely to read. */
-  private record Parsed(Consumer<UpdateRun> operations, Set<Region> reads) {}
 
   private final Call call;
   private final String text;
@@ -34,7 +24,7 @@ public final class Updates {
   private final WriteGate gate;
 
   /** Only a short text's is kept from one try to the next. */
-  private @Nullable Parsed early;
+  private @Nullable ParsedUpdate early;
 
   private Updates(Call call, String text) {
     this.call = call;
@@ -55,8 +45,8 @@ public final class Updates {
       return call.carryThrough(
           () -> {
             Commits commits = new Commits(call, () -> text + targetOf(call));
-            Consumer<UpdateRun> operations = (early != null ? early : judge()).operations();
-            return Attempts.run(call, commits, pending -> attempt(commits, operations, pending));
+            ParsedUpdate update = early != null ? early : judge();
+            return Attempts.run(call, commits, pending -> attempt(commits, update, pending));
           });
     } finally {
       gate.withdraw(call);
@@ -70,13 +60,13 @@ public final class Updates {
     }
   }
 
-  private Parsed judge() {
+  private ParsedUpdate judge() {
     // On a second try it is no rival of its own.
     gate.withdraw(call);
-    Parsed parsed = call.parse(text, this::parse);
-    if (!parsed.reads().isEmpty()) {
-      call.checkWrite(parsed.reads());
-      gate.admit(call, parsed.reads());
+    ParsedUpdate parsed = call.parse(text, () -> ParsedUpdate.of(text, this::namesDataset));
+    if (!parsed.likelyReads().isEmpty()) {
+      call.checkWrite(parsed.likelyReads());
+      gate.admit(call, parsed.likelyReads());
     }
     return parsed;
   }
@@ -88,51 +78,21 @@ public final class Updates {
         .collect(Collectors.joining());
   }
 
-  private long attempt(Commits commits, Consumer<UpdateRun> operations, Pending pending) {
-    try (Overflow overflow = new Overflow(call, commits, pending)) {
-      operations.accept(new UpdateRun(call, commits.store(), pending, overflow, omissions));
+  private long attempt(Commits commits, ParsedUpdate update, Pending pending) {
+    try (OverflowLoad overflow = new OverflowLoad(call, commits, pending)) {
+      update.evaluate(
+          new CallContext(call, commits.store(), pending, omissions), pending, overflow);
       Write write = pending.toWrite();
       return overflow.hasBegun() ? overflow.commit(write) : commits.commit(write, pending);
     }
   }
 
-  private Parsed parse() {
-    Optional<List<DataUpdates.Operation>> plain = DataUpdates.parse(text, Template.NO_GRAPH);
-    if (plain.isPresent()) {
-      requireDatasetHeeded(List.of());
-      return new Parsed(run -> plain.get().forEach(run::apply), Set.of());
-    }
-    List<Update> operations = Queries.parseUpdate(text).getOperations();
-    requireDatasetHeeded(operations);
-    return new Parsed(
-        run -> {
-          for (int i = 0; i < operations.size(); i++) {
-            run.apply(operations.get(i), i == operations.size() - 1);
-          }
-        },
-        Modification.likelyReads(operations));
-  }
-
-  /** The dataset is that of a WHERE. It must not be taken to limit what else an update removes. */
-  private void requireDatasetHeeded(List<Update> operations) {
+  private boolean namesDataset() {
     for (String name : List.of("using-graph-uri", "using-named-graph-uri")) {
       if (call.parameters().all(name).contains("")) {
         throw new HindsightException(ErrorCode.BAD_REQUEST, name + " is empty; give it a graph");
       }
     }
-    if (call.dataset("using-graph-uri", "using-named-graph-uri") != null
-        && (operations.stream()
-                .noneMatch(
-                    each -> each instanceof UpdateModify || each instanceof UpdateDeleteWhere)
-            || operations.stream()
-                .anyMatch(
-                    each ->
-                        each instanceof UpdateDataDelete delete
-                            && !delete.getQuads().stream().allMatch(Template::namesGraph)))) {
-      throw new HindsightException(
-          ErrorCode.BAD_REQUEST,
-          "using-graph-uri and using-named-graph-uri apply only to a WHERE; name the graph of"
-              + " other operations with GRAPH");
-    }
+    return CallContext.datasetOf(call) != null;
   }
 }

@@ -1,11 +1,10 @@
-package dev.hindsight.gateway.write;
+package dev.hindsight.update;
 
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
-import dev.hindsight.gateway.call.Call;
 import dev.hindsight.query.plan.Pattern;
 import dev.hindsight.rdf.Nodes;
 import dev.hindsight.sparql.ParsedQuery;
@@ -25,19 +24,21 @@ import org.apache.jena.sparql.syntax.ElementGroup;
 import org.apache.jena.sparql.syntax.ElementNamedGraph;
 import org.apache.jena.sparql.syntax.ElementTriplesBlock;
 import org.apache.jena.update.Update;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parts of a DELETE/INSERT operation.
  *
  * @param variables those that the templates take from each solution of {@code where}, in order
  */
-record Modification(
+public record Modification(
     Template deleted,
     Template inserted,
     List<String> variables,
     ParsedQuery where,
     Dataset dataset) {
-  static Modification of(Call call, UpdateModify modify) {
+  /** {@code given} is the dataset that the request names beside its text, if any. */
+  public static Modification of(UpdateModify modify, @Nullable Dataset given) {
     Term usualGraph =
         modify.getWithIRI() == null ? Template.NO_GRAPH : Nodes.term(modify.getWithIRI());
     List<String> variables = new ArrayList<>();
@@ -47,7 +48,7 @@ record Modification(
         modify.hasDeleteClause() && modify.hasInsertClause()
             ? Queries.selectReplacements(modify.getWherePattern(), variables)
             : Queries.select(modify.getWherePattern(), variables);
-    return new Modification(deleted, inserted, variables, where, datasetOf(call, modify));
+    return new Modification(deleted, inserted, variables, where, datasetOf(modify, given));
   }
 
   /** What the WHERE clauses of an update may read, in time to refuse it. */
@@ -64,7 +65,7 @@ record Modification(
   }
 
   /** A DELETE WHERE as the DELETE/INSERT that it is short for, and any other operation as it is. */
-  static Update spelledOut(Update operation) {
+  public static Update spelledOut(Update operation) {
     if (!(operation instanceof UpdateDeleteWhere delete)) {
       return operation;
     }
@@ -74,8 +75,7 @@ record Modification(
     return modify;
   }
 
-  private static Dataset datasetOf(Call call, UpdateModify modify) {
-    Dataset given = call.dataset("using-graph-uri", "using-named-graph-uri");
+  private static Dataset datasetOf(UpdateModify modify, @Nullable Dataset given) {
     boolean using = !modify.getUsing().isEmpty() || !modify.getUsingNamed().isEmpty();
     if (given != null && (using || modify.getWithIRI() != null)) {
       throw new HindsightException(

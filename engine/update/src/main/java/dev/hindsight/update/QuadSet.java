@@ -1,4 +1,4 @@
-package dev.hindsight.gateway.write;
+package dev.hindsight.update;
 
 import static java.util.Objects.requireNonNull;
 

@@ -8,6 +8,8 @@ import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.audit.NamedGraphs;
 import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.update.Overflow;
+import dev.hindsight.update.Pending;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.Write;
@@ -17,11 +19,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The changes of an update's last operation, once they are too many to hold: they go into a bulk
- * load as they are found. No later operation could see them there.
- */
-final class Overflow implements AutoCloseable {
+/** Puts an update's overflow into a bulk load, as it is found. */
+final class OverflowLoad implements Overflow, AutoCloseable {
   private final Call call;
   private final Commits commits;
   private final Pending pending;
@@ -39,17 +38,19 @@ final class Overflow implements AutoCloseable {
 
   private record Load(BulkLoad bulk, BulkLoad.Inlet deleter, BulkLoad.Inlet inserter) {}
 
-  Overflow(Call call, Commits commits, Pending pending) {
+  OverflowLoad(Call call, Commits commits, Pending pending) {
     this.call = call;
     this.commits = commits;
     this.pending = pending;
   }
 
-  boolean hasBegun() {
+  @Override
+  public boolean hasBegun() {
     return load != null;
   }
 
-  void add(List<Quad> deletes, List<Quad> inserts) {
+  @Override
+  public void add(List<Quad> deletes, List<Quad> inserts) {
     if (load == null) {
       BulkLoad bulk =
           Fiber.await(

@@ -1,4 +1,4 @@
-package dev.hindsight.gateway.write;
+package dev.hindsight.update;
 
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.ReadSet;
@@ -21,7 +21,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of an update so far, and what it has read. */
-final class Pending implements Transaction, AutoCloseable {
+public final class Pending implements Transaction, AutoCloseable {
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 3;
   private static final int QUAD_OVERHEAD_BYTES = 200;
 
@@ -43,7 +43,7 @@ final class Pending implements Transaction, AutoCloseable {
   private final long beganNanos = System.nanoTime();
   private long endedNanos = beganNanos;
 
-  Pending(MemoryAccount account) {
+  public Pending(MemoryAccount account) {
     memory = account.open();
   }
 
@@ -95,7 +95,7 @@ final class Pending implements Transaction, AutoCloseable {
   }
 
   /** What it has read, as of a version. */
-  ReadSet readSet(long version) {
+  public ReadSet readSet(long version) {
     return new ReadSet(version, List.copyOf(reads), storesRead);
   }
 
@@ -104,30 +104,31 @@ final class Pending implements Transaction, AutoCloseable {
     reads.add(ReadSet.GRAPH_NAMES);
   }
 
+  /** The same for the graphs of one store. */
+  public void readGraphNames(int store) {
+    reads.add(ReadSet.graphNamesOf(store));
+  }
+
   /** Marks the end of the work that a lost attempt has wasted. */
-  void endWork() {
+  public void endWork() {
     endedNanos = System.nanoTime();
   }
 
-  long workNanos() {
+  public long workNanos() {
     return endedNanos - beganNanos;
   }
 
-  boolean hasRead() {
+  public boolean hasRead() {
     return !reads.isEmpty();
   }
 
-  Set<Region> reads() {
-    return reads;
-  }
-
   /** The same for updates that start by reading the same thing. */
-  int contentionKey() {
+  public int contentionKey() {
     return reads.iterator().next().hashCode();
   }
 
   /** Accounts for a quad that the update will keep in memory, and returns it. */
-  Quad hold(Quad quad) {
+  public Quad hold(Quad quad) {
     usedBytes += QUAD_OVERHEAD_BYTES + quad.subject().bytes().length + quad.object().bytes().length;
     if (usedBytes > MAX_BYTES) {
       throw new HindsightException(
@@ -178,11 +179,11 @@ final class Pending implements Transaction, AutoCloseable {
     homes.put(graph, store.name());
   }
 
-  Map<Term, String> homes() {
+  public Map<Term, String> homes() {
     return homes;
   }
 
-  Write toWrite() {
+  public Write toWrite() {
     return Write.of(List.copyOf(cleared), List.copyOf(deletes), List.copyOf(inserts.all()))
         .emptying(emptiedStores)
         .withHomes(homes);

@@ -1,25 +1,17 @@
-package dev.hindsight.gateway.write;
+package dev.hindsight.update;
 
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
-import dev.hindsight.gateway.access.Rights;
-import dev.hindsight.gateway.call.Call;
-import dev.hindsight.gateway.call.Lookups;
-import dev.hindsight.gateway.outbound.Fetcher;
-import dev.hindsight.rdf.Document;
+import dev.hindsight.query.Query;
 import dev.hindsight.rdf.Nodes;
-import dev.hindsight.rdf.QuadSink;
-import dev.hindsight.rdf.Syntax;
 import dev.hindsight.rdf.TermRules;
 import dev.hindsight.sparql.DataUpdates;
 import dev.hindsight.wire.Fiber;
-import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -27,10 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.jena.sparql.modify.request.Target;
 import org.apache.jena.sparql.modify.request.UpdateAdd;
 import org.apache.jena.sparql.modify.request.UpdateBinaryOp;
@@ -55,30 +44,20 @@ final class UpdateRun {
    */
   private static final long PASSED_BYTES = 512 << 10;
 
-  private static final String ACCEPT =
-      Stream.of(Syntax.values())
-          .filter(syntax -> syntax != Syntax.PATCH)
-          .map(Syntax::mediaType)
-          .collect(Collectors.joining(", "));
-
-  private final Call call;
+  private final UpdateContext context;
   private final Store store;
   private final Pending pending;
   private final boolean namesStore;
-  private final Reads reads;
   private final Overflow overflow;
-  private final Omissions omissions;
   private boolean last;
   private int handled;
 
-  UpdateRun(Call call, Store store, Pending pending, Overflow overflow, Omissions omissions) {
-    this.omissions = omissions;
-    this.call = call;
+  UpdateRun(UpdateContext context, Pending pending, Overflow overflow) {
+    this.context = context;
     this.overflow = overflow;
-    this.store = store;
     this.pending = pending;
-    namesStore = call.parameters().one("store") != null;
-    reads = new Reads(call, pending);
+    store = context.store();
+    namesStore = context.namesStore();
   }
 
   void apply(DataUpdates.Operation operation) {
@@ -96,7 +75,7 @@ final class UpdateRun {
   void apply(Update operation, boolean isLast) {
     last = isLast;
     Fiber.breathe();
-    call.exchange().check();
+    context.check();
     switch (Modification.spelledOut(operation)) {
       case UpdateData data -> {
         List<Quad> quads = new ArrayList<>();
@@ -147,7 +126,7 @@ final class UpdateRun {
     if (!namesStore) {
       return false;
     }
-    int home = call.catalog().home(graph);
+    int home = context.catalog().home(graph);
     return home != GraphHomes.NONE && home != store.id();
   }
 
@@ -171,7 +150,7 @@ final class UpdateRun {
     }
     anywhere.forEach(
         (predicate, pairs) ->
-            reads.quadsOf(
+            context.quadsOf(
                 predicate,
                 List.copyOf(pairs),
                 quad -> {
@@ -185,15 +164,15 @@ final class UpdateRun {
   private void pace() {
     if (++handled % QUADS_PER_SLICE == 0) {
       Fiber.pass();
-      call.exchange().check();
+      context.check();
     }
   }
 
   private void modify(UpdateModify modify) {
-    Modification parts = Modification.of(call, modify);
+    Modification parts = Modification.of(modify, context.dataset());
     Found found = new Found(!modify.hasInsertClause());
     Set<Term> named = parts.deleted().fixedGraphs();
-    reads.select(
+    context.select(
         parts.where(),
         parts.dataset(),
         solution -> {
@@ -269,8 +248,8 @@ final class UpdateRun {
       pending.clear(Set.of(graphOf(target)));
       return;
     }
-    long stores = call.rights().read() & (namesStore ? store.mask() : Rights.ALL);
-    GraphHomes homes = reads.graphNames(stores);
+    long stores = context.readableStores() & (namesStore ? store.mask() : Query.ALL_STORES);
+    GraphHomes homes = context.graphNames(stores);
     long unlisted = homes.claimants() & stores;
     long listed = stores & ~unlisted;
     Set<Term> graphs = new LinkedHashSet<>();
@@ -302,10 +281,7 @@ final class UpdateRun {
 
   private Found copies(Term source, Term target) {
     Found copies = new Found(false);
-    reads.select(
-        Lookups.allTriples(),
-        Lookups.only(source),
-        row -> copies.insert(Lookups.quad(row, target)));
+    context.triplesOf(source, target, copies::insert);
     return copies;
   }
 
@@ -315,7 +291,7 @@ final class UpdateRun {
 
   private void create(UpdateCreate create) {
     Term graph = TermRules.iri(create.getGraph().getURI());
-    if (!create.isSilent() && reads.holdsTriples(graph)) {
+    if (!create.isSilent() && context.holdsTriples(graph)) {
       throw new HindsightException(ErrorCode.CONFLICT, "the graph " + graph + " exists already");
     }
     if (namesStore) {
@@ -346,13 +322,7 @@ final class UpdateRun {
     Term graph = load.getDest() == null ? Template.NO_GRAPH : Nodes.term(load.getDest());
     List<Quad> quads;
     try {
-      quads =
-          call.awaitServer(
-              load.getSource(),
-              () ->
-                  Fiber.await(
-                      CompletableFuture.supplyAsync(
-                          () -> fetch(load.getSource(), graph), call.backend().workers())));
+      quads = context.load(load.getSource(), graph);
     } catch (HindsightException failure) {
       // SILENT excuses the document, not the gateway's own limits.
       if (load.isSilent()
@@ -367,32 +337,6 @@ final class UpdateRun {
       throw failure;
     }
     insert(quads);
-  }
-
-  private List<Quad> fetch(String address, Term usualGraph) {
-    Fetcher.Fetched<byte[]> fetched =
-        call.backend().fetcher().fetch(address, ACCEPT, call.deadline());
-    Syntax syntax = UploadedFiles.syntaxOf(null, fetched.mediaType(), fetched.address().getPath());
-    List<Quad> quads = new ArrayList<>();
-    QuadSink sink =
-        (subject, predicate, object, graph) ->
-            quads.add(
-                pending.hold(
-                    new Quad(
-                        subject.toTerm(),
-                        predicate.toTerm(),
-                        object.toTerm(),
-                        graph == null ? usualGraph : graph.toTerm())));
-    try (MemoryAccount.Holding body = call.exchange().memory().open()) {
-      body.resize(fetched.body().length);
-      UploadedFiles.readerFor(call, omissions)
-          .read(
-              new ByteArrayInputStream(fetched.body()),
-              new Document(address, syntax, fetched.address().toString(), null)
-                  .delivered(fetched.delivery()),
-              List.of(sink));
-    }
-    return quads;
   }
 
   private static Quad moved(Quad quad, Term graph) {

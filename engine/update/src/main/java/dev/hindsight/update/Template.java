@@ -1,4 +1,4 @@
-package dev.hindsight.gateway.write;
+package dev.hindsight.update;
 
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;

@@ -1,0 +1,146 @@
+package dev.hindsight.gateway.write;
+
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.call.Lookups;
+import dev.hindsight.gateway.outbound.Fetcher;
+import dev.hindsight.rdf.Document;
+import dev.hindsight.rdf.QuadSink;
+import dev.hindsight.rdf.Syntax;
+import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.update.Pending;
+import dev.hindsight.update.UpdateContext;
+import dev.hindsight.wire.Fiber;
+import java.io.ByteArrayInputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A call, as one attempt at its update sees it. */
+final class CallContext implements UpdateContext {
+  private static final String ACCEPT =
+      Stream.of(Syntax.values())
+          .filter(syntax -> syntax != Syntax.PATCH)
+          .map(Syntax::mediaType)
+          .collect(Collectors.joining(", "));
+
+  private final Call call;
+  private final Store store;
+  private final Pending pending;
+  private final Omissions omissions;
+  private final Reads reads;
+
+  CallContext(Call call, Store store, Pending pending, Omissions omissions) {
+    this.call = call;
+    this.store = store;
+    this.pending = pending;
+    this.omissions = omissions;
+    reads = new Reads(call, pending);
+  }
+
+  static @Nullable Dataset datasetOf(Call call) {
+    return call.dataset("using-graph-uri", "using-named-graph-uri");
+  }
+
+  @Override
+  public Catalog catalog() {
+    return call.catalog();
+  }
+
+  @Override
+  public Store store() {
+    return store;
+  }
+
+  @Override
+  public boolean namesStore() {
+    return call.parameters().one("store") != null;
+  }
+
+  @Override
+  public long readableStores() {
+    return call.rights().read();
+  }
+
+  @Override
+  public @Nullable Dataset dataset() {
+    return datasetOf(call);
+  }
+
+  @Override
+  public void check() {
+    call.exchange().check();
+  }
+
+  @Override
+  public void select(ParsedQuery query, Dataset dataset, Consumer<@Nullable Term[]> solutions) {
+    reads.select(query, dataset, solutions::accept);
+  }
+
+  @Override
+  public void triplesOf(Term source, Term target, Consumer<Quad> quads) {
+    reads.select(
+        Lookups.allTriples(), Lookups.only(source), row -> quads.accept(Lookups.quad(row, target)));
+  }
+
+  @Override
+  public boolean holdsTriples(Term graph) {
+    return reads.holdsTriples(graph);
+  }
+
+  @Override
+  public void quadsOf(Term predicate, List<List<Term>> pairs, Consumer<Quad> quads) {
+    reads.quadsOf(predicate, pairs, quads);
+  }
+
+  @Override
+  public GraphHomes graphNames(long stores) {
+    return reads.graphNames(stores);
+  }
+
+  @Override
+  public List<Quad> load(String address, Term usualGraph) {
+    return call.awaitServer(
+        address,
+        () ->
+            Fiber.await(
+                CompletableFuture.supplyAsync(
+                    () -> fetch(address, usualGraph), call.backend().workers())));
+  }
+
+  private List<Quad> fetch(String address, Term usualGraph) {
+    Fetcher.Fetched<byte[]> fetched =
+        call.backend().fetcher().fetch(address, ACCEPT, call.deadline());
+    Syntax syntax = UploadedFiles.syntaxOf(null, fetched.mediaType(), fetched.address().getPath());
+    List<Quad> quads = new ArrayList<>();
+    QuadSink sink =
+        (subject, predicate, object, graph) ->
+            quads.add(
+                pending.hold(
+                    new Quad(
+                        subject.toTerm(),
+                        predicate.toTerm(),
+                        object.toTerm(),
+                        graph == null ? usualGraph : graph.toTerm())));
+    try (MemoryAccount.Holding body = call.exchange().memory().open()) {
+      body.resize(fetched.body().length);
+      UploadedFiles.readerFor(call, omissions)
+          .read(
+              new ByteArrayInputStream(fetched.body()),
+              new Document(address, syntax, fetched.address().toString(), null)
+                  .delivered(fetched.delivery()),
+              List.of(sink));
+    }
+    return quads;
+  }
+}
