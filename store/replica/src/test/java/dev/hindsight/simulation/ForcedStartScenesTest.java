@@ -551,6 +551,33 @@ class ForcedStartScenesTest extends Scene {
     assertFenced("A");
   }
 
+  /** The write reaches only c, which keeps A and C, and never settles. */
+  @ParameterizedTest
+  @CsvSource({"ABC, 1, AC", "ABC, 2, AC", "A, 2, A", "B, 2, ''", "ABC, 0, ''"})
+  void anExcusedNodeFencesJustItsStoresThatALostEntryNames(
+      String written, int losses, String fenced) {
+    begin("abc dea cde");
+    starve("abde");
+    Request unsettled = attempt(GATEWAY, written);
+    assertFalse(isExecuted(unsettled));
+    kill("c");
+    for (int start = 0; start < Math.max(1, losses); start++) {
+      if (start < losses) {
+        loseLedger();
+      }
+      starve("");
+      assertEquals("", force("", "c"));
+      assertServes();
+      write("ABC");
+    }
+    start("c");
+
+    assertFenced(fenced);
+    Plan.letters(fenced).forEach(store -> salvage(store, false));
+    assertFenced("");
+    write("ABC");
+  }
+
   @Test
   void aFencedMinorityOfKeepersMayBeReplacedInstead() {
     begin("abc");

@@ -224,6 +224,8 @@ final class LedgerStart {
       costs.add(
           "If one of the other replicas has lost data too, its store may lack acknowledged writes until it hears from %s."
               .formatted(String.join(", ", order.without())));
+      costs.add(
+          "If a node returns with a write that the others lack, even one that was never acknowledged, that write's stores are fenced until 'cluster salvage'.");
     }
     if (order.history() != StartOrder.ANY_HISTORY) {
       costs.add("A store with writes of another history is fenced until 'cluster salvage'.");

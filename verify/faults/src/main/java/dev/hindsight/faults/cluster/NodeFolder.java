@@ -24,6 +24,14 @@ public record NodeFolder(Path path) {
     return new NodeFolder(Files.createDirectories(path.resolve("gateway").resolve("copies")));
   }
 
+  /** Its keeper's logs with entries that the ledger has gone on without. */
+  public List<Path> logsSetAside() throws IOException {
+    Path aside = path.resolve("replica", "keeper", "aside");
+    try (Stream<Path> logs = Files.exists(aside) ? Files.list(aside) : Stream.empty()) {
+      return logs.toList();
+    }
+  }
+
   /** Deletes everything in it. */
   public void empty() throws IOException, InterruptedException {
     Programs.run("find", path, "-mindepth", "1", "-delete");

@@ -6,6 +6,7 @@ import dev.hindsight.faults.cluster.Cluster;
 import dev.hindsight.faults.cluster.Status;
 import dev.hindsight.faults.load.Memos;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -135,6 +136,39 @@ final class ForcedStarts {
     throw new IOException(String.join(" ", command) + " was not refused");
   }
 
+  /**
+   * Starts nodes that a forced start left out after the ledger had lost data. One may have synced
+   * an entry that reached no other keeper, which fences the stores that it names. So a store that
+   * was heard may be fenced now, but only if one of these is its keeper, and sets a log aside. Most
+   * of its keepers lack that entry, so nobody was told of it, and it is discarded. The verdict
+   * excuses no loss for it.
+   */
+  void startExcused(List<String> late) throws IOException, InterruptedException {
+    List<Path> earlier = logsSetAside(late);
+    cluster.start(late);
+    Nemesis.await(cluster, late::contains, node -> !node.state().equals("unreachable"));
+    for (String store : without(stores, status.storesSilencedBy(late))) {
+      List<String> unheard = status.keepers(store).stream().filter(late::contains).toList();
+      if (!unheard.isEmpty()
+          && wasFenced(salvage(store, "--discard"))
+          && earlier.containsAll(logsSetAside(unheard))) {
+        throw new IOException(store + " was fenced, though " + unheard + " set no log aside");
+      }
+    }
+  }
+
+  private List<Path> logsSetAside(List<String> nodes) throws IOException {
+    List<Path> logs = new ArrayList<>();
+    for (String node : nodes) {
+      logs.addAll(cluster.files(node).logsSetAside());
+    }
+    return logs;
+  }
+
+  private static boolean wasFenced(String salvaged) {
+    return !salvaged.contains("is not fenced");
+  }
+
   /** Gives those of the waived stores that were fenced. The verdict excuses no loss for it. */
   List<String> salvageIfFenced(List<String> waived) throws IOException, InterruptedException {
     Nemesis.await(cluster, _ -> true, node -> !node.state().equals("unreachable"));
@@ -143,7 +177,7 @@ final class ForcedStarts {
     for (String store : waived) {
       // A quorum has all that anybody was told of, so the rest can go.
       String said = heardAQuorum ? salvage(store, "--discard") : salvageAsListed(store, waived);
-      if (!said.contains("is not fenced")) {
+      if (wasFenced(said)) {
         fenced.add(store);
       }
     }

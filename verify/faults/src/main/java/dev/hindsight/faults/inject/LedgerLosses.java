@@ -147,7 +147,7 @@ record LedgerLosses(Operator operator, Workload workload, Status status, Splitta
               ? new String[] {"ledger-rebuild"}
               : new String[] {"ledger-rebuild", "--without", absent.getFirst()});
     }
-    cluster().start(absent);
+    new ForcedStarts(this).startExcused(absent);
   }
 
   /** The member that is not waited for may have the longest log. */

@@ -113,7 +113,11 @@ final class LedgerMishap {
       rebuild();
     }
     Thread.sleep(random.nextInt(5000));
-    cluster.start(late);
+    if (draw.loss == Loss.NOTHING) {
+      cluster.start(late);
+    } else {
+      new ForcedStarts(ledger).startExcused(late);
+    }
     if (!goneStores().isEmpty() && (draw.loss != Loss.NOTHING || draw.twice)) {
       new ForcedStarts(ledger).salvageIfFenced(goneStores());
     }
