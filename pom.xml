@@ -125,6 +125,11 @@
       </dependency>
       <!-- Only tests use these. -->
       <dependency>
+        <groupId>org.commonmark</groupId>
+        <artifactId>commonmark</artifactId>
+        <version>0.29.0</version>
+      </dependency>
+      <dependency>
         <groupId>org.eclipse.rdf4j</groupId>
         <artifactId>rdf4j-sail-memory</artifactId>
         <version>5.3.2</version>

@@ -2,7 +2,7 @@
 
 *Superseded for small writes, and for recovery, by [the kept log](kept-log.md).*
 
-Data goes straight to replicas, and only the order of commits goes through Raft. [Writes](../docs/writes.md)
+Data goes straight to replicas, and only the order of commits goes through Raft. [Writes](../docs/design/writes.md)
 describes the result. This file has the choices inside that design.
 
 Figures are from one 32-core virtual machine that other work kept at a load average of 20 to 100, so CPU times

@@ -5,9 +5,9 @@ These are measurements of particular commits, nearly all from before serving cop
 
 ## Under overload
 
-From [`bench surge`, `heavy` and `failover`](../docs/benchmarks.md#scenarios), one run each, on a 32-core virtual machine (AMD EPYC) that
+From [`bench surge`, `heavy` and `failover`](../docs/guides/benchmarks.md#scenarios), one run each, on a 32-core virtual machine (AMD EPYC) that
 also ran the driver. The workload is the stand-in with 10 million edges and, unless stated, seed 23: 72 replica processes, 5% writes and 3,400 connections.
-No answer was wrong, and no query failed except by refusal. [HTTP](http.md#overload) has the rules by which a gateway refuses.
+No answer was wrong, and no query failed except by refusal. [HTTP](../docs/design/admission.md) has the rules by which a gateway refuses.
 
 | `surge`, commit 0f2222e, seed 41 | Served, queries/s | Share of the peak | Refusals' p50 and p99 | Their p99 once sent | Latency normal again |
 |---|---|---|---|---|---|
@@ -41,7 +41,7 @@ The checker shares those cores. On two, a refusal passed its limit of 3 s in two
 
 ## Learning
 
-Each row is one run of a [benchmark](../docs/benchmarks.md#scenarios), and no checked answer was wrong. Workloads were tuned on seed 1. "32 cores" is a quiet machine with three
+Each row is one run of a [benchmark](../docs/guides/benchmarks.md#scenarios), and no checked answer was wrong. Workloads were tuned on seed 1. "32 cores" is a quiet machine with three
 replicas of each store and 10 million edges. "8 cores" are part of a busy one, with one replica and 2 million edges.
 
 | `bench regret`: one process, 4 million edges, seed 7, 200/s | Index entries over those of each query's best order: at first, after 30 s, after 2 minutes | Queries of 2,000 astray |

@@ -134,7 +134,7 @@ after the store turned slow, had 11 of its 44 pairs judged by work. So most was 
 
 Routing's speeds reach no plan, hedges are not counted as work, and a timeout gives no verdict.
 
-Both criteria failed with no fault, so they were replaced by [attribution](../docs/benchmarks.md#scenarios). That is looser in one place: a revocation far from a pause, or of an unexposed shape, no longer fails a run by
+Both criteria failed with no fault, so they were replaced by [attribution](../docs/guides/benchmarks.md#scenarios). That is looser in one place: a revocation far from a pause, or of an unexposed shape, no longer fails a run by
 itself. Four against one in the calm stretch passes, and happened twice; five against none would fail. Over all seven runs with a calm stretch there were 6 revocations in it and 12 after, which neither shows a rise nor excludes one.
 
 Whether the new criteria bite is shown only on made-up changes, in `AttributionTest`. One run with no run ever marked as disturbed (8 shared cores, seed 18, 1,817/s) did miss one: a revocation 2 s after a pause. But that shape

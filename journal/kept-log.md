@@ -1,7 +1,7 @@
 # The kept log
 
 Stores keep the ledger's own log. An entry is executed once half of the stores hold it, a cold start hears more than half, and histories are never merged.
-[The manual](../docs/ledger.md) has the rules as an operator meets them. Their [cost](kept-log-cost.md), their [simulation](ledger-simulation.md) and the [migration](ledger-migration.md) have entries of their own.
+[The manual](../docs/design/ledger.md) has the rules as an operator meets them. Their [cost](kept-log-cost.md), their [simulation](ledger-simulation.md) and the [migration](ledger-migration.md) have entries of their own.
 
 ## The problem
 

@@ -18,8 +18,8 @@ Virtual machines with one AMD EPYC core and 4 GB each, in three zones. Their net
 program that uses that same core, and a round trip takes 1 to 2 ms. Processors vary between machines by up to a factor
 of two. Drivers ran on further machines of eight cores.
 
-The workload is the [stand-in](../docs/benchmarks.md), seed 7, with writes at 5%, `cache=off`, a timeout of 3 s and every answer checked. It drew 12,000 recurring queries, not the
-default 200,000, which favours processor and page caches. The clusters had [cells](../docs/deployment.md#cells), so unlike in [the other figures](../docs/figures.md) a process held
+The workload is the [stand-in](../docs/guides/benchmarks.md), seed 7, with writes at 5%, `cache=off`, a timeout of 3 s and every answer checked. It drew 12,000 recurring queries, not the
+default 200,000, which favours processor and page caches. The clusters had [cells](../docs/guides/deployment.md#cells), so unlike in [the other figures](../docs/figures.md) a process held
 several stores. Each figure is one run of 15 to 30 s unless it says otherwise.
 
 ## The curve
@@ -80,7 +80,7 @@ a quarter of the queries were refused for 4 s. The last row is from two of three
 
 None was run at its goal of 15,000 a second on current code.
 
-| [Scenario](../docs/benchmarks.md#scenarios) | Run | Result |
+| [Scenario](../docs/guides/benchmarks.md#scenarios) | Run | Result |
 |---|---|---|
 | Thrash | 120 machines, 0f2222e, 6,000 a second | No query went unanswered and no lease lapsed. 4 plans were adopted, against 7 in the calm stretch. The slow store's queries recovered in 6 s. **Missed:** p99 was within 40 ms only 12 s after the last pause, not 3; it was 45 ms before the first. |
 | Contention | the same | All 278,437 samples were logged, and no query failed; p99 was 51 ms. Recording took 1.4% of the processes' CPU time. |
@@ -91,7 +91,7 @@ None was run at its goal of 15,000 a second on current code.
 ## Power cuts and partitions on nine machines
 
 Three stores of two shards, five ledger members, two gateways, two relays and no cells, under
-[`hindsight faults --url`](../docs/promises.md#on-real-machines) for 8 minutes. A power cut dropped all that was not synced.
+[`hindsight faults --url`](../docs/guides/fault-tests.md#on-real-machines) for 8 minutes. A power cut dropped all that was not synced.
 Twice, all nine were stopped at once and then had their power cut. So did one zone, and one ledger member. Two members were paused in turn for 8 s, one zone's disks were slowed,
 and each zone was cut off for 15 s, one of them in one direction only.
 
@@ -113,7 +113,7 @@ Four drivers loaded 6.42 billion triples in 21 minutes 54 s. Most replicas had m
 
 A query sent 33 requests, against 9 with 29 shards. Three nodes were full while the median replica had 41%; `rebalance` was not run.
 
-**The kernel killed three replicas** during the load and its merges. No load failed. Two were started again: one was serving within 9 minutes, and the other was still merging at the end. Memory has [since been bounded further](../docs/storage-format.md#files):
+**The kernel killed three replicas** during the load and its merges. No load failed. Two were started again: one was serving within 9 minutes, and the other was still merging at the end. Memory has [since been bounded further](../docs/design/storage-format.md#files):
 three replicas then took 214 million triples each and survived, peaking at 3.5 GB. The 6 billion have not been loaded again.
 
 ## 984 machines
@@ -122,7 +122,7 @@ three replicas then took 214 million triples each and survived, peaking at 3.5 G
 **The first queries then brought the ledger down.** Its one-core members had 3,900 connections each, and no leader for up to 51 s. In the two minutes that the run lasted, nearly all writes failed,
 and queries were answered at 0 to 7,200 a second.
 
-Nodes now [reach the members only through relays](../docs/ledger.md#relays). **984 machines have not been tried again.** Instead, on 0f2222e, one eight-core machine added 24 relays and 838 ledger clients
+Nodes now [reach the members only through relays](../docs/design/ledger.md#relays). **984 machines have not been tried again.** Instead, on 0f2222e, one eight-core machine added 24 relays and 838 ledger clients
 to the 120, which were serving 6,000 queries a second. The clients took 7,000 snapshots, and sent 450 commands and 450 look-ups, a second. They ran no queries and committed no writes.
 
 | The ledger serves | A member's connections | The leader's CPU | The others' | The real queries' p50, p99, ms |

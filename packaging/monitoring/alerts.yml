@@ -1,4 +1,4 @@
-# One group for each promise. docs/monitoring.md says what to do about each alert.
+# One group for each promise. docs/guides/monitoring.md says what to do about each alert.
 groups:
   - name: exact-answers
     rules:

@@ -47,6 +47,31 @@ public final class Main {
 
   private static final int USAGE_STATUS = 2;
 
+  /** In the order in which the help and the manual list them. */
+  public static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          NodeCommand.class,
+          LoadCommand.class,
+          QueryCommand.class,
+          UpdateCommand.class,
+          ExplainCommand.class,
+          ExportCommand.class,
+          ChangesCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          StandbyCommand.class,
+          PromoteCommand.class,
+          RollbackCommand.class,
+          StoresCommand.class,
+          CopiesCommand.class,
+          ShapesCommand.class,
+          QueriesCommand.class,
+          TokenCommand.class,
+          BenchCommand.class,
+          FaultsCommand.class);
+
   private Main() {}
 
   static final class Version implements CommandLine.IVersionProvider {
@@ -73,32 +98,9 @@ public final class Main {
       return USAGE_STATUS;
     }
     CommandLine line = new CommandLine(new Main());
-    List<Class<?>> commands =
-        List.of(
-            DemoCommand.class,
-            ClusterCommand.class,
-            NodeCommand.class,
-            LoadCommand.class,
-            QueryCommand.class,
-            UpdateCommand.class,
-            ExplainCommand.class,
-            ExportCommand.class,
-            ChangesCommand.class,
-            BackupCommand.class,
-            RestoreCommand.class,
-            StandbyCommand.class,
-            PromoteCommand.class,
-            RollbackCommand.class,
-            StoresCommand.class,
-            CopiesCommand.class,
-            ShapesCommand.class,
-            QueriesCommand.class,
-            TokenCommand.class,
-            BenchCommand.class,
-            FaultsCommand.class);
     // Describing a command to picocli is slow, so only the one that is asked for is described.
     List<Class<?>> named =
-        commands.stream()
+        COMMANDS.stream()
             .filter(
                 command ->
                     arguments.length > 0
@@ -106,7 +108,7 @@ public final class Main {
                             .name()
                             .equals(arguments[0]))
             .toList();
-    (named.isEmpty() ? commands : named).forEach(line::addSubcommand);
+    (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
     if (named.contains(BenchCommand.class)) {
       // With it, 'bench failover' restarts the nodes that it kills.
       line.addSubcommand(ClusterCommand.class);

@@ -48,13 +48,13 @@ final class TopologyOptions {
   @Option(
       names = "--gateways",
       paramLabel = "N",
-      description = "Default: 2 on one machine; on several, nearly all of them.")
+      description = "Gateways. Default: 2 on one machine; on several, nearly all of them.")
   @Nullable Integer gateways;
 
   @Option(names = "--ledgers", paramLabel = "N", description = "Ledger members: 1, 3 or 5.")
   @Nullable Integer ledgers;
 
-  @Option(names = "--planners", paramLabel = "N", description = "Default: 3.")
+  @Option(names = "--planners", paramLabel = "N", description = "Planners. Default: 3.")
   @Nullable Integer planners;
 
   @Option(

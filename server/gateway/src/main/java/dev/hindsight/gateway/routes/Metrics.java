@@ -51,14 +51,14 @@ public final class Metrics {
   private final Counter failures =
       Counter.builder()
           .name("hindsight_request_failures_total")
-          .help("Requests that ended in an error, by its code.")
+          .help(help("hindsight_request_failures_total"))
           .labelNames("route", "code")
           .withoutExemplars()
           .build();
   private final Histogram durations =
       Histogram.builder()
           .name("hindsight_request_seconds")
-          .help("Time from the arrival of a successful request to its last byte.")
+          .help(help("hindsight_request_seconds"))
           .labelNames("route")
           .classicOnly()
           .classicUpperBounds(SECONDS)
@@ -127,7 +127,7 @@ public final class Metrics {
     addNodes(registry, Fiber.await(members));
     addRequests(registry, false);
     addRequests(registry, true);
-    gauge(registry, "heap_used_bytes", "Heap in use, garbage included.")
+    gauge(registry, "heap_used_bytes")
         .set((double) (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()));
     return textOf(registry) + described(others.get());
   }
@@ -151,10 +151,8 @@ public final class Metrics {
             (sample, value) -> {
               String name = sample.replaceFirst("\\{.*", "");
               if (seen.add(name)) {
-                String help =
-                    HELP.containsKey(name) ? HELP.getString(name) : name.replace('_', ' ');
                 String type = name.endsWith("_total") ? "counter" : "gauge";
-                text.append("# HELP %s %s\n# TYPE %s %s\n".formatted(name, help, name, type));
+                text.append("# HELP %s %s\n# TYPE %s %s\n".formatted(name, help(name), name, type));
               }
               text.append(sample).append(' ').append(value).append('\n');
             });
@@ -162,17 +160,11 @@ public final class Metrics {
   }
 
   private static void addNodes(PrometheusRegistry registry, List<Fleet.Member> nodes) {
-    Gauge ready = gauge(registry, "node_ready", "Whether a node is up and has caught up.", "node");
-    Gauge free = gauge(registry, "node_disk_free_bytes", "Room on a node's disk.", "node");
-    Gauge size = gauge(registry, "node_disk_size_bytes", "The size of a node's disk.", "node");
-    Gauge end =
-        gauge(
-            registry,
-            "node_certificate_end_timestamp_seconds",
-            "When the first of the certificates that a node uses ends.",
-            "node");
-    Gauge member =
-        gauge(registry, "ledger_member_ready", "Whether a ledger member takes part.", "node");
+    Gauge ready = gauge(registry, "node_ready", "node");
+    Gauge free = gauge(registry, "node_disk_free_bytes", "node");
+    Gauge size = gauge(registry, "node_disk_size_bytes", "node");
+    Gauge end = gauge(registry, "node_certificate_end_timestamp_seconds", "node");
+    Gauge member = gauge(registry, "ledger_member_ready", "node");
     for (Fleet.Member node : nodes) {
       ready.labelValues(node.name()).set(node.ready() ? 1 : 0);
       if (node.roles().contains("ledger")) {
@@ -191,19 +183,17 @@ public final class Metrics {
   private PrometheusRegistry clusterAt(Readiness.Survey survey) {
     PrometheusRegistry registry = new PrometheusRegistry();
     Catalog catalog = survey.catalog();
-    gauge(registry, "ready", "Whether /ready succeeds.")
-        .set(readiness.problem(survey) == null ? 1 : 0);
-    gauge(registry, "ledger_up", "Whether the ledger answers.").set(catalog == null ? 0 : 1);
+    gauge(registry, "ready").set(readiness.problem(survey) == null ? 1 : 0);
+    gauge(registry, "ledger_up").set(catalog == null ? 0 : 1);
     if (catalog != null) {
-      gauge(registry, "version", "The newest committed version.").set((double) catalog.version());
+      gauge(registry, "version").set((double) catalog.version());
       addSharding(registry, catalog);
     }
-    Gauge readable = gauge(registry, "store_readable", "Whether each shard answers.", "store");
-    Gauge writable = gauge(registry, "store_writable", "Whether it takes writes.", "store");
-    Gauge voters = gauge(registry, "store_voters", "Serving voters of the worst shard.", "store");
-    Gauge missing =
-        gauge(registry, "store_missing_voters", "Silent voters of the worst shard.", "store");
-    Gauge out = gauge(registry, "store_out_of_service", "Whether it is waived or fenced.", "store");
+    Gauge readable = gauge(registry, "store_readable", "store");
+    Gauge writable = gauge(registry, "store_writable", "store");
+    Gauge voters = gauge(registry, "store_voters", "store");
+    Gauge missing = gauge(registry, "store_missing_voters", "store");
+    Gauge out = gauge(registry, "store_out_of_service", "store");
     for (Store store : survey.stores()) {
       out.labelValues(store.name()).set(survey.isOut(store) ? 1 : 0);
       missing.labelValues(store.name()).set(survey.missingVoters(store));
@@ -215,32 +205,32 @@ public final class Metrics {
   }
 
   private static void addSharding(PrometheusRegistry registry, Catalog catalog) {
-    Gauge shards =
-        gauge(registry, "store_shards", "The shards that a store is split into.", "store");
+    Gauge shards = gauge(registry, "store_shards", "store");
     for (Store store : catalog.layout().liveStores()) {
       shards.labelValues(store.name()).set(catalog.layout().shardsOf(store.id()).size());
     }
-    gauge(registry, "replicas_moving", "Replicas on their way to another node.")
-        .set(Moves.of(catalog).all().size());
-    gauge(registry, "nodes_holding_loads", "Nodes for whose room loads wait.")
-        .set(new ShardingSettings(catalog).heldNodes().size());
+    gauge(registry, "replicas_moving").set(Moves.of(catalog).all().size());
+    gauge(registry, "nodes_holding_loads").set(new ShardingSettings(catalog).heldNodes().size());
   }
 
   private void addRequests(PrometheusRegistry registry, boolean waiting) {
     String state = waiting ? "waiting" : "running";
-    Gauge gauge = gauge(registry, "requests_" + state, "Requests that are " + state + ".", "lane");
+    Gauge gauge = gauge(registry, "requests_" + state, "lane");
     for (Admission.Kind kind : Admission.Kind.values()) {
       gauge.labelValues(kind.name().toLowerCase(Locale.ROOT)).set(admission.count(kind, waiting));
     }
   }
 
-  private static Gauge gauge(
-      PrometheusRegistry registry, String name, String help, String... labels) {
+  private static Gauge gauge(PrometheusRegistry registry, String name, String... labels) {
     return Gauge.builder()
         .name("hindsight_" + name)
-        .help(help)
+        .help(help("hindsight_" + name))
         .labelNames(labels)
         .withoutExemplars()
         .register(registry);
+  }
+
+  private static String help(String name) {
+    return HELP.containsKey(name) ? HELP.getString(name) : name.replace('_', ' ');
   }
 }

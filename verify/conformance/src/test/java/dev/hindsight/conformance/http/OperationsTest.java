@@ -40,12 +40,17 @@ class OperationsTest extends OnSmallCluster {
         List.of(
             "packaging/monitoring/alerts.yml",
             "packaging/monitoring/dashboard.json",
-            "docs/monitoring.md")) {
+            "docs/guides/monitoring.md",
+            "docs/runbooks/overload.md")) {
       Set<String> named = metricsIn(Files.readString(Path.of("../..", file)));
       assertFalse(named.isEmpty(), file);
       named.removeAll(served);
       assertEquals(Set.of(), named, file);
     }
+
+    served.removeIf(name -> name.startsWith("hindsight_request_seconds_"));
+    served.removeAll(metricsIn(Files.readString(Path.of("../../docs/reference/metrics.md"))));
+    assertEquals(Set.of(), served, "these need a line in metric-help.properties");
   }
 
   @Test

@@ -70,7 +70,7 @@ class W3cTest {
 
   @TestFactory
   Stream<DynamicTest> passes() throws IOException {
-    String manual = Files.readString(Path.of("../../docs/conformance.md"));
+    String manual = Files.readString(Path.of("../../docs/reference/conformance.md"));
     List<Suite.Entry> entries = suite.entries();
     assertEquals(1055, entries.size());
     return entries.stream()
