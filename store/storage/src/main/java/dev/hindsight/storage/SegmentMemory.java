@@ -19,7 +19,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * large segment is copied only into spare memory, and the cache shrinks to a quarter of the budget.
  */
 final class SegmentMemory {
-  /** A system property that sets the budget, which is then never exceeded for spare memory. */
+  /**
+   * A system property that sets the budget, which is then never exceeded for spare memory. It is
+   * unset because reading from pages is slower. Set it where other programs need the machine's
+   * memory. See journal/checked-reads.md.
+   */
   static final String BUDGET_MIB = "hindsight.segmentMemoryMib";
 
   private static final long SMALL_SEGMENT_BYTES = 4 << 20;

@@ -30,6 +30,10 @@ final class RebalanceCommand extends ChangeCommand {
   @Option(names = "--dry-run", description = "Only say what would be added.")
   boolean dryRun;
 
+  /**
+   * Finds shards that are busy at other hours than the watch. It is off because those counts keep
+   * traffic that has since gone. Turn it on to rebalance at a quiet time. See journal/scale.md.
+   */
   @Option(
       names = "--history",
       description = "Judge shards by all their runs since their nodes started, not by the watch.")

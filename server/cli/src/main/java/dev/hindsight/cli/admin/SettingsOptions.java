@@ -53,6 +53,11 @@ final class SettingsOptions {
           "The most that a gateway's serving copy takes, such as 512m or 4g; 0 for none. By default, what its machine can spare.")
   @Nullable Long copyMemory;
 
+  /**
+   * Keeps a store's data out of gateways and of the ledger's log. It is off because queries must
+   * then ask that store's replicas, and its small writes are staged. Turn it on if the data may not
+   * leave the store. See journal/serving-copies.md.
+   */
   @Option(
       names = "--no-copy",
       paramLabel = "STORE",

@@ -64,12 +64,23 @@ final class TopologyOptions {
           "Nodes that read the ledger for gateways. Default: from 32 gateways, one for every 7; past 56, the square root of their number.")
   @Nullable Integer relays;
 
+  /**
+   * Saves about a tenth of the packets of queries that ask stores, and gives each busy shard a
+   * replica in every cell. It is off because each write then goes to every cell, and a query on a
+   * serving copy asks no store. Turn it on in a large cluster without serving copies. See
+   * journal/scale.md.
+   */
   @Option(
       names = "--cells",
       paramLabel = "N",
       description = "Divides gateways and replica nodes into groups that each hold all the data.")
   int cells;
 
+  /**
+   * Keeps a store readable while its own replicas are down. It is off because it costs that store's
+   * disk and writes again, and speeds up no query. Turn it on for a store that must outlast its
+   * nodes and that no serving copy holds. See journal/source-selection.md.
+   */
   @Option(
       names = "--mirror",
       paramLabel = "STORE=OTHER",
