@@ -14,9 +14,9 @@ import java.util.stream.Collectors;
  *
  * @param waitingFor why it is not ready, or the empty string
  * @param life random, and new at each start
- * @param readyShards the shards of which its copy has caught up
+ * @param readyShards the shards of which its replica has caught up
  * @param reads how often queries have opened each shard in this life
- * @param ageNanos how long this life has been; 0 from a node of the first release
+ * @param ageNanos how long this life has been
  * @param certificateEndSecond since 1970, for the one that ends first; 0 if it has none
  */
 public record NodeReport(
@@ -72,14 +72,9 @@ public record NodeReport(
         in.number(),
         in.list(_ -> Map.entry(in.natural(), in.number())).stream()
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
-        laterField(in),
-        laterField(in),
-        laterField(in),
-        laterField(in));
-  }
-
-  /** An older node sends fewer. */
-  private static long laterField(Decoder in) {
-    return in.hasMore() ? in.number() : 0;
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number());
   }
 }
