@@ -10,9 +10,13 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** File system steps that several modules need. */
 public final class Folders {
+  private static final Logger LOG = LoggerFactory.getLogger(Folders.class);
+
   /** Small, because the JDK keeps a native buffer of a thread's largest write. */
   private static final int WRITE_BYTES = 256 << 10;
 
@@ -49,6 +53,15 @@ public final class Folders {
       }
     }
     Files.deleteIfExists(path);
+  }
+
+  /** The same for a scratch file, which its owner's next start deletes if this cannot. */
+  public static void deleteOrWarn(Path path) {
+    try {
+      delete(path);
+    } catch (IOException failure) {
+      LOG.warn("{} stays until the next start: {}", path, failure.toString());
+    }
   }
 
   public static void write(FileChannel channel, byte[] bytes, long position) throws IOException {

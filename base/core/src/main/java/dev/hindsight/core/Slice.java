@@ -94,4 +94,10 @@ public final class Slice {
   public Term toTerm() {
     return Term.wrap(Arrays.copyOfRange(array, offset, end()));
   }
+
+  /** By their unsigned bytes. */
+  public static int compare(Slice one, Slice other) {
+    return Arrays.compareUnsigned(
+        one.array, one.offset, one.end(), other.array, other.offset, other.end());
+  }
 }

@@ -405,13 +405,6 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   }
 
   private static int @Nullable [] present(ShardView view, @Nullable List<Term> graphs) {
-    return graphs == null
-        ? null
-        : graphs.stream()
-            .mapToInt(graph -> view.find(graph.bytes(), 0, graph.bytes().length))
-            .filter(id -> id != ShardView.ANY)
-            .sorted()
-            .distinct()
-            .toArray();
+    return graphs == null ? null : view.findAll(graphs);
   }
 }

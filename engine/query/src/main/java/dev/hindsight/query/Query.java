@@ -82,11 +82,6 @@ public record Query(
     return stores == ALL_STORES ? plan : HIDDEN_PLAN;
   }
 
-  public boolean mayRead(Term graph) {
-    int home = catalog.home(graph);
-    return home >= 0 && (stores >>> home & 1) != 0;
-  }
-
   /** Whether its copy covers all that it reads. */
   public boolean isLocal(Outline outline) {
     return outline.isLocal(catalog, stores, copy.at(catalog).coverage());

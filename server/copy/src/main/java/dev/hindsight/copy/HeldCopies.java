@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.compact.CompactStore;
+import dev.hindsight.core.Folders;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.wire.Fiber;
 import java.util.List;
@@ -125,7 +126,7 @@ final class HeldCopies implements CommitListener, Room {
       draining.removeIf(CompactStore::isReleased);
       draining.add(store);
     }
-    BlockingWork.delete(kept.copy.folder);
+    Folders.deleteOrWarn(kept.copy.folder);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.replica.HeldSegments;
 import dev.hindsight.storage.LentSegments;
@@ -84,7 +85,7 @@ public final class SegmentService implements AutoCloseable {
 
   /** Starts serving. The folder is for it alone, and is emptied. */
   public static SegmentService start(Network network, HeldSegments held, Path folder) {
-    BlockingWork.delete(folder);
+    Folders.deleteOrWarn(folder);
     SegmentService service = new SegmentService(held, folder);
     network.serve(
         Service.SEGMENTS,

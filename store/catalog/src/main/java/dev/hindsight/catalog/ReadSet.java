@@ -28,9 +28,6 @@ public record ReadSet(long version, List<Region> entries, long stores) {
    */
   public static final Region GRAPH_NAMES = new Region(1, 1, 1, ANY);
 
-  /** A read of a subject that no quad has, which only a write that lists no keys changes. */
-  public static final Region UNLISTED_KEYS = Region.of(null, null, null).unlisted();
-
   /** No predicate has these hashes. They mark the entries that say something of a store. */
   private static final long HOME = 2;
 

@@ -27,11 +27,6 @@ public interface LedgerClient extends AutoCloseable {
     return false;
   }
 
-  /** Whether this node goes through relays, as in a cluster of many gateways. */
-  default boolean isRelayed() {
-    return false;
-  }
-
   /** The newest catalog that this node has heard of, however old. Null until the first snapshot. */
   @Nullable Catalog latest();
 

@@ -28,15 +28,7 @@ final class QuadScan {
 
   /** The graphs may include {@link ShardChange#EVERY_GRAPH}. */
   static ShardView.Cursor seek(ShardView view, List<Term> graphs) {
-    int[] wanted =
-        graphs.contains(ShardChange.EVERY_GRAPH)
-            ? null
-            : graphs.stream()
-                .mapToInt(graph -> view.find(graph.bytes(), 0, graph.bytes().length))
-                .filter(id -> id != ShardView.ANY)
-                .sorted()
-                .distinct()
-                .toArray();
+    int[] wanted = graphs.contains(ShardChange.EVERY_GRAPH) ? null : view.findAll(graphs);
     ShardView.Cursor quads = view.cursor();
     quads.seekQuads(ShardView.ANY, ShardView.ANY, ShardView.ANY, wanted);
     return quads;

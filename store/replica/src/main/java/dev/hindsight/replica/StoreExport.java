@@ -14,6 +14,7 @@ import dev.hindsight.ledger.log.Lineage;
 import dev.hindsight.storage.SegmentCensus;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
+import dev.hindsight.writer.Inlet;
 import dev.hindsight.writer.SegmentQuads;
 import dev.hindsight.writer.Write;
 import dev.hindsight.writer.Writer;
@@ -106,7 +107,7 @@ record StoreExport(
                     .withIdempotencyKey(key)));
     try {
       claimsFor(store, catalog).forEach(load::keep);
-      try (BulkLoad.Inlet inlet = load.inserter()) {
+      try (Inlet inlet = load.inserter()) {
         for (String segment : segments) {
           SegmentQuads.read(
               folder.resolve(segment),

@@ -19,6 +19,7 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.Committer;
 import dev.hindsight.writer.CopyHolders;
+import dev.hindsight.writer.Inlet;
 import dev.hindsight.writer.Write;
 import dev.hindsight.writer.protocol.ShardBatch;
 import dev.hindsight.writer.protocol.Timers;
@@ -41,8 +42,8 @@ class LoadAcrossSplitTest {
     try (LocalCluster cluster = new LocalCluster(folder)) {
       cluster.write(insert(quads(RIGHT, 0, 1_000)));
       BulkLoad load = Fiber.await(cluster.writer.beginLoad(Write.EMPTY));
-      try (BulkLoad.Inlet inserts = load.inserter();
-          BulkLoad.Inlet deletes = load.deleter()) {
+      try (Inlet inserts = load.inserter();
+          Inlet deletes = load.deleter()) {
         quads(RIGHT, 0, 500).forEach(deletes::add);
         quads(RIGHT, 1_000, 11_000).forEach(inserts::add);
         cluster.amend(new LayoutChange.SplitShard(2));
@@ -68,7 +69,7 @@ class LoadAcrossSplitTest {
       BulkLoad load = Fiber.await(cluster.writer.beginLoad(Write.EMPTY));
       List<Quad> all =
           Stream.of(LEFT, RIGHT).flatMap(graph -> quads(graph, 0, 300).stream()).toList();
-      try (BulkLoad.Inlet inserts = load.inserter()) {
+      try (Inlet inserts = load.inserter()) {
         all.forEach(inserts::add);
       }
       CompletableFuture<Long> commit = load.commit();

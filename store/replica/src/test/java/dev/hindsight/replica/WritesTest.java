@@ -19,6 +19,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
+import dev.hindsight.writer.Inlet;
 import dev.hindsight.writer.Write;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -75,7 +76,7 @@ class WritesTest {
 
   private BulkLoad loadOf(List<Quad> quads) {
     BulkLoad load = cluster.writer.beginLoad(Write.EMPTY).join();
-    try (BulkLoad.Inlet inlet = load.inserter()) {
+    try (Inlet inlet = load.inserter()) {
       quads.forEach(inlet::add);
     }
     return load;
@@ -152,7 +153,7 @@ class WritesTest {
         .parallel()
         .forEach(
             part -> {
-              try (BulkLoad.Inlet inlet = load.inserter()) {
+              try (Inlet inlet = load.inserter()) {
                 quads(LEFT, part * 9_000, (part + 1) * 9_000).forEach(inlet::add);
               }
             });
@@ -180,7 +181,7 @@ class WritesTest {
   @Test
   void anAbortedLoadLeavesNothing() {
     BulkLoad load = cluster.writer.beginLoad(Write.EMPTY).join();
-    try (BulkLoad.Inlet inlet = load.inserter()) {
+    try (Inlet inlet = load.inserter()) {
       quads(LEFT, 0, 20_000).forEach(inlet::add);
     }
 
@@ -194,7 +195,7 @@ class WritesTest {
   @Test
   void aLoadWithoutAMajorityIsNotAppliedAndNamesTheStore() {
     BulkLoad load = cluster.writer.beginLoad(Write.EMPTY).join();
-    try (BulkLoad.Inlet inlet = load.inserter()) {
+    try (Inlet inlet = load.inserter()) {
       quads(RIGHT, 0, 100).forEach(inlet::add);
     }
     cluster.stop("a");
@@ -211,7 +212,7 @@ class WritesTest {
   @Test
   void aLoadOutlastsTheFloor() {
     BulkLoad load = cluster.writer.beginLoad(Write.EMPTY).join();
-    try (BulkLoad.Inlet inlet = load.inserter()) {
+    try (Inlet inlet = load.inserter()) {
       quads(LEFT, 0, 100).forEach(inlet::add);
     }
     cluster.write(insert(quads(RIGHT, 0, 1)));

@@ -22,6 +22,7 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.BulkLoad;
+import dev.hindsight.writer.Inlet;
 import dev.hindsight.writer.ReadsChanged;
 import dev.hindsight.writer.Write;
 import dev.hindsight.writer.protocol.ReplicaRequest;
@@ -56,7 +57,7 @@ class WritesThroughFaultsTest {
 
   private BulkLoad load() {
     BulkLoad load = cluster.writer.beginLoad(Write.EMPTY).join();
-    try (BulkLoad.Inlet inlet = load.inserter()) {
+    try (Inlet inlet = load.inserter()) {
       QUADS.forEach(inlet::add);
     }
     return load;

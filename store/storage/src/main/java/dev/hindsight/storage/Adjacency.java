@@ -78,10 +78,6 @@ final class Adjacency {
     this.file = file;
   }
 
-  int keyCount() {
-    return parts.length == 0 ? 0 : parts[parts.length - 1].endKey;
-  }
-
   /** The index of a predicate's part, or a negative number. */
   int findPart(int predicate) {
     return Arrays.binarySearch(predicates, predicate);
@@ -159,12 +155,6 @@ final class Adjacency {
 
   int tag(int row) {
     return tagged ? tags.get(row) : 0;
-  }
-
-  /** Among the rows of one triple, the tag for a graph number, or -1. */
-  int findTag(int from, int to, int graph) {
-    int row = findRowOfGraph(from, to, graph);
-    return row < 0 ? -1 : tag(row);
   }
 
   private int findRowOfGraph(int from, int to, int graph) {

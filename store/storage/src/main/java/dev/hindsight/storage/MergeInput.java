@@ -94,8 +94,8 @@ final class MergeInput extends RowRun {
   /** Reading a term costs several times as much as reading a row, so it pays to read few. */
   private BitSet termsOfRows(Runnable checkCancelled) {
     long[] used = new long[segment.termCount() / Long.SIZE + 1];
-    mark(used, segment.graphOrdinals, segment.graphOrdinals.length);
-    mark(used, predicates, predicates.length);
+    SegmentSource.mark(used, segment.graphOrdinals, segment.graphOrdinals.length);
+    SegmentSource.mark(used, predicates, predicates.length);
     for (int predicate : predicates) {
       checkCancelled.run();
       for (Adjacency each : List.of(segment.forward, segment.backward)) {
@@ -103,17 +103,11 @@ final class MergeInput extends RowRun {
         for (int key = part.firstKey(); key < part.endKey(); key += BATCH) {
           int count = Math.min(BATCH, part.endKey() - key);
           each.keys.read(key, keys, 0, count);
-          mark(used, keys, count);
+          SegmentSource.mark(used, keys, count);
         }
       }
     }
     return BitSet.valueOf(used);
-  }
-
-  private static void mark(long[] bits, int[] ordinals, int count) {
-    for (int i = 0; i < count; i++) {
-      bits[ordinals[i] >>> 6] |= 1L << ordinals[i];
-    }
   }
 
   int termCount() {

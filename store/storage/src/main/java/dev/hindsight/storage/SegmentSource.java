@@ -68,7 +68,7 @@ final class SegmentSource implements QuadSource {
     return new UsedTerms(bits);
   }
 
-  private static void mark(long[] bits, int[] ordinals, int count) {
+  static void mark(long[] bits, int[] ordinals, int count) {
     for (int i = 0; i < count; i++) {
       bits[ordinals[i] >>> 6] |= 1L << ordinals[i];
     }

@@ -1,7 +1,9 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,16 @@ public interface ShardView extends AutoCloseable {
    * The id of an encoded term, or {@link #ANY}. Its answer never changes while the view is open.
    */
   int find(byte[] array, int offset, int length);
+
+  /** The ids of those of some terms that it has: ascending and distinct, as a seek takes graphs. */
+  default int[] findAll(List<Term> terms) {
+    return terms.stream()
+        .mapToInt(term -> find(term.bytes(), 0, term.bytes().length))
+        .filter(id -> id != ANY)
+        .sorted()
+        .distinct()
+        .toArray();
+  }
 
   void read(int id, Slice into);
 

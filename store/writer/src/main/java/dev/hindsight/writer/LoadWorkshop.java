@@ -74,14 +74,17 @@ final class LoadWorkshop implements AutoCloseable {
     return waiters;
   }
 
-  /** Admits a load, and names a folder for it. */
-  synchronized Path enter(BulkLoad load, long id) {
+  Path folderOf(long load) {
+    return scratch.resolve(FILE_PREFIX + Long.toHexString(load));
+  }
+
+  /** Admits a load, which another thread may abort from then on. */
+  synchronized void enter(BulkLoad load) {
     if (loads.size() >= MAX_LOADS) {
       throw new HindsightException(
           ErrorCode.OVERLOADED, "this gateway already runs " + MAX_LOADS + " bulk loads");
     }
     loads.add(load);
-    return scratch.resolve(FILE_PREFIX + Long.toHexString(id));
   }
 
   synchronized void leave(BulkLoad load) {

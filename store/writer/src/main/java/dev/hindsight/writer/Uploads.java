@@ -35,8 +35,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Sends one load's segments to replicas. It waits only for a majority of a shard's voters; a
@@ -50,7 +48,6 @@ import org.slf4j.LoggerFactory;
  * that are no longer here come back from the old shard, which stays for as long as a load asks.
  */
 final class Uploads {
-  private static final Logger LOG = LoggerFactory.getLogger(Uploads.class);
 
   private static final long STRAGGLER_MILLIS = 250;
   private static final long CHUNK_MILLIS = 30_000;
@@ -183,7 +180,7 @@ final class Uploads {
       keptBytes -= kept.remove(segment) ? segment.file.length() : 0;
     }
     filesByShard.computeIfPresent(parent.id(), (_, count) -> count == 1 ? null : count - 1);
-    delete(whole);
+    Folders.deleteOrWarn(whole);
     deleteOnceSent(segment);
   }
 
@@ -284,7 +281,8 @@ final class Uploads {
   }
 
   private void deleteOnceSent(Segment segment) {
-    ended(transfer -> transfer.segment.equals(segment)).thenRun(() -> delete(segment.path));
+    ended(transfer -> transfer.segment.equals(segment))
+        .thenRun(() -> Folders.deleteOrWarn(segment.path));
   }
 
   private void place(Segment segment) {
@@ -463,13 +461,5 @@ final class Uploads {
 
   void stop() {
     stopped = true;
-  }
-
-  static void delete(Path path) {
-    try {
-      Folders.delete(path);
-    } catch (IOException failure) {
-      LOG.warn("{} stays until the next start: {}", path, failure.toString());
-    }
   }
 }

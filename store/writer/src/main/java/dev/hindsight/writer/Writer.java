@@ -127,8 +127,8 @@ public final class Writer implements AutoCloseable {
   }
 
   private static CompletableFuture<Long> fill(BulkLoad load, Write write) {
-    try (BulkLoad.Inlet deleter = load.deleter();
-        BulkLoad.Inlet inserter = load.inserter()) {
+    try (Inlet deleter = load.deleter();
+        Inlet inserter = load.inserter()) {
       write.deletes().forEach(deleter::add);
       write.inserts().forEach(inserter::add);
     } catch (RuntimeException failure) {

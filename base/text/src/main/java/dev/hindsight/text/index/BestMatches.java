@@ -117,7 +117,7 @@ final class BestMatches {
     }
     terms.read(second.id, one);
     terms.read(first.id, other);
-    return RankOrder.compare(one, other);
+    return Slice.compare(one, other);
   }
 
   IntsRef ids() {

@@ -5,7 +5,6 @@ import dev.hindsight.text.Scorer;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.apache.lucene.util.TimSorter;
@@ -47,11 +46,6 @@ final class RankOrder implements AutoCloseable {
     }
   }
 
-  static int compare(Slice one, Slice other) {
-    return Arrays.compareUnsigned(
-        one.array(), one.offset(), one.end(), other.array(), other.offset(), other.end());
-  }
-
   int size() {
     return size;
   }
@@ -72,7 +66,7 @@ final class RankOrder implements AutoCloseable {
   private int compareTerms(int first, int second) {
     terms.read(first, one);
     terms.read(second, other);
-    return compare(one, other);
+    return Slice.compare(one, other);
   }
 
   @Override

@@ -3,10 +3,7 @@ package dev.hindsight.operators.fragment;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
-import dev.hindsight.core.Term;
 import dev.hindsight.operators.Run;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a gateway asks of {@link FragmentService}. Each is answered by a {@link Page}.
@@ -86,8 +83,7 @@ public final class FragmentRequests {
       Run run) {
     header.write(out);
     out.raw(fragmentBytes, 0, fragmentBytes.length);
-    writeGraphs(out, dataset.defaultGraphs());
-    writeGraphs(out, dataset.namedGraphs());
+    dataset.encode(out);
     for (int index : fragment.parameters()) {
       out.term(run.parameter(index));
     }
@@ -99,17 +95,5 @@ public final class FragmentRequests {
 
   public static byte[] close(long cursor) {
     return new Encoder().number(Kind.CLOSE.ordinal()).fixed(cursor).toBytes();
-  }
-
-  static Dataset readDataset(Decoder in) {
-    return new Dataset(
-        in.bool() ? in.list(Decoder::term) : null, in.bool() ? in.list(Decoder::term) : null);
-  }
-
-  private static void writeGraphs(Encoder out, @Nullable List<Term> graphs) {
-    out.bool(graphs != null);
-    if (graphs != null) {
-      out.list(graphs, Encoder::term);
-    }
   }
 }

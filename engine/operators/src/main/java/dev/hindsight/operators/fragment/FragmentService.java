@@ -93,7 +93,7 @@ public final class FragmentService implements Network.Handler {
     Deadline deadline = Deadline.afterMillis(header.millisLeft());
     Footprint footprint = header.footprint() ? new Footprint() : null;
     Compiled code = compile(in);
-    Dataset dataset = FragmentRequests.readDataset(in);
+    Dataset dataset = Dataset.decode(in);
     Term[] parameters = new Term[code.parameterCount()];
     for (int index : code.fragment().parameters()) {
       parameters[index] = Term.wrap(in.bytes());

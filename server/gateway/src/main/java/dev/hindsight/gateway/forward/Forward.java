@@ -3,12 +3,9 @@ package dev.hindsight.gateway.forward;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
-import dev.hindsight.core.Term;
 import dev.hindsight.sparql.QueryText;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A query on its way to a holder. A message is its kind, the query's id, and then this.
@@ -72,8 +69,7 @@ record Forward(
     out.string(text.text()).string(text.base());
     out.list(
         text.bindings().entrySet(), (_, each) -> out.string(each.getKey()).term(each.getValue()));
-    encode(out, dataset.defaultGraphs());
-    encode(out, dataset.namedGraphs());
+    dataset.encode(out);
     return out.signed(version)
         .signed(stores)
         .bytes(stamp)
@@ -92,7 +88,7 @@ record Forward(
             in.string(),
             in.list(_ -> Map.entry(in.string(), in.term())).stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))),
-        new Dataset(graphs(in), graphs(in)),
+        Dataset.decode(in),
         in.signed(),
         in.signed(),
         in.bytes(),
@@ -100,16 +96,5 @@ record Forward(
         in.bool(),
         in.bool(),
         in.bool());
-  }
-
-  private static void encode(Encoder out, @Nullable List<Term> graphs) {
-    out.bool(graphs != null);
-    if (graphs != null) {
-      out.list(graphs, Encoder::term);
-    }
-  }
-
-  private static @Nullable List<Term> graphs(Decoder in) {
-    return in.bool() ? in.list(Decoder::term) : null;
   }
 }

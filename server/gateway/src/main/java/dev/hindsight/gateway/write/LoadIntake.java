@@ -17,6 +17,7 @@ import dev.hindsight.rdf.QuadSink;
 import dev.hindsight.update.Pending;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
+import dev.hindsight.writer.Inlet;
 import dev.hindsight.writer.Write;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -226,7 +227,7 @@ final class LoadIntake {
     private byte[] checked = {};
     private long bytes;
     private long count;
-    private BulkLoad.@Nullable Inlet inlet;
+    private @Nullable Inlet inlet;
 
     Sink(boolean deletes) {
       this.deletes = deletes;
@@ -265,7 +266,7 @@ final class LoadIntake {
       }
     }
 
-    BulkLoad.Inlet inlet() {
+    Inlet inlet() {
       if (inlet == null) {
         inlet = deletes ? bulk().deleter() : bulk().inserter();
         held.forEach(inlet::add);

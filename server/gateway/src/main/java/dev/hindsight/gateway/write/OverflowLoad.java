@@ -12,6 +12,7 @@ import dev.hindsight.update.Overflow;
 import dev.hindsight.update.Pending;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
+import dev.hindsight.writer.Inlet;
 import dev.hindsight.writer.Write;
 import java.util.HashSet;
 import java.util.List;
@@ -36,7 +37,7 @@ final class OverflowLoad implements Overflow, AutoCloseable {
   private long deleted;
   private long inserted;
 
-  private record Load(BulkLoad bulk, BulkLoad.Inlet deleter, BulkLoad.Inlet inserter) {}
+  private record Load(BulkLoad bulk, Inlet deleter, Inlet inserter) {}
 
   OverflowLoad(Call call, Commits commits, Pending pending) {
     this.call = call;

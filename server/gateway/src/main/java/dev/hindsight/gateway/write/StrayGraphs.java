@@ -26,6 +26,7 @@ import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
+import dev.hindsight.writer.Inlet;
 import dev.hindsight.writer.Write;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
@@ -318,7 +319,7 @@ public final class StrayGraphs {
   private void load(Write write, Consumer<Consumer<Quad>> source) {
     BulkLoad load = Fiber.await(backend.writer().beginLoad(write));
     try {
-      BulkLoad.Inlet inlet = load.inserter();
+      Inlet inlet = load.inserter();
       List<Quad> batch = new ArrayList<>();
       Runnable pass =
           () -> {

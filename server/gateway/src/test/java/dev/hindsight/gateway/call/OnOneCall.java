@@ -58,7 +58,7 @@ abstract class OnOneCall {
                 (_, method, _) ->
                     switch (method.getName()) {
                       case "snapshot", "snapshotUnlessBehind" -> snapshot();
-                      case "isRelayed", "isBehind" -> false;
+                      case "isBehind" -> false;
                       default -> null;
                     });
     QueryRunner runner =

@@ -11,7 +11,6 @@ import java.util.function.IntToLongFunction;
  * height, and {@code bit position << 6 | width}.
  */
 public record Sequence(long address, long directory) {
-  public static final int MAX_BITS = Memory.MAX_WIDTH - 1;
 
   private static final int BLOCK_BITS = 6;
   private static final int BLOCK = 1 << BLOCK_BITS;

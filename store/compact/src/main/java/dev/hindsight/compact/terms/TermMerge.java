@@ -378,7 +378,7 @@ public final class TermMerge implements AutoCloseable {
         new PriorityQueue<>(all.size()) {
           @Override
           protected boolean lessThan(Head one, Head other) {
-            return compare(one.term, other.term) < 0;
+            return Slice.compare(one.term, other.term) < 0;
           }
         };
     all.forEach(heads::add);
@@ -388,7 +388,7 @@ public final class TermMerge implements AutoCloseable {
     while (heads.size() > 0) {
       Head least = heads.top();
       Slice term = least.term;
-      if (number == 0 || compare(term, last) != 0) {
+      if (number == 0 || Slice.compare(term, last) != 0) {
         System.arraycopy(
             term.array(), term.offset(), last.reserve(term.length()), 0, term.length());
         number = known.applyAsInt(term);
@@ -404,11 +404,6 @@ public final class TermMerge implements AutoCloseable {
       }
     }
     return count;
-  }
-
-  private static int compare(Slice one, Slice other) {
-    return Arrays.compareUnsigned(
-        one.array(), one.offset(), one.end(), other.array(), other.offset(), other.end());
   }
 
   /** Turns the numbers of each range into ids, in pages by ordinal. */

@@ -82,11 +82,6 @@ public final class RemoteLedger implements LedgerClient {
   }
 
   @Override
-  public boolean isRelayed() {
-    return !relays.used().isEmpty();
-  }
-
-  @Override
   public @Nullable Catalog latest() {
     return snapshots.returned() == null ? null : followed.catalog();
   }

@@ -55,10 +55,6 @@ public final class MemberCalls {
     return names;
   }
 
-  public List<String> others() {
-    return names.stream().filter(name -> !name.equals(self())).toList();
-  }
-
   public int majority() {
     return names.size() / 2 + 1;
   }
