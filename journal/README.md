@@ -1,6 +1,7 @@
 # Design journal
 
 One file for each key decision: the problem, the options with their numbers, and what went wrong. Entries describe the code of their day, and [the manual](../README.md#manual) today's.
+One that is superseded, even in part, says so at its top. Older entries use some [words that have since changed](names.md).
 
 [Bugs](bugs/README.md) has a file for each fault that was found after release 0.2.0.
 
@@ -12,7 +13,6 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Compact tables](compact-tables.md) | A copy is one dictionary in byte order, and chunks that are folded and loaded in place. Each row names its sources. |
 | [Analyses](analyses.md) | Groups count objects from the index, ranges and first rows go by value, and idle cores share a long scan. |
 | [Views](views.md) | A view fills one partition for each constant that is asked for, and follows writes by running its subquery for the changed values of one variable. Three gateways own each shape. |
-| [Building copies](building-copies.md) | One faster merge shortens every step of a build, and holders pass a copy on while it arrives. |
 | [Swapping tables](swapping-tables.md) | A compact copy is built from the segments that replicas already have, and then changed in place. |
 | [Large copies](large-copies.md) | A copy needs no disk, a build waits for no segment in turn, and loads' terms are packed. |
 | [Paging](paging.md) | Where not all data fits, groups degrade more gently than paging from disk. |
@@ -21,17 +21,14 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Sharding](sharding.md) | A planner splits and moves shards by their bytes, in steps that the ledger guards; loads follow splits, and wait for room. |
 | [Layouts](layouts.md) | Which roles share a machine: ledger members have their own from 10 machines, replicas from 100, and gateways take the rest. |
 | [Scale](scale.md) | In a large cluster, relays read the ledger for the gateways, and cells keep requests to replicas among few machines. |
-| [A thousand machines](thousand.md) | A relay sends each change once, and the upper tier has a relay for every eight. It also records the runs with 47 cores and with six billion edges. |
 | [One core](one-core.md) | Gateways run on G1 with huge pages, bound their TLS handshakes, and warm up before they are ready. |
 | [Many cores](many-cores.md) | On a large machine, gateways keep their loops, start with a larger heap and inline as usual. |
 | [48 machines of one core](small-machines.md) | A relay for seven gateways, a smaller heap, and builds that read ahead. |
-| [Six billion edges](six-billion.md) | The run with groups on 280 cores. |
-| [240 machines of one core](240-machines.md) | What gives way near 75,000 queries a second. |
 | [Goodput on 32 cores](goodput.md) | A gateway with many loops uses ZGC, recounts back off, and the driver gets a loop for 4 cores. The target is missed. |
 | [The tail](tail.md) | On one core, the collector pauses seldom in a heap that is touched beforehand, background threads give way, and snapshot rounds overlap. |
 | [The request path](request-path.md) | A recurring text is compared with its known wording, and a reply is one buffer. The collector and the HTTP parser stay. |
 | [Queries in batches](query-batches.md) | A busy gateway spaces its rounds by 4 ms and sleeps between them, unless that lowers its rate. |
-| [Process sizing](process-sizing.md) | Each role of a local cluster gets its own heap and collector. The gateways' collector has changed since. |
+| [Process sizing](process-sizing.md) | Each role of a local cluster gets its own heap and collector. |
 | [Sharing cores](cores.md) | Threads are not pinned, since nothing that was tried raised the peak. |
 
 ## Queries
@@ -41,7 +38,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Shapes](shapes.md) | Text that differs from earlier queries only in its constants skips the parser. |
 | [Text search](text-search.md) | A search is a pattern, a filter and a sort. A copy's Lucene index only names candidates, in the order in which they rank. |
 | [Execution](execution.md) | Terms travel as their bytes, and a query stays on its connection's event loop. |
-| [A lean engine](lean-engine.md) | Values and signatures are kept by id, the far side of a product is hashed, and repeated cells of JSON are copied. |
+| [A lean engine](lean-engine.md) | Values and signatures are kept by id, the far side of a product is hashed, and repeated values in JSON are copied. |
 | [Round trips](round-trips.md) | Snapshots get a loop of their own; shared connections and cached replies lost. |
 | [Source selection](source-selection.md) | A store is skipped, and a result reused, only on a proof that holds while writes land. |
 | [Pushdown](pushdown.md) | Text filters, counts and the first rows of a sort are worked out in the shards. |
@@ -64,22 +61,17 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Predictor](predictor.md) | Ratios pooled across shapes beat boosted trees. The model only proposes, and a trial decides. |
 | [Guard](guard.md) | A learned plan holds a lease, which it renews by being timed against the baseline. |
 | [Choice during the run](choice-during-the-run.md) | A join looks for another order only when the index shows a long list, with sample rows across stores too. Gateways share one search, and forget one-off shapes. |
-| [Statistics log](statistics-log.md) | History is kept in copies that merge, with no consensus. |
+| [Statistics log](statistics-log.md) | History is kept by planners that merge it, with no consensus. |
 
 ## Writes and storage
 
 | Entry | Decided |
 |---|---|
-| [Commit protocol](commit-protocol.md) | Data goes straight to replicas, which keep the history; Raft only orders the commits. |
-| [The cost of writes](write-cost.md) | A write is staged on a majority of voters, not on all. |
-| [Patient writes](patient-writes.md) | Independent writes wait to share syncs and Raft entries, Ratis stays, and relays form two tiers. |
+| [Commit protocol](commit-protocol.md) | A large write's data goes straight to replicas, which keep the history; Raft only orders the commits. |
 | [Long updates](long-updates.md) | Conflicts are checked by graph, and an update that keeps losing can claim a turn. |
-| [Unstaged writes](unstaged-writes.md) | A busy gateway's small writes commit first, and the ledger's leader delivers each entry to the replicas. |
 | [The feed, apart from the version](pushed-feed.md) | Blocks are compressed once and pushed by one parent, and only a short tail rides with a version. Relays form one tier. |
-| [The feed and the batched writes, tested by someone else](feed-under-faults.md) | No wrong answer and no lost write. Three bugs were fixed, and a restarted member replays for long. |
+| [The feed and the batched writes, tested independently](feed-under-faults.md) | No wrong answer and no lost write. Three bugs were fixed, and a restarted member replays for long. |
 | [How long ids and keys last](settled-writes.md) | For an age as well as a count, in packed arrays. |
-| [The cost of the feed](feed-cost.md) | A merged segment inherits its links, and a quick stream of writes merges less eagerly. |
-| [Reading a copy](reading-a-copy.md) | Keys go down the index together, filters skip the small layers, and sorts use ids. The format stays. |
 | [Storage layout](storage-layout.md) | A shard is layers of write-once segments, with a hashed dictionary and bitmaps that find keys. |
 | [Checked reads](checked-reads.md) | Data is read from private copies or checksummed pages, and never mapped. |
 | [Long loads](long-loads.md) | While loads come, a new segment rests for a time that goes with its size. |
@@ -92,13 +84,12 @@ One file for each key decision: the problem, the options with their numbers, and
 | [A tick that follows the load](tick-by-load.md) | A small cluster gathers writes for 16 ms while its cores are idle, and for 40 while they are busy. |
 | [Salvage](salvage.md) | Idempotency keys follow their writes, before the load ends the fence. |
 | [Earlier releases' ledgers](ledger-migration.md) | Their logs are replayed, read-only, into today's state, and a majority of their members must vouch for the one that is taken. |
-| [Formats](formats.md) | Renaming the ledger's folder makes the first release stop, where a new label would have made it start empty. |
 | [Backup](backup.md) | A backup is one streamed export, not copies of files. |
 | [Growing backups](growing-backups.md) | Changes are appended under a small head, and a standby moves its position in the commit of its data. |
 | [Patches](patches.md) | Only the last row of each quad is loaded, and our own parser reads it. |
 | [Rollback](rollback.md) | Replicas keep hard links to earlier states, and a rollback loads one as a finished segment. |
 | [Keeping states](keeping-states.md) | A small clear's count is an ordinary read, and nodes that share a disk agree on a reserve without knowing of each other. |
-| [The feed of changes](changes-feed.md) | Each replica keeps what it applies, the ledger the times and homes, and a gateway merges them. |
+| [The change stream](changes-feed.md) | Each replica keeps what it applies, the ledger the times and homes, and a gateway merges them. |
 
 ## The ledger
 
@@ -106,9 +97,7 @@ One file for each key decision: the problem, the options with their numbers, and
 |---|---|
 | [Snapshot reads](snapshot-reads.md) | A snapshot is the highest version of a majority, read without the leader. |
 | [Suspect starts](suspect-starts.md) | A member that starts neither votes nor answers until it has heard from the others. |
-| [Roll call](roll-call.md) | After a cold start, members ask the replicas whether the ledger is old. |
 | [Simulating the kept log](ledger-simulation.md) | The real members, keepers and replicas run from a seed. It showed eleven bugs, and a test fails with any of 87 rules taken out. |
-| [Rebuild](rebuild.md) | A write is acknowledged only once its replicas have synced its commit, and a rebuild ends every token. |
 | [The ledger under load](ledger-under-load.md) | Commands are repeated only to a new leader, and members serve relays, not nodes. |
 | [Its leader](ledger-leader.md) | A slow leader hands over, and one that is still starting is given time. |
 
@@ -116,15 +105,12 @@ One file for each key decision: the problem, the options with their numbers, and
 
 | Entry | Decided |
 |---|---|
-| [Admission](admission.md) | Overload is refused on arrival, not expired in a queue. |
 | [When to shed](shedding.md) | A queue is shed only if it does not drain, and waiting for a snapshot is no backlog. |
 | [One scheduler](scheduler.md) | Each resource has one fair queue of permits, and a query sinks by the CPU that it has used. |
-| [Writes in flight](writes-in-flight.md) | The lane of writes widens while they end briskly, and only bytes bound them. |
-| [Time slicing](time-slicing.md) | Long queries give way in slices. Their fixed tenth of a loop has since been [replaced](scheduler.md). |
 | [Held loops](held-loops.md) | A watch finds code that holds an event loop, and cursors give way. |
 | [Transport](transport.md) | Each event loop has its own connection to each peer, over Unix sockets on one machine. |
 | [Cluster levels](cluster-levels.md) | The ledger logs one level, and connections carry it ahead of any message that needs it. |
-| [Lost copies](lost-copies.md) | An answer goes on from another replica, and fingerprints keep its rows from repeating. |
+| [Lost replicas](lost-copies.md) | An answer goes on from another replica, and fingerprints keep its rows from repeating. |
 | [Whole answers](whole-answers.md) | HTTP/1.0 peers wait for a length, and exports end with a mark. |
 | [Draining, sign-on and audit](company.md) | Whom gateways trust is kept in the ledger, and a token holds while its maker does. |
 | [Lost answers in the console](lost-answers.md) | An empty update under the same key tells for good whether the real one was applied. |
@@ -136,10 +122,21 @@ One file for each key decision: the problem, the options with their numbers, and
 |---|---|
 | [Workloads](workloads.md) | The generator computes every answer from its own model, at any size. |
 | [The dashboards workload](dashboards-workload.md) | Panels read reports of their own, and each answer is checked at its version, also beside writes of unknown outcome. |
-| [The driver's cost](driver-cost.md) | The bytes around a cell's value are parsed once an answer, and the sample of queries grows with the graph. |
+| [The driver's cost](driver-cost.md) | The bytes around a value are parsed once an answer, and the sample of queries grows with the graph. |
 | [A second look at copies](copies-second-look.md) | The parts of a shared scan go only by their version, and filters spare a variable predicate most tables. |
 | [Quick tests](quick-tests.md) | All modules' tests run from one queue, and one list gives them their tiers. |
 | [Fault checker](fault-checker.md) | It replays what clients saw, from copies and from the stores, with all rights and with some. |
-| [The manual against the brief](manual-against-brief.md) | Which exceptions went with their bugs, and why the others stay. |
-| [The reference point](first-complete.md) | Later versions are measured against the tag `first-complete`. |
-| [Earlier runs](earlier-runs.md), [scale runs](scale-runs.md) | Nothing: they keep the measurements of earlier commits. |
+| [The manual against the requirements](manual-against-requirements.md) | Which exceptions went with their bugs, and why the others stay. |
+| [Names](names.md) | Six words get one meaning each, and updates are evaluated outside the gateway. |
+| [The reference point](first-complete.md) | Later versions are measured against d3c08b7. |
+
+Measurements of earlier commits: [six billion edges](six-billion.md), [240 machines of one core](240-machines.md), [a thousand machines](thousand.md), [scale runs](scale-runs.md), [earlier runs](earlier-runs.md), [what the fixes cost](cost-of-fixes.md).
+
+## Superseded
+
+| Entries | Replaced by |
+|---|---|
+| [Rebuild](rebuild.md), [roll call](roll-call.md), [unstaged writes](unstaged-writes.md), [patient writes](patient-writes.md), [the cost of writes](write-cost.md) | [The kept log](kept-log.md) |
+| [Admission](admission.md), [time slicing](time-slicing.md), [writes in flight](writes-in-flight.md) | [One scheduler](scheduler.md) |
+| [Building copies](building-copies.md), [the cost of the feed](feed-cost.md), [reading a copy](reading-a-copy.md) | [Compact tables](compact-tables.md), [swapping tables](swapping-tables.md) |
+| [Formats](formats.md) | [Earlier releases' ledgers](ledger-migration.md), [cluster levels](cluster-levels.md) |

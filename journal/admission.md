@@ -1,5 +1,7 @@
 # Admission
 
+*Superseded by [one scheduler](scheduler.md), which has no lanes, and by [when to shed](shedding.md). Overload is still refused on arrival.*
+
 ## The problem
 
 A gateway that accepts everything turns overload into latency for everyone. One that refuses at the

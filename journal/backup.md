@@ -1,5 +1,7 @@
 # Backup: one streamed export, not copies of files
 
+*Superseded in part by [growing backups](growing-backups.md), in which this export is only the base.*
+
 ## The problem
 
 A backup must be one version of all stores, and restore into a cluster of any size. Replicas keep a

@@ -1,11 +1,13 @@
 # Building copies in minutes
 
+*Superseded by [swapping tables](swapping-tables.md), which builds a copy without extracts.*
+
 ## The problem
 
 At 300 million edges the first copies took 7, 19 and 16 minutes on 48, 240 and 30 machines ([layouts](layouts.md)). The causes seemed many: extracts behind merges, 16 groups extracting the same shards,
 one thread merging, slow transfers, and builds begun again. But a load's merges, the extracts and the final merge are one piece of code, and I measured that first.
 
-All timings here are from five cores of a machine that seven others were using, at a load of 20 to 28, so CPU times are inflated and only ratios mean much.
+All timings here are from five cores of a machine shared with other work, at a load of 20 to 28, so CPU times are inflated and only ratios mean much.
 
 ## The merge
 

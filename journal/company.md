@@ -1,6 +1,6 @@
 # Draining, sign-on, tokens and the audit log
 
-Timings here come from a machine that others were using, and are only hints.
+Timings here come from a machine shared with other work, and are only hints.
 
 ## Draining
 

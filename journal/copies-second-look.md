@@ -1,6 +1,6 @@
 # A second look at copies and the lean engine
 
-Someone who wrote none of it read the code, and then compared a running copy with the stores at the same version, and with 627170d0.
+An independent test read the code, and then compared a running copy with the stores at the same version, and with 627170d0.
 The data had UUIDs and hashes, odd numbers and dates, text outside ASCII, a million graphs and 30,000 predicates. The machine was shared, with a load of 60 and more.
 
 ## Wrong answers

@@ -1,6 +1,6 @@
 # The dashboards workload
 
-Panels are the heavy part of the user's stream, and no benchmark had them. The workload was frozen in 99793251, before any view was tuned on it, and a test pins its data and its queries' text.
+Panels are the heavy part of the target workload, and no benchmark had them. The workload was frozen in 99793251, before any view was tuned on it, and a test pins its data and its queries' text.
 
 ## Which reports the panels read
 

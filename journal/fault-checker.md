@@ -619,7 +619,7 @@ With nothing taken out, just before 23e81201: `unsynced-and-lost-ledger` passed 
 
 ## The record after the last fixes
 
-A tester who wrote none of the code ran another tester's load and checker once on e5ee8a02. It adds tokens, backups, rollbacks, damaged files, clock jumps, relays and a learned plan that turns slow.
+An independent test ran an earlier one's load and checker once on e5ee8a02. It adds tokens, backups, rollbacks, damaged files, clock jumps, relays and a learned plan that turns slow.
 No answer was wrong and no acknowledged write was lost, in about 225,000 answers and 80,000 writes, with 27 faults besides those of the learning part. The slow plan was back at its baseline within 15 s.
 
 **It failed the promise of quick refusals.** 64 heavy queries got 504 on gateways that had finished none, which is [open](bugs/heavy-burst-times-out.md).
@@ -627,7 +627,7 @@ The record has no `SERVICE`, console, copy groups, restores of one store or powe
 
 ## The kept log
 
-A tester who wrote none of [the kept log](kept-log.md) held it to these promises, with this checker and with another tester's, which replays every write on a model.
+An independent test of [the kept log](kept-log.md) held it to these promises, with this checker and with a second one, which replays every write on a model.
 
 | About | Promise | Checked by |
 |---|---|---|
@@ -658,7 +658,7 @@ On three or four cores of a busy machine, most with only the JVM's first compile
 | The same | after d579e80f | | 3 | 4,037 | 1,005 | Held; two stores fenced and salvaged |
 | This, 4103 | after d579e80f | 7 nodes, 2 shards, `--no-copy`, a mirror for one episode, loop disks | 16 | 21,255 | 6,037 | Held; power cuts, a full disk and 16 drains among them |
 | Model, 4201 | 38fe932a | 3 packed nodes | 14 | 11,329 | 7,613 | Held |
-| Model, 4202 | b8bbb31d | 12 nodes, a mirror, `--no-copy` | 9 | 20,854 | 3,999 | No wrong answer, but no last reading: the tester's last waiver forgot a store that the run had added, and was rightly refused |
+| Model, 4202 | b8bbb31d | 12 nodes, a mirror, `--no-copy` | 9 | 20,854 | 3,999 | No wrong answer, but no last reading: the test's last waiver forgot a store that the run had added, and was rightly refused |
 | Model, 4203 | after d579e80f | 18 processes, a mirror, `--no-copy` | 11 | 8,625 | 3,056 | Held |
 | This, 7687, chosen for mishaps below the quorum | after d579e80f | 2 stores, a process for each replica | 2 | 4,062 | 1,536 | Held; nothing was fenced, so the choice between `--load` and `--discard` has not run |
 
@@ -686,7 +686,7 @@ The other is not traced: during and after `misleading`, the join's median was 1,
 
 ## After the feed of changes, batches and placed views
 
-A tester who wrote none of these held them to the promises of [the kept log](#the-kept-log), and to these:
+An independent test held them to the promises of [the kept log](#the-kept-log), and to these:
 
 | About | Promise | Under faults |
 |---|---|---|

@@ -1,5 +1,7 @@
 # What a small write costs each serving copy
 
+*Superseded for serving copies by [compact tables](compact-tables.md). Its merges remain in shards.*
+
 **Problem.** Every gateway applies every write that its copy covers. At 9,000 writes a second, 100 µs each is a whole core.
 
 A throwaway driver fed one store of 4 million triples with 12,000 writes a second, of three quads, a quarter of them deletes. These are µs of thread CPU a write, for the fifth 100,000.

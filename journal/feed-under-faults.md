@@ -1,6 +1,6 @@
-# The feed and the batched writes, tested by someone else
+# The feed and the batched writes, tested independently
 
-A tester who wrote none of [the feed](pushed-feed.md), [the longer memory of writes](settled-writes.md) or [the batches](write-wake-ups.md) read them against the promises, and recorded clients under faults.
+An independent test of [the feed](pushed-feed.md), [the longer memory of writes](settled-writes.md) and [the batches](write-wake-ups.md) read them against the promises, and recorded clients under faults.
 **No answer was wrong or stale, and no acknowledged write was lost or applied twice.** Each run had three to seven cores of a shared machine, so its times mean little.
 
 ## Found and fixed

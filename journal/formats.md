@@ -1,5 +1,7 @@
 # Going back to the first release
 
+*Superseded by [earlier releases' ledgers](ledger-migration.md) and [cluster levels](cluster-levels.md).*
+
 The ledger's log gained kinds of commands under its old format number. The first release would have met an unknown command there, and a member sets aside a folder that it cannot open.
 
 | Way to make it stop | |

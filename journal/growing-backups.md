@@ -53,7 +53,7 @@ That is 8% and 4% more, so the aim of under 5% is not shown; a run without it ju
 
 It held a backup up for two minutes, and a standby's follower for ever, since a load had no limit. A health probe would reach another gateway through a balancer, and a short fixed limit would starve a cluster that is only slow. So the limit begins at 3 s for the feed and 15 s for the standby, and triples for a path each time that it passes. A load gets more by its size, and a body by the time that it has taken.
 
-## What a second tester found
+## What an independent test found
 
 Two clusters of three nodes ran for 130 s under 1,398 writes of all kinds, with a backup and two followers killed or paused every few seconds, and seven faults of nodes. All 286 exports of the standby, at 47 versions, and six restores equalled a replay of the feed, and none of 830 repeated writes applied twice. A run after the fixes, with 1,098 writes, 209 exports and five faults, held too. The bugs were elsewhere:
 

@@ -1,5 +1,7 @@
 # What holds an event loop
 
+*Superseded for the index of graphs by [many graphs](many-graphs.md), and for lanes by [one scheduler](scheduler.md).*
+
 Replicas, gateways and ledger members share event loops, so code that holds one for a second stalls every store and can cost the ledger its leader.
 Three such requests were known. The aim was to find their kind.
 

@@ -1,5 +1,7 @@
 # What the kept log costs at the peak
 
+*Superseded for the cost of a write by [waking fewer nodes for a write](write-wake-ups.md).*
+
 With [the kept log](kept-log.md), every keeper syncs every entry. The aim was a peak and a p99 no worse than those of 71a98886, which has the old ledger.
 **With six processes the peak is level, in two noisy pairs. With a process for each replica the aim is missed:** the peak is 1 to 9% lower, and its p99 up to 3 ms higher. Writes are slower in both.
 

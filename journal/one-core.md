@@ -1,5 +1,7 @@
 # What a query costs a gateway, and the tail on one core
 
+*Superseded for gateways of over eight loops by [goodput on 32 cores](goodput.md).*
+
 ## The problem
 
 With a serving copy a query is all computation, and the limit by arithmetic is about 0.15 ms. A gateway pinned to one core, with TLS, took 0.74 ms,

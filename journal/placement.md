@@ -1,5 +1,7 @@
 # Placement and forwarding
 
+*Superseded for extracts and their sizes by [swapping tables](swapping-tables.md) and [large copies](large-copies.md).*
+
 ## The problem
 
 At 300 million edges everything, merged, is 3.8 GB, and a 4 GB gateway has room for under half. With "all or nothing" it held nothing. The best single copy of half the

@@ -1,10 +1,12 @@
 # Sizing a local cluster's processes
 
+*Superseded for the gateways' collector and inlining by [one core](one-core.md), [many cores](many-cores.md) and [goodput on 32 cores](goodput.md).*
+
 ## The problem
 
 24 stores of three replicas make 80 JVMs on one machine. Each would by default size its heap and thread
 pools for the whole of it, and the target p99 is 40 ms. Every figure here is from a 32-core, 125 GB virtual
-machine that others were using too, mostly at a load average of 40 to 70, so pauses are longer than on a
+machine shared with other work, mostly at a load average of 40 to 70, so pauses are longer than on a
 quiet one. A cluster at its limit crowds itself in the same way.
 
 ## Collectors

@@ -65,7 +65,7 @@ The three cores were full, so the latencies are those of a crowd. With 64 gatewa
 Three changes went in together: only a loop's first caller in a round takes a lock, the side loop books its next round by itself, and the pace grows with the callers, to 2 ms at 60,000 a second. By the packets, the last is most of the gain.
 The side loop now takes 1.8 µs a query. The price is the 0.8 ms in the median.
 
-**Paces follow the load.** A member or relay used to give each reader 0.4 ms times their number, as if all were busy. At the user's rate 852 gateways ask 18 times a second each, so that wait bought nothing. The pace now rises only as far as keeps the rounds at 2,500 a second for each core.
+**Paces follow the load.** A member or relay used to give each reader 0.4 ms times their number, as if all were busy. At the target rate 852 gateways ask 18 times a second each, so that wait bought nothing. The pace now rises only as far as keeps the rounds at 2,500 a second for each core.
 
 **One tier.** A query waits for its gateway's pace, which grows with a relay's readers, and its relay's, which grows with the relays. So there are as many relays as each has readers: 30 for 852 gateways, with about 9 ms each at the worst on one-core machines. That is arithmetic.
 A write waits for up to 32 ms at its relay there, so that the leader gets under 1,000 bunches a second.

@@ -1,5 +1,7 @@
 # Reading a serving copy
 
+*Superseded for serving copies by [compact tables](compact-tables.md), and followed by [a lean engine](lean-engine.md). Its index remains in shards.*
+
 ## The problem
 
 A gateway spent 0.44 to 0.50 ms on a query from its copy, 42% of it in storage. The target was 0.2. It was not reached: the engine's part fell by 44%, and HTTP,

@@ -1,5 +1,7 @@
 # Runs of 0.1.0 on separate machines
 
+*Superseded by the runs with serving copies in [layouts](layouts.md), [48 machines of one core](small-machines.md) and [six billion edges](six-billion.md).*
+
 These predate serving copies, so the advice on sizes holds only for a cluster without them. [Scale](scale.md) has the decisions that they led to.
 
 All ran with mutual TLS between nodes and TLS and a token for clients.

@@ -1,5 +1,7 @@
 # From one machine to many
 
+*Superseded for relays by [the pushed feed](pushed-feed.md), and for the default layout by [layouts](layouts.md).*
+
 [Scale runs](scale-runs.md) has the figures and the machines. The first runs (a2df657), with no cells and 300 million edges, gave a goodput of 800 queries a second on
 48 machines. On 118 they peaked at 9,860 with no goodput, and cutting off a zone failed 0.6% of queries.
 

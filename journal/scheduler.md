@@ -67,7 +67,7 @@ Over 100% means that the node was still warming up. At five times the peak the d
 
 ## A second look
 
-By someone who wrote none of it, on a shared machine. Each figure is one run.
+An independent test, on a shared machine. Each figure is one run.
 
 `hindsight faults --seed 7101 --writes 400`, for 35 s on four cores, is overloaded from its cold start. [A loop let in too much](bugs/starved-loop-lets-in-too-much.md).
 

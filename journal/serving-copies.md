@@ -1,5 +1,7 @@
 # A merged copy in each gateway
 
+*Superseded for how a copy is stored and built by [compact tables](compact-tables.md) and [swapping tables](swapping-tables.md).*
+
 ## The problem
 
 A stand-in query reads about 500 index entries, and paid for seven requests in three rounds. Two rounds of tuning had moved the peak by 7%. A trial with

@@ -1,5 +1,7 @@
 # Skipping stores, and reusing results
 
+*Superseded for joins on mirrors by [serving copies](serving-copies.md).*
+
 ## The problem
 
 Types and labels are in every store, so a plain reading sends a five-pattern query to all 24. Yet a

@@ -5,7 +5,7 @@
 A copy of 300 million edges served after 127 s on 32 cores ([before](building-copies.md)). Each replica rewrote its shard as an extract, the gateway kept all of those on its disk, and one thread merged them.
 A replaced store, a missed split, a large late load, a quarter of growth or any change of scope meant doing it all again, mostly after the old copy had been dropped.
 
-All figures are from three or six cores of a machine that seven others were using, one run each. The whole cluster ran on those cores: the stand-in's 321 million triples, one replica a shard, and two gateways.
+All figures are from three or six cores of a machine shared with other work, one run each. The whole cluster ran on those cores: the stand-in's 321 million triples, one replica a shard, and two gateways.
 
 ## Replicas lend what they have
 

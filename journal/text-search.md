@@ -2,7 +2,7 @@
 
 A scientist who knows a drug's name and not its IRI had only scans. Over 20 million labels `CONTAINS` took 4 s, and a misspelling found nothing.
 
-All figures here are from 4 cores of a machine that seven others were loading. CPU times are given for that reason.
+All figures here are from 4 cores of a machine shared with other work. CPU times are given for that reason.
 
 ## A search is plain algebra
 
@@ -87,7 +87,7 @@ The copy itself takes 18.7 bytes for a label.
 - A new shape with a search was forecast as a scan, and one got 429s from the heavy queue. The cost model now expects 2,000 rows of it on a copy, and history files it apart from plain scans.
 - `CONTAINS(?l, "IL-6")` has no three letters together, and scanned for 3 s. With a mark for a word's end it takes 0.2 s.
 
-A tester then compared over 5,000 random answers with the stores' and 700 with Jena's, under writes, rollbacks and kills. None differed but `< NaN`, where Jena departs from the standard. Reading the code and loading it found these:
+An independent test then compared over 5,000 random answers with the stores' and 700 with Jena's, under writes, rollbacks and kills. None differed but `< NaN`, where Jena departs from the standard. Reading the code and loading it found these:
 
 - The mark for a cut word was itself a word, so `NOT *or*` dropped a label with a long sequence. Marks now have a field of their own.
 - One literal of 7 MB killed a gateway with a heap of 256 MB, and so did 30 small indexes, which lay in the heap but were charged to `--copy-memory`. Such literals are now only marked, and segments in the heap share one budget. 77 of those indexes then fitted.

@@ -1,8 +1,10 @@
 # From 47 cores to 976 machines
 
+*Superseded for relays by [the pushed feed](pushed-feed.md), which has one tier of them, and for its largest graph by [six billion edges](six-billion.md).*
+
 Runs on virtual machines with 4 GB a core, TLS, three zones and 5% writes unless it says otherwise. Their network is a tunnel on the same cores. Each figure is one run, and no answer was wrong once a load had ended.
 
-## The user's test passes on larger machines
+## The target is met on larger machines
 
 On 48 one-core machines a gateway holds 40% of the graph, so seven queries in ten are forwarded, and a query costs six packets out where it would cost three. I could find no way around that at 4 GB.
 So the same cores were bought differently: eleven machines of four cores, which each hold everything, and three one-core members (ea997d14 and the relays' pace; seed 11).

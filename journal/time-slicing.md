@@ -1,5 +1,7 @@
 # Time-slicing
 
+*Superseded by [one scheduler](scheduler.md). Long queries still give way in slices.*
+
 ## The problem
 
 Twenty clients sending 30-second queries should less than double the light queries' p99. Every

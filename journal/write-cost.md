@@ -3,7 +3,7 @@
 *Superseded for small writes by [the kept log](kept-log.md).*
 
 Writes at 5% of the query rate took peak throughput from about 30,000 to 21,000 queries a second. All figures here are from
-four cores of a busy machine, whose disk others were syncing too. Latencies varied several times over between runs.
+four cores of a busy machine, whose disk other work was syncing too. Latencies varied several times over between runs.
 
 ## Where it goes
 

@@ -1,5 +1,7 @@
 # Waking fewer nodes for a write
 
+*Superseded for the length of the tick by [a tick that follows the load](tick-by-load.md).*
+
 The aim was 25,000 small writes a second on 32 cores, and at 6,000 a second 0.4 ms of CPU each with a p50 of 12 ms, on 24 stores with a process for each replica.
 **The CPU is probably still missed, at about 0.6 ms, and the p50 certainly is.** In that layout the two exclude each other: see [the roofline](#the-roofline). The peak was not measured.
 

@@ -1,5 +1,7 @@
 # How many writes a gateway has in flight
 
+*Superseded by [one scheduler](scheduler.md), in which a commit holds a permit.*
+
 **Problem.** A write keeps its place in its lane while it waits for its commit, and a lane ran at most 96 for each event loop. At 25 ms a commit that is 3,840 writes a second for a loop, however idle the ledger is. The writer's own bound, 16 MiB for each store, was never reached.
 
 ## Options

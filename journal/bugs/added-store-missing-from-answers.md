@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of clients' records.
+- **Found by** an independent test of clients' records.
 - **How it showed.** With the only store down, `add-store` succeeded on new nodes, and a write to the new store was acknowledged. The ledger's disks were put back, and all nodes but the new ones started. Queries got 200 without that store's data.
 - **Cause.** Only the new store's own dossiers had noted it, and the roll call of an older layout need not meet those.
 - **Fix.** `add-store` first commits a setting, which an existing store must note, and removes it afterwards (`NewStores`). A copy from before that is found out by that store. A copy that has the setting and lacks the store waits for a majority of its nodes.

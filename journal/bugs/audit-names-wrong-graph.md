@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of access rights.
+- **Found by** an independent test of access rights.
 - **How it showed.** A large load was recorded under the default graph, and a large update under none.
 - **Cause.** Quads that went to a bulk load were not looked at.
 - **Fix.** Both note their graphs as the quads pass.

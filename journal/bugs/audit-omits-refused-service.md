@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of access rights.
+- **Found by** an independent test of access rights.
 - **How it showed.** Five refused `SERVICE` calls left no line.
 - **Cause.** The router tested two codes, not the status.
 - **Fix.** It tests the status.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of the operator's tools. Backup and restore both succeeded.
+Found by an independent test of the operator's tools. Backup and restore both succeeded.
 
 **Cause.** The list of stores was taken after the data, and nothing noticed that a store had left it.
 

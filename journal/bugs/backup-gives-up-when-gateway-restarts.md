@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester. After one "Starting again" it exited with 1.
+Found by an independent test. After one "Starting again" it exited with 1.
 
 **Cause.** Only the gateway's own 429 and 503 were retried, not a failure to connect.
 

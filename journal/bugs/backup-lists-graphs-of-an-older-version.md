@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of this round. With a replica paused and `/ready` polled, `restore --store` lost graphs, and `restore` put them in the default store.
+Found by an independent test. With a replica paused and `/ready` polled, `restore --store` lost graphs, and `restore` put them in the default store.
 
 **Cause.** `/stores` shared a round of probes that had begun before the request, with its catalog.
 

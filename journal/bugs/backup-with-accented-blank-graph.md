@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** an independent test of the operator's tools.
 - **How it showed.** `restore` failed with "the IRI <_:…> is relative".
 - **Cause.** `/load?graph=` knew a label only by ASCII letters.
 - **Fix.** With `keep-labels`, whatever follows `_:` is the label.

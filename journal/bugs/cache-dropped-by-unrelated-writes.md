@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of overload. A new graph, predicate or namespace, a large write or a `DROP GRAPH` in another store made every query miss.
+Found by an independent test of overload. A new graph, predicate or namespace, a large write or a `DROP GRAPH` in another store made every query miss.
 
 **Cause.** Any change of the catalog's summary or homes, and any write that listed no keys, was taken to touch everything.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the clients.
+- **Found by** an independent test of the clients.
 - **How it showed.** With a full disk, a table or a new token was lost with no message.
 - **Cause.** `System.out` hides errors, and one command looked for them.
 - **Fix.** Every command is checked at its end.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of this round. After eight seconds of a wrong clock, a rollback got 404.
+Found by an independent test. After eight seconds of a wrong clock, a rollback got 404.
 
 **Cause.** A state's age was the wall clock less its folder's time.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester who checked records under faults.
+- **Found by** an independent test that checked records under faults.
 - **How it showed.** With its clock 40 days ahead, making any token deleted five that had 30 days left.
 - **Cause.** Each new token swept out those that had expired by that gateway's clock.
 - **Fix.** An expired token stays in the ledger, unlisted and without holding its name, until room is short. Then the earliest go.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of loading.
+- **Found by** an independent test of loading.
 - **How it showed.** Four bytes of zstd emptied a graph, and half of an update in gzip was applied.
 - **Cause.** The bytes appended to expose a cut in zstd could complete a header. The JDK's gzip stream takes a bad later header for the end.
 - **Fix.** `ZstdFrames` asks the decoder whether it stands between frames. Updates use the gzip reader of loads.

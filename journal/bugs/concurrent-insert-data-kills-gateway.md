@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of requests near their limits.
+- **Found by** an independent test of requests near their limits.
 - **How it showed.** A gateway with a 1,200 MB heap ran out of memory, and refused none of them.
 - **Cause.** Only a request's bytes were charged. Its parsed form takes about ten times as much, and was kept while the update waited for room.
 - **Fix.** Each request has a `RequestMemory` in the process's account. Both parsers charge it as they go (`ParseMeter`). When a long text has arrived, sixteen times its length is set aside, so that most refusals come at once.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the console.
+- **Found by** an independent test of the console.
 - **How it showed.** `-5-HT antagonist` was saved with an apostrophe before it.
 - **Cause.** The button asks for the format that is safe in a spreadsheet.
 - **Fix.** The page says so, and offers an exact CSV beside it.

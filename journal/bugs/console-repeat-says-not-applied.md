@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the clients.
+- **Found by** an independent test of the clients.
 - **How it showed.** An answer was lost, Chromium sent the POST again by itself, and the repeat met a paused ledger. The page said `WRITE_NOT_APPLIED` and dropped the key. Run again, the update applied twice.
 - **Cause.** The outcome spoke of one request, and one `fetch` may be several.
 - **Fix.** `UnseenRepeats`: a keyed write from a browser, or a keyed PUT or DELETE through a proxy, has the outcome `WRITE_OUTCOME_UNKNOWN` unless its refusal would have met every try. The console also keeps its key after a proxy's own 401, 408 or 429.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of answers. The manual admitted it.
+- **Found by** an independent test of answers. The manual admitted it.
 - **How it showed.** An answer of 181,001 triples had 183,598 lines.
 - **Cause.** The table of triples that had been sent was emptied each time that it passed 16 MiB.
 - **Fix.** From then on `DistinctTriples` writes a 160-bit digest of each triple to a sort on disk. A triple that a Bloom filter has never met is sent at once, so the answer still streams.

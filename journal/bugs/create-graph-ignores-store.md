@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester. It got 200, and the graph stayed in its former store.
+Found by an independent test. It got 200, and the graph stayed in its former store.
 
 **Cause.** The assignment was skipped for any listed name.
 

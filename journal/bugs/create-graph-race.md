@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester. In 40 of 40 rounds.
+Found by an independent test. In 40 of 40 rounds.
 
 **Cause.** The check for an existing graph went through a look-up that noted nothing.
 

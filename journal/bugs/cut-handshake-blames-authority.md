@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** an independent test of the operator's tools.
 - **How it showed.** `backup` said "cannot trust ... (is --authority right?)" when the connection had merely closed.
 - **Cause.** Every failed handshake had that message.
 - **Fix.** Only a certificate that is refused has it, in every command.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of writes.
+- **Found by** an independent test of writes.
 - **How it showed.** Lone loads took 15 s, minutes after the crash.
 - **Cause.** Only its owner removed the claim, and each new process timed it afresh.
 - **Fix.** The ledger's members time it too, and the leader removes it (`LeaseExpiry`).

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of overload.
+- **Found by** an independent test of overload.
 - **How it showed.** With four uploads waiting for a paused store, a PUT of one triple to another store got 504.
 - **Cause.** All uploads of a gateway share one lane of four, and keep their places while they wait for replicas.
 - **Fix.** Each store has a lane of four uploads. A store's only upload then runs at once; further ones share a lane of five, which bounds the gateway's memory and which one dead store cannot fill.

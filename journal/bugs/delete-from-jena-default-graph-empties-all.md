@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of loading. `DELETE WHERE { GRAPH <urn:x-arq:DefaultGraph> { ?s ?p ?o } }` got 200 and emptied every graph.
+Found by an independent test of loading. `DELETE WHERE { GRAPH <urn:x-arq:DefaultGraph> { ?s ?p ?o } }` got 200 and emptied every graph.
 
 **Cause.** Jena's `isDefaultGraph` is true for two IRIs, so the named graph became "no graph", which deletes everywhere.
 

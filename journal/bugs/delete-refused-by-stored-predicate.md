@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of queries. `DELETE WHERE { <s> ?p ?o }` got 400 if `<s>` had a stored `text:query` triple.
+Found by an independent test of queries. `DELETE WHERE { <s> ?p ?o }` got 400 if `<s>` had a stored `text:query` triple.
 
 **Cause.** The gateway's own look-up of a triple's graphs met the check that is meant for users' queries. So did the body of a `SERVICE`, though its endpoint may compute such predicates.
 

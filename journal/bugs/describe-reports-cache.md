@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of access.
+- **Found by** an independent test of access.
 - **How it showed.** From the third time on, `DESCRIBE <x>` had `Hindsight-Served: cache`.
 - **Cause.** The header told of the query's pattern alone, which is empty there. The triples are read by further queries, which the cache does not keep for such a store, so no data was held.
 - **Fix.** The header tells of those queries too.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a fixer, from the code.
+- **Found by** the work on other fixes, from the code.
 - **How it shows.** A client holds its whole share of unfinished downloads, and its next query takes over 0.75 s to produce its first mebibyte. That waits 10 s for the client to read, and then gets 429.
 - **Cause.** Whether an answer is long shows only when it is too late for a quick refusal.
 - **Rejected on paper.** Waiting until the deadline hangs a client that wants this answer before it reads the others. Letting it through gives one client all the memory. Refusing all of that client's queries on arrival refuses its look-ups too.

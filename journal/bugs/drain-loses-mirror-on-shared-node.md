@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the fixes to access and to the commands.
+- **Found by** an independent test of the fixes to access and to the commands.
 - **How it showed.** A host was drained onto the mirrored store's node, and on from there. No mirror was left.
 - **Cause.** The fix for drain-drops-mirrors knew a mirror by its followers, and there were none.
 - **Fix.** Mirrors are also noted in the ledger's settings, when they are added and before any new voter.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** an independent test of the operator's tools.
 - **How it showed.** Run again, it added a second successor.
 - **Cause.** Nothing told the second run that the first had chosen one.
 - **Fix.** The choice is noted in the cluster's folder before the copy begins.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester. A gateway that had last seen a store as dropped acknowledged the drop of a graph that had since been written there.
+Found by an independent test. A gateway that had last seen a store as dropped acknowledged the drop of a graph that had since been written there.
 
 **Cause.** The write was split under an old catalog, in which the store had no shards. The ledger noticed an old catalog only through the shards that a record named.
 

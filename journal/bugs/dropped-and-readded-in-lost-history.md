@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of [the fix](readded-store-lost-after-waiver.md) that it is a sibling of.
+- **Found by** an independent test of [the fix](readded-store-lost-after-waiver.md) that it is a sibling of.
 - **How it showed.** Only a store that was then waived knew of the drop and of the new store. The rebuild kept the old store and dropped the new one's writes, or failed every time.
 - **Cause.** `PartedLayouts` took a store that was added again only if the present layout knew of its drop.
 - **Fix.** It takes every store that has a new first shard.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of the operator's tools. Two minutes after `DROP GRAPH`, `CLEAR GRAPH`, `DELETE` or a small `PUT`, the version before could not be rolled back to.
+Found by an independent test of the operator's tools. Two minutes after `DROP GRAPH`, `CLEAR GRAPH`, `DELETE` or a small `PUT`, the version before could not be rolled back to.
 
 **Cause.** A clear was a bulk write only if it named every graph of its store.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of this round. After a limited token's `DROP SILENT GRAPH`, the rightful owner got 403, and other data for that graph leaked.
+Found by an independent test. After a limited token's `DROP SILENT GRAPH`, the rightful owner got 403, and other data for that graph leaked.
 
 **Cause.** To keep its check of rights valid, the gateway pinned a home for every unlisted graph that a limited token named.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the ledger.
+- **Found by** an independent test of the ledger.
 - **How it showed.** An old ledger started on the word of an empty and a lagging voter, and gave the versions of two acknowledged writes to new ones.
 - **Cause.** Any voter that was not ahead counted as confirming.
 - **Fix.** A folder that begins empty, or after damage, has the file `filling` until it has caught up. It then counts only if every voter has answered.

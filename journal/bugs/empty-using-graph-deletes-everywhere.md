@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of this round. It got 200.
+Found by an independent test. It got 200.
 
 **Cause.** Blank fields were dropped, as forms send them. For a write that widens its reach.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of access rights.
+- **Found by** an independent test of access rights.
 - **How it showed.** A made-up token got a 503 that named a store.
 - **Cause.** The ledger's message was passed on before the caller was known.
 - **Fix.** A failed snapshot names stores only to a caller who is known to read all.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the ledger, by reading. Twelve failed starts in one process then held 188 MB of direct memory.
+- **Found by** an independent test of the ledger, by reading. Twelve failed starts in one process then held 188 MB of direct memory.
 - **Cause.** If its log does not open, Ratis leaves a thread behind that holds the log's buffer.
 - **Fix.** Ratis is built and started in a thread group of its own, in which that thread is ended after a failure.
 - **Test.** `LedgerRecoveryTest.aLogThatDoesNotOpenLeavesNoThreadBehind`

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of queries, with Stardog's `textMatch`, GraphDB's `fts` and Blazegraph's `hint:optimizer`.
+Found by an independent test of queries, with Stardog's `textMatch`, GraphDB's `fts` and Blazegraph's `hint:optimizer`.
 
 **Cause.** The parser refused a few names of three engines. It could not take whole namespaces, since it also refused them where the data held them.
 

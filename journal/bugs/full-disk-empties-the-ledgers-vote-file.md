@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the ledger.
+- **Found by** an independent test of the ledger.
 - **How it showed.** After an election on a full disk and a restart, the ledger waited for an operator, though no log was harmed.
 - **Cause.** Ratis renames its draft of the term and vote into place even after a failed write, and cannot start from an empty one. The same stream writes a snapshot's digest, and one damaged digest kept Ratis from ever deleting a snapshot.
 - **Fix.** Before Ratis starts, `RaftFiles` gives a lost term a new one, a million above the log's last. Old snapshots are deleted without reading digests.

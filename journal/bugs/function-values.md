@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of queries. `fn:format-number(123.9, "9999")` gave `9999124`, among others.
+Found by an independent test of queries. `fn:format-number(123.9, "9999")` gave `9999124`, among others.
 
 **Cause.** Pictures, rounding and regular expressions followed Java's libraries.
 

@@ -2,7 +2,7 @@
 
 Status: open
 
-It is fixed for up to nine gateways, and for more except at low rates. Found by reading the guard, and by a tester of load (`lease-renewed-by-other-traffic`). It was shown on two real gateways. Clients keep their connections, so each gateway may see other constants. One got those on which a plan was learned, and the other those that it is bad for.
+It is fixed for up to nine gateways, and for more except at low rates. Found by reading the guard, and by an independent test of load (`lease-renewed-by-other-traffic`). It was shown on two real gateways. Clients keep their connections, so each gateway may see other constants. One got those on which a plan was learned, and the other those that it is bad for.
 From 60 s on, the second still ran the plan for 37 to 65% of four shapes' queries, at medians of 5.7 to 7.4 ms against the baseline's 3.8 to 4.0.
 
 **Cause.** One gateway's duel renewed the lease everywhere. When the other did revoke the plan, the first adopted it again, for both.

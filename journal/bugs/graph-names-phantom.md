@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester. Two updates that each made a graph only if there was none both made theirs.
+Found by an independent test. Two updates that each made a graph only if there was none both made theirs.
 
 **Cause.** `GRAPH ?g { }` took the names from the catalog, and noted only its probes as reads.
 

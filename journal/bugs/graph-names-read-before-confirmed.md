@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester who read the code. It was not shown on a cluster.
+- **Found by** an independent test that read the code. It was not shown on a cluster.
 - **How it showed.** `GRAPH ?g { OPTIONAL { ?s :p ?o } }` names every graph, but waited only for commits to `:p`. A rebuild could then drop a graph that it had seen.
 - **Cause.** `Reach` took only a body with no pattern at all to ask which graphs exist.
 - **Fix.** It uses the planner's own rule, `Algebra.matchesTriple`.

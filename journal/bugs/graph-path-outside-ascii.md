@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the clients.
+- **Found by** an independent test of the clients.
 - **How it showed.** PUTs to `/data/café` from curl, a browser and a bare socket left three graphs.
 - **Cause.** The path went into the graph's name as it was spelled.
 - **Fix.** `GraphPaths` finds a graph under the request's own spelling, the normal form of RFC 3986, and those of curl, of unescaped bytes and of `%7E`.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of learning. With a string of 1,400 letters in nine queries of ten, the median stayed at 2.2 times the baseline's.
+Found by an independent test of learning. With a string of 1,400 letters in nine queries of ten, the median stayed at 2.2 times the baseline's.
 
 **Cause.** Such queries are too large to be kept for trials, but still ran the learned plan, which the short ones kept renewing.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of storage faults.
+- **Found by** an independent test of storage faults.
 - **How it showed.** A gateway with a hand-set `admin.token` was down and had lost its data folder while root was revoked. Once started, it accepted that token.
 - **Cause.** Only `add-gateway` noted a root token's hash in the ledger. Any other token's term was in its gateway's folder alone.
 - **Fix.** A gateway notes its root token's hash in the ledger before it is ready or grants that token anything but monitoring. Revoking root ends every noted hash. Terms are no longer written to folders, and only read for a gateway that has been down since before the upgrade.

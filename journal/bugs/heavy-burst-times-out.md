@@ -2,7 +2,7 @@
 
 Status: open
 
-- **Found by** a tester who checked a record of clients' requests.
+- **Found by** an independent test that checked a record of clients' requests.
 - **How it showed.** 16 clients sent look-ups. Then 60 queries came at once, each 2 s alone, with `timeout=20`. 13 were let in, and all got 504.
 - **Cause.** The lane judged waits by the wall time of its last five runs. Beside light queries a heavy one gets a tenth of the time, so runs from a quiet spell are far too short. A trace showed an expected wait of 9.8 s for the seventh waiter, while the first two runs had not ended after 20 s.
 - **Fix**, of the queue. Heavy queries report their processor time, on the gateway and on replicas, to their lane. When a waiter is 0.6 s old, and may still be refused, `Forecast` compares the pace of those that run with the work of the last five. If they are over twice as slow, it plays the queue forward and refuses those that would end late. In the same case 58 get 429 within 0.6 s, and the 2 that never waited get 504. With queries of 0.5 s, 2 are answered and 58 refused; six of those with `timeout=60` are all answered.

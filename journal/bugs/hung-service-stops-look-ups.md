@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the record of requests. Release 0.2.0 has it too.
+- **Found by** an independent test of the record of requests. Release 0.2.0 has it too.
 - **How it showed.** One client sent 30 queries a second to an endpoint that never answered. After 20 s all of another's look-ups got 429. Updates did the same to inserts.
 - **Cause.** A request kept its place in its lane while it waited for the endpoint.
 - **Siblings.** `LOAD`, a JSON-LD file's remote context, and a forwarded query, which kept a place on two gateways.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the HTTP interface.
+- **Found by** an independent test of the HTTP interface.
 - **How it showed.** 1,018 keep-alive connections that had each sent a URL of 600 KB ran a gateway out of memory.
 - **Cause.** Netty's decoder keeps a buffer as large as its longest line until the connection closes.
 - **Fix.** `ConnectionMemory` charges each connection, that buffer, and what waits to be decoded, handled or sent. Once such buffers take a sixteenth of the heap, a request with a long head gets `Connection: close`.

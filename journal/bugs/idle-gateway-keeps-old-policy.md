@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of access rights.
+- **Found by** an independent test of access rights.
 - **How it showed.** After `cluster set`, `LOAD` opened a withdrawn address, and a withdrawn host and proxy still counted.
 - **Cause.** A gateway heard of changes only through the snapshots of its own requests.
 - **Fix.** An address is checked against a fresh snapshot. `cluster set` has every gateway catch up before it returns, and a gateway asks the ledger every two seconds for what it missed.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of queries. A renaming update deleted the triples of `<http://old.example/a[1]>`, and inserted none.
+Found by an independent test of queries. A renaming update deleted the triples of `<http://old.example/a[1]>`, and inserted none.
 
 **Cause.** `IRI()` parsed by RFC 3986, and loads by the looser `TermRules`.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the clients.
+- **Found by** an independent test of the clients.
 - **How it showed.** Also, 1e-400 became 0, -1e21 an integer, and doubles lost their 17th digit.
 - **Cause.** Titanium asks the nearest double whether a number is whole, and then truncates the exact one.
 - **Fix.** `JsonLdLiterals`.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of loading, comparing with another parser.
+- **Found by** an independent test of loading, comparing with another parser.
 - **How it showed.** Under `"@container": "@type"`, a key's own context also applied to the nodes nested in its value, which so got other predicates.
 - **Cause.** Titanium stops the context of a type only where the type is the value of `@type`.
 - **Fix.** `TypeMaps` finds the terms that a document uses as keys of such maps. It is then expanded again, with `"@propagate": false` in their contexts.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of loading.
+- **Found by** an independent test of loading.
 - **How it showed.** A PUT got a 200 with no triples.
 - **Cause.** The guard asked whether expansion gave a node, and not whether any statement came.
 - **Fix.** A document with undefined keys and no statement is refused. Otherwise the answer lists them in `ignoredKeys`. RDF/JSON and XHTML, which gave meaningless triples, are refused too.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of access rights.
+- **Found by** an independent test of access rights.
 - **How it showed.** Two revocations of one token both gave 200, and the tokens that it had made still worked.
 - **Cause.** `keep-made` wrote the token's entry again, after the other request had removed it.
 - **Fix.** An entry is written once. `keep-made` sets a mark under another key. The sibling, two tokens made at once under one name, also showed: each maker now looks for a namesake afterwards and steps back.

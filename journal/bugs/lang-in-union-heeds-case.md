@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of the fix of lang-variable-ignores-case. `FILTER(?l != "en-gb")` kept an `en-GB` row, and a `DELETE` removed it, if another branch of a `UNION` bound `?l` to something else.
+Found by an independent test of the fix of lang-variable-ignores-case. `FILTER(?l != "en-gb")` kept an `en-GB` row, and a `DELETE` removed it, if another branch of a `UNION` bound `?l` to something else.
 
 **Cause.** That fix decided once for all rows, and needed every binder to be `LANG`.
 

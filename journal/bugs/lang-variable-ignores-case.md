@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of loading and queries. `FILTER(?x = "de")` matched a stored `"DE"`, because another branch of a `UNION` had `BIND(LANG(?l) AS ?x)`.
+Found by an independent test of loading and queries. `FILTER(?x = "de")` matched a stored `"DE"`, because another branch of a `UNION` had `BIND(LANG(?l) AS ?x)`.
 
 **Cause.** The variable was marked as a tag for the rest of the text.
 

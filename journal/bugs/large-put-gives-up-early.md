@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of loads and overload.
+- **Found by** an independent test of loads and overload.
 - **How it showed.** 503 after 4.1 s, once the whole file had been sent, while the store was paused for 15 s.
 - **Cause.** Before its commit it asks whether the graph exists, with a query's patience.
 - **Fix.** `StorePatience` now surrounds all the reads before an upload's commit.

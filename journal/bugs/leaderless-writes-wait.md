@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the fixes to recovery.
+- **Found by** an independent test of the fixes to recovery.
 - **How it showed.** 6.0 s, while a majority answered queries. The manual says about four.
 - **Cause.** Only a missing majority ended the wait early.
 - **Fix.** A command that has waited 3.5 s fails if no node has taken commands for a second.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the ledger.
+- **Found by** an independent test of the ledger.
 - **How it showed.** All members ran and all disks worked, yet writes got 503 without end, and `/ready` said 200.
 - **Cause.** If Ratis cannot save its vote, its election thread ends. The server stays a candidate with no timer, and counts as alive.
 - **Fix.** `RaftVigil` checks that the thread of the member's role lives. A stranded candidate is asked for a vote in its own name, which makes it a follower again; any other lost thread restarts the member. `/ready` asks for a leader, and a member without one is not ready in `cluster status`.

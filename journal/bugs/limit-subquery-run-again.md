@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of queries. With replicas that read in different orders, a joined `LIMIT 100` gave 80 to 111 rows.
+Found by an independent test of queries. With replicas that read in different orders, a joined `LIMIT 100` gave 80 to 111 rows.
 
 **Cause.** The subquery travelled in a fragment that was sent for each batch. Four other ways ran it again: a seeded subquery forgot its keys, a long scan dropped all tables with its terms, `GRAPH ?g` ran its body for each batch, and so did a subquery in `EXISTS`.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of writes.
+- **Found by** an independent test of writes.
 - **How it showed.** 503 "store main is unreachable", with every node up.
 - **Cause.** A load sent all its files to the nodes of the layout that it began with.
 - **Fix.** `Uploads` follows the newest layout. It keeps its files until the load ends, and before the commit sends again those that the present voters lack.

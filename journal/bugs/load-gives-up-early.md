@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of writes.
+- **Found by** an independent test of writes.
 - **How it showed.** A load got 503 after 10 s while its store restarted.
 - **Cause.** Sending segments had a patience of its own.
 - **Fix.** One patience of 60 s serves both steps. Each load has its own share of unsent runs, so one that waits holds up no other's building.

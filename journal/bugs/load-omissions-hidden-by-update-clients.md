@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the clients.
+- **Found by** an independent test of the clients.
 - **How it showed.** One triple of a zip's three was stored, and both said only that the update had committed.
 - **Cause.** Neither read the answer, which lists the skipped files and keys.
 - **Fix.** Both show them, as `hindsight load` does.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the fixes to loads.
+- **Found by** an independent test of the fixes to loads.
 - **How it showed.** 503, "a replica lacks a load's segment", with all three voters ready.
 - **Cause.** The gateway remembers who took a file, and an emptied voter counted as ready without it.
 - **Fix.** That of [a drain](unkept-load-files-lost-in-drains.md): an emptied voter fetches the files of running loads before it is ready.

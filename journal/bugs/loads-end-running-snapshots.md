@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of long answers. A tester of the memory account showed the same with 100 writes of a megabyte (`long-writes-cut-running-answers`).
+- **Found by** an independent test of long answers. An independent test of the memory account showed the same with 100 writes of a megabyte (`long-writes-cut-running-answers`).
 - **How it showed.** A join was reset after 29,000 of 200,000 rows, with its snapshot under ten seconds old.
 - **Cause.** Each load seals a generation, and a shard kept 32, twelve full deltas or a share of its heap, whatever their age. Nothing held a version between the batches of a join, so any write also cut an answer that ran for over a minute.
 - **Fix.** The limits now say only what stays in memory. `PastVersions` moves the rest to `past/`, and reads it back when it is asked for. Every ten seconds a gateway tells all replicas which versions its long requests read, so the one that takes over has them too.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** the developer of the memory account, who sent 27 kinds of request near their limits, many at once, to gateways with 600 MB and replicas with 300 MB.
+- **Found by** the work on the memory account, which sent 27 kinds of request near their limits, many at once, to gateways with 600 MB and replicas with 300 MB.
 - **How it showed.** With the first fixes in place, 30 readers of eight 12 MB literals killed both replicas. So did 16 queries that applied `CONCAT` and `REPLACE` to them. Six loads of such literals killed the gateway, and so did six updates that copied them.
 - **Causes.** A parked fragment kept its first and its latest page through their futures. Unsent replies, pages that had arrived, and the copies that functions make were charged to nothing.
   A gateway gathered pages until it had 32,768 rows, whatever they weighed. Each thread of a load kept buffers as large as its longest line.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of requests near their limits.
+- **Found by** an independent test of requests near their limits.
 - **How it showed.** After 23 acknowledged writes of one 12 MB literal each, three replicas with 600 MB heaps ran out of memory, and did so again after each start.
 - **Cause.** A merge gathered a dictionary's block of 16 terms in a doubling array, and copied it into a second one. Two more causes were behind that one:
   a merge held two whole terms for each of its segments, and the versions kept for running queries held up to 32 deltas, whatever their terms weighed.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester who checked records under faults.
+- **Found by** an independent test that checked records under faults.
 - **How it showed.** Increments in another store waited 68 s, unrefused, if they conflicted once.
 - **Cause.** Updates that have lost take turns in one of 16 lanes, chosen by a hash of their first read, and kept the place to their end.
 - **Fix.** A turn ends after five seconds, though the update goes on. A lane for each key was weighed: it would not bound how many losers run, nor part updates that only begin with the same read.

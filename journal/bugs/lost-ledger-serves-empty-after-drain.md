@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the ledger.
+- **Found by** an independent test of the ledger.
 - **How it showed.** The drained first nodes lost their disks. Queries gave 200 and no rows, and the true voters deleted the shard at their next start.
 - **Cause.** The roll call asked only the voters of the ledger's own layout, and a node compared version numbers of two histories before deleting.
 - **Fix.** The roll call also asks the configuration's other replica nodes. Every node tells the ledger what it knows when it fetches its dossier, and one that knows more stops the ledger. A node follows no older layout than it has noted, and deletes only for a history that includes its mark.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester. 8,000 `CREATE`s with inserts took 62 s, and 1,000 took 0.6 s.
+Found by an independent test. 8,000 `CREATE`s with inserts took 62 s, and 1,000 took 0.6 s.
 
 **Cause.** A pattern with no term bound looked through all that the update had inserted, whatever its graph.
 

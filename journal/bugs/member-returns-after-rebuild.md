@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the ledger.
+- **Found by** an independent test of the ledger.
 - **How it showed.** Its longer log won an election. A refused write was visible, and writes kept failing.
 - **Cause.** Nothing told two Raft histories apart.
 - **Fix.** A log has a name, which an operator's command changes. Members with different names exchange no Raft message. One that finds a majority working under another name sets its log aside.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of this round. A PUT or replacement whose only part was an empty field got 200.
+Found by an independent test. A PUT or replacement whose only part was an empty field got 200.
 
 **Cause.** Any part counted as a file.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of access rights.
+- **Found by** an independent test of access rights.
 - **How it showed.** Good tokens got 401 for five minutes. A null `sub` was accepted, and other nulls gave 500.
 - **Cause.** The library fetched keys again only if no name matched.
 - **Fix.** A token that no key verifies has the keys fetched again, at most twice a second. Null claims and headers give 401.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the balancers.
+- **Found by** an independent test of the balancers.
 - **How it showed.** A gateway died before its answer, nginx sent the request to another, and a later write was wiped out.
 - **Cause.** nginx takes those methods for safe to repeat.
 - **Fix.** The supplied file gives each such request an `Idempotency-Key` if it has none.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of access rights.
+- **Found by** an independent test of access rights.
 - **How it showed.** With the store dead, the cache still answered.
 - **Cause.** The result cache did not know of the setting.
 - **Fix.** A run notes which stores it asked, and its result is not kept if one of them may not be copied.

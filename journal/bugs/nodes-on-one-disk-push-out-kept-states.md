@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of storage faults, as a sibling of `old-versions-push-out-kept-states`.
+- **Found by** an independent test of storage faults, as a sibling of `old-versions-push-out-kept-states`.
 - **How it showed.** Several replica processes on a nearly full disk together took so much that kept states were deleted. The files of finished loads, which stay for two minutes, did the same in one run.
 - **Cause.** A process knew only its own old versions, and did not count the files of loads as room that will come back.
 - **Fix.** `SharedDisk` reads both from the folders of the node and of the nodes beside it. That room counts as free, old versions share one quarter, and finished loads go early on a short disk. A running load still counts as used, or it could never get room. For what cannot be seen, such as a merge or a node in an unrelated folder, a shortage must last three minutes unless the states take twice what is free.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of loading.
+- **Found by** an independent test of loading.
 - **How it showed.** The datatype's tail moved into the value.
 - **Cause.** A term joins the two with a NUL, and was checked afterwards.
 - **Fix.** `Term` refuses to join them, whoever calls it.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the ledger.
+- **Found by** an independent test of the ledger.
 - **How it showed.** The gateway answered at the newest version without three acknowledged writes, and the rebuild refused to run.
 - **Cause.** Commits with no shard left no trace, and a gateway compared only numbers.
 - **Fix.** Each cold start begins an era with a random name (`Eras`). Answers to readers name it, and a reader of another history objects, which stops the ledger until a rebuild. Commits with no shard are noted by replica nodes before they are acknowledged (`Notary`).

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of access.
+- **Found by** an independent test of access.
 - **How it showed.** A withdrawn address and origin worked again.
 - **Cause.** Settings left no trace outside the ledger.
 - **Fix.** As for [old-ledger-revives-token](old-ledger-revives-token.md). Only the right of way and the placement of copies are exempt.

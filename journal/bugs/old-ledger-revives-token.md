@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of access.
+- **Found by** an independent test of access.
 - **How it showed.** The token read data again.
 - **Cause.** A revocation left its trace only in the default store, and ignored a failure.
 - **Fix.** The leader holds back its answer to any lasting setting until a majority of some shard has noted it. The trace in the default store is gone.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the fix that gave keys to a token's name.
+- **Found by** an independent test of the fix that gave keys to a token's name.
 - **How it showed.** A write was acknowledged and not applied, since another token had used its key.
 - **Cause.** The token of a rebuild was recognised by having no maker, and the first release recorded none.
 - **Fix.** That token names the rebuild as its maker.

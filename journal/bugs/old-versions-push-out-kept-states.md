@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of storage faults. It came with the fix of `loads-end-running-snapshots`.
+- **Found by** an independent test of storage faults. It came with the fix of `loads-end-running-snapshots`.
 - **How it showed.** On a node with 16 shards and a small disk, forty small loads into one store deleted another's kept states.
 - **Cause.** Each shard's `past/` could take a quarter of what was free, and `KeptStates` saw only what was left.
 - **Fix.** A process's shards share the quarter, and `KeptStates` counts their old versions as free room.

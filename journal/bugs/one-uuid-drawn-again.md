@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of queries. A `BIND(UUID())` in a branch of a `UNION` gave 1,000 ids for 20 orders.
+Found by an independent test of queries. A `BIND(UUID())` in a branch of a `UNION` gave 1,000 ids for 20 orders.
 
 **Cause.** The planner ran such a `BIND` apart only if it saw outer variables, and a branch starts with none though it runs on the outer rows.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of queries. `OPTIONAL { VALUES ?x { :absent } ?x :p* ?y } ?x :q ?o` gave no rows in half of its spellings.
+Found by an independent test of queries. `OPTIONAL { VALUES ?x { :absent } ?x :p* ?y } ?x :q ?o` gave no rows in half of its spellings.
 
 **Cause.** The planner left out the check that `?x` is in the graph, since a later pattern would reject it. Inside `OPTIONAL` that turns "no match" into a lost row. Inside `EXISTS`, the check depended on which end the walk began from.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of queries.
+Found by an independent test of queries.
 
 **Cause.** `KnownCall` checked that a compared constant was well formed, and not that it had an order.
 

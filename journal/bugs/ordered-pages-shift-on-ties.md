@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of queries. With pages served in turn by a copy and by the stores, a quarter of 20,000 rows were on none.
+Found by an independent test of queries. With pages served in turn by a copy and by the stores, a quarter of 20,000 rows were on none.
 
 **Cause.** Ties stayed in the order of arrival. The differential test drew only total orders, so it could not notice.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of writes.
+- **Found by** an independent test of writes.
 - **How it showed.** Loads of 0.1 s took 2.1 s.
 - **Cause.** Each load waited 2 s for its transfers to all other nodes, and nothing remembered who was late.
 - **Fix.** It waits 250 ms, for voters only, and not for one that has been silent since it was last late. In the script, loads take 0.22 s before the pause and 0.21 s during it.

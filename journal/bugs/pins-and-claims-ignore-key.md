@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the clients, as a sibling of [repeated revocations](token-requests-ignore-idempotency-key.md).
+- **Found by** an independent test of the clients, as a sibling of [repeated revocations](token-requests-ignore-idempotency-key.md).
 - **How it showed.** Sent again with its key, a pin undid a later unpin, and a claim brought back a released prefix.
 - **Cause.** Neither route read the key.
 - **Fix.** Both go through the step that revocations use.

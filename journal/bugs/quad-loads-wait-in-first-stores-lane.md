@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of loads and overload.
+- **Found by** an independent test of loads and overload.
 - **How it showed.** Beside four N-Quads files for a paused store, a PUT of one triple to a healthy one got 504.
 - **Cause.** An upload that names no store or graph waited in the default store's lane.
 - **Fix.** Unless its syntax has only triples, it waits in a lane for such uploads. Those can still wait for each other.

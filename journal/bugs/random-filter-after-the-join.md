@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of queries. Teams that were picked at random came with about half of their members.
+Found by an independent test of queries. Teams that were picked at random came with about half of their members.
 
 **Cause.** Only a `BIND` was run apart, not a filter, a condition of `OPTIONAL` or an `EXISTS`.
 

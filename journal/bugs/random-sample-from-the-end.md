@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of queries. 956 of 1,000 rows came from the last tenth.
+Found by an independent test of queries. 956 of 1,000 rows came from the last tenth.
 
 **Cause.** The sort evaluated its key again at each cut, so an early row had to win many draws.
 

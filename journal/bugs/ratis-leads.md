@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the ledger, by reading.
+- **Found by** an independent test of the ledger, by reading.
 - **How it showed.** None was shown on a running cluster.
 - **Cause.** A second snapshot that arrives while one is being loaded is never loaded. After a failed sync, only the last waiting entry is told, so the thread that takes appends waits for ever. Any read error at a start cuts the log there. A folder that may not be used is reported like a damaged one.
 - **Fix.** A member refuses a snapshot while it loads one, and restarts if it lacks its next entry for 30 s. The wait for a sync ends when the log fails. `RaftFiles` cuts a damaged tail itself, and never on an error of the system; Ratis cuts nothing. Permissions are checked first.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the clients.
+- **Found by** an independent test of the clients.
 - **How it showed.** A slip for `rdf:resource` got a 200, and the link was lost.
 - **Cause.** Jena skips attributes of the grammar that have no meaning where they stand.
 - **Fix.** An attribute that the grammar has not used is an error.

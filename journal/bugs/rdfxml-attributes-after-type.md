@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of loading.
+- **Found by** an independent test of loading.
 - **How it showed.** An element with a type and two property attributes gave one triple.
 - **Cause.** Jena's parser returns after the type.
 - **Fix.** `RdfXmlParser`; see [the other forms](rdfxml-misread-forms.md).

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of [the fix](layout-change-in-waiver-loses-writes.md) that joins two layouts, which caused it.
+- **Found by** an independent test of [the fix](layout-change-in-waiver-loses-writes.md) that joins two layouts, which caused it.
 - **How it showed.** Only the waived store's nodes knew of the new store. After the rebuild its acknowledged writes were gone.
 - **Cause.** A store was taken from the lost layout only if it was waived or its id was new, and a store that is added again gets its old id.
 - **Fix.** A dropped store is taken too if the lost layout has given it new first shards.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of storage faults.
+- **Found by** an independent test of storage faults.
 - **How it showed.** With syncs of 6 s on all members, every write failed, and `/ready` gave 200 in over half of the polls.
 - **Cause.** `Member.isFrozen` looked only at the sync under way, so the first four seconds of each counted as healthy.
 - **Fix.** A slow sync counts until a quicker one has ended, and that is tried at once. So a single stall costs no more than before.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of serving copies.
+- **Found by** an independent test of serving copies.
 - **How it showed.** After a load into one store, queries on a dead one went from answers to 503.
 - **Cause.** A successor leaves out stores that give no extract, and replaced the old copy all the same.
 - **Fix.** A build ends as soon as a store does not answer that the copy in service holds. It is tried again later.

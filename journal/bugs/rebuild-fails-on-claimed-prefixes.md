@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** an independent test of the operator's tools.
 - **How it showed.** Every try failed on overlapping prefixes.
 - **Cause.** Each shard worked prefixes out anew, knowing no other store.
 - **Fix.** The dossier's claims count, and worked-out ones only if no node has a dossier.

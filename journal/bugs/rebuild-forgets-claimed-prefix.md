@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** an independent test of the operator's tools.
 - **How it showed.** A new graph under the prefix went to the default store.
 - **Cause.** Only the ledger kept claims.
 - **Fix.** As for [rebuild-forgets-created-graph](rebuild-forgets-created-graph.md).

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of writes.
+- **Found by** an independent test of writes.
 - **How it showed.** A graph created in a private store went to the default one.
 - **Cause.** Homes were found only from quads.
 - **Fix.** Every replica node's dossier has all homes and claims. A change to them is noted before it is acknowledged, as an addition to the last whole copy.

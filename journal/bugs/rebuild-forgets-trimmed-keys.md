@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester who checked a record of requests.
+- **Found by** an independent test that checked a record of requests.
 - **How it showed.** 15 of 41 keyed writes applied twice.
 - **Cause.** A replica trimmed its log before any dossier had fetched the keys in it.
 - **Fix.** A part of the log that may have keys goes only once the dossiers have been made to fetch them.

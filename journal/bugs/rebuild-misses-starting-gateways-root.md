@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester who checked records under faults.
+- **Found by** an independent test that checked records under faults.
 - **How it showed.** A gateway with a root token of its own was still starting. `ledger-rebuild` warned, but said that every token had ended, and that one still read data.
 - **Cause.** The command knew only the operator's token and those of the gateways that answered, and asked them before it waited for the members.
 - **Fix.** The [noted hashes](hand-set-root-survives-a-wipe.md) are in the dossiers, and a rebuild ends them all. For tokens that were never noted, it reads those under `nodes/` in the cluster's folder, and gives the gateways 30 seconds to answer.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** an independent test of the operator's tools.
 - **How it showed.** "its address is not known", with no way round.
 - **Cause.** The survey asked the nodes of split shards too.
 - **Fix.** Such a node is asked, but need not answer.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of access.
+- **Found by** an independent test of access.
 - **How it showed.** The replaced and revoked root token worked again.
 - **Cause.** The rebuild ended only the token in the operator's folder.
 - **Fix.** Revocations of root tokens are in the dossiers and outlive a rebuild. The command also ends the root token of every gateway that answers, and names those that do not.

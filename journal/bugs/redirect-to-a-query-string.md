@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of loading.
+- **Found by** an independent test of loading.
 - **How it showed.** The last segment of the path was lost.
 - **Cause.** `java.net.URI` resolves by RFC 2396.
 - **Fix.** `References` resolves by RFC 3986.

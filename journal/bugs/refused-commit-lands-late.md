@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the core.
+- **Found by** an independent test of the core.
 - **How it showed.** A store was out of service for good after one slow link.
 - **Cause.** A refusal for a home did not settle the id, though homes can be given up.
 - **Fix.** Every refusal of a commit settles its id, but for stale holders, which never become current.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the fix for regex-and-number-oddities.
+- **Found by** an independent test of the fix for regex-and-number-oddities.
 - **How it showed.** `REGEX("a1", "(?x:a)#", "x")` was true.
 - **Cause.** Whether comments are allowed was one field for the whole pattern.
 - **Fix.** It is one of the flags that a group's end restores.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester. Straight after a replacement, a graph under the released prefix was listed in the old store.
+Found by an independent test. Straight after a replacement, a graph under the released prefix was listed in the old store.
 
 **Cause.** The write was split under an old catalog, and its record did not say that it relied on a claim.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester. Straight after a replacement, a write with another `store` got 409 until some query came.
+Found by an independent test. Straight after a replacement, a write with another `store` got 409 until some query came.
 
 **Cause.** A refusal under an old catalog was final, unless it was `UNKNOWN_STORE`.
 

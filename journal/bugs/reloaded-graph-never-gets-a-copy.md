@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of serving copies.
+- **Found by** an independent test of serving copies.
 - **How it showed.** After twenty replacements the catalog counted twenty times its triples, and the data seemed not to fit.
 - **Cause.** A write never reads, so clearing a graph subtracted nothing, loading what was there already added it again, and nothing recounted. The same counts could push a whole copy into groups.
 - **Fix.** `Recounts`: some seconds after a store has changed, a gateway has its replicas count, and commits a correction if the catalog is over by a fifth and 5,000 quads. That also mends the catalogs of earlier releases. No format changed.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the fixes to access and to the commands.
+- **Found by** an independent test of the fixes to access and to the commands.
 - **How it showed.** Side by side both succeeded, and `add-gateway` then failed.
 - **Cause.** Each checked the configuration that it had read at its start.
 - **Fix.** The check and the removal run under the lock, and no change may leave no gateway.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the fixes to access, by reading.
+- **Found by** an independent test of the fixes to access, by reading.
 - **How it showed.** After `cluster renew` or `set --balancer`, `nodes/NAME/admin.token` held the operator's former token again.
 - **Cause.** Renewing wrote all of a node's files.
 - **Fix.** It writes the key and the certificate alone.

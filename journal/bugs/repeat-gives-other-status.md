@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester who checked a record of requests.
+- **Found by** an independent test that checked a record of requests.
 - **How it showed.** A PUT made a graph, with 201. Its repeat got the same version, with 200. The data was right.
 - **Cause.** The status came from the repeat's own snapshot. The ledger keeps only a key's version and fingerprint.
 - **Fix.** The fingerprint says whether the write made its graph. A repeat that is refused asks for the other form.

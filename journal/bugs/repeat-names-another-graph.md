@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the fix that gave keys to a token's name.
+- **Found by** an independent test of the fix that gave keys to a token's name.
 - **How it showed.** After a new token or an upgrade, the repeat's `Location` gave 404.
 - **Cause.** The name was made from both forms of the key.
 - **Fix.** It is made from the new form, unless a graph named after the old one is listed.

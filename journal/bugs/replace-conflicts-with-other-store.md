@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester. 25 of 30 replacements got 409.
+Found by an independent test. 25 of 30 replacements got 409.
 
 **Cause.** A replacement read the cluster's list of graphs, which had one version, and tried only six times.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools, by reading.
+- **Found by** an independent test of the operator's tools, by reading.
 - **How it showed.** Without `--zone`, the new node was in a zone of its own, so a later drain could put two voters in one rack.
 - **Cause.** It took the defaults of `add-node`.
 - **Fix.** It keeps the former node's ports, and its zone if one was named.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester. After a replacement with thousands of predicates under a claimed prefix, `GRAPH <g>` found nothing and `DROP GRAPH` dropped nothing.
+Found by an independent test. After a replacement with thousands of predicates under a claimed prefix, `GRAPH <g>` found nothing and `DROP GRAPH` dropped nothing.
 
 **Cause.** Emptying gave up the store's claims. The load renewed them only if its graphs' names passed 256 KiB, but left the names out of its record if names and predicates together did.
 

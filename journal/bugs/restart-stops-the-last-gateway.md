@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** an independent test of the operator's tools.
 - **How it showed.** With one of two gateways down, requests found none.
 - **Cause.** Only the ledger's and the shards' majorities were checked.
 - **Fix.** It refuses while no other gateway is ready. A cluster with one gateway can still restart it.

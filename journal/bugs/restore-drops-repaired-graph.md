@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of the fix for [replace-loses-graph-homes](replace-loses-graph-homes.md). From a backup taken before the upgrade, it exited with 0 and the graph was gone.
+Found by an independent test of the fix for [replace-loses-graph-homes](replace-loses-graph-homes.md). From a backup taken before the upgrade, it exited with 0 and the graph was gone.
 
 **Cause.** A graph that the manifest gave to another store was left out, though the cluster had it in the store being replaced.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester who checked a record of requests.
+- **Found by** an independent test that checked a record of requests.
 - **How it showed.** The second run said that the cluster was not empty, and a repeated write applied twice.
 - **Cause.** The keys follow the data in requests of their own.
 - **Fix.** A restore that finds exactly the backup's quads, and not all of its keys, posts the keys.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of the operator's tools. It exited with 0, and a restricted graph was in the default store.
+Found by an independent test of the operator's tools. It exited with 0, and a restricted graph was in the default store.
 
 **Cause.** Names were placed by `CREATE SILENT`, which did nothing for a name with another home, and nothing checked.
 

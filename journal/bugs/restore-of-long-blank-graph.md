@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** an independent test of the operator's tools.
 - **How it showed.** With a label of 2 MB, `restore` failed with `URI_TOO_LONG`, and restored nothing.
 - **Cause.** It gave the graph its home by a request with the label in its address.
 - **Fix.** The label is the body of a `POST /claim`.

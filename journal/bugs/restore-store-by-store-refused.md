@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of this round. The second `restore --store` got a `CONFLICT`.
+Found by an independent test. The second `restore --store` got a `CONFLICT`.
 
 **Cause.** Only a whole restore listed names before prefixes were claimed.
 

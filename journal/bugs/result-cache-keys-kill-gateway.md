@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of requests near their limits.
+- **Found by** an independent test of requests near their limits.
 - **How it showed.** After about 5,500 look-ups with 2,000 `FROM` graphs each, a gateway ran out of memory, while its cache claimed 2.7 MB.
 - **Cause.** An entry's key held the query's dataset and its parsed shape, and neither was weighed.
 - **Fix.** A key holds only the shape's id, and its dataset is weighed. The cache counts in the `MemoryAccount`, and gives way to requests, as the key filters do.

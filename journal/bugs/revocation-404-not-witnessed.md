@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester who checked a record of requests.
+- **Found by** an independent test that checked a record of requests.
 - **How it showed.** With every store down it gave 503, and then 404. An old ledger then served the token.
 - **Cause.** The 404 came from a snapshot, which no store need have noted.
 - **Fix.** The 404 waits for a change that stores must note.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of access rights.
+- **Found by** an independent test of access rights.
 - **How it showed.** An idle gateway answered a token that had been revoked ten seconds before.
 - **Cause.** Monitoring uses the last known rights, and an idle gateway knew old ones. A new one took the root token on trust.
 - **Fix.** A revocation has every gateway catch up before it is answered, and gateways ask every two seconds. A gateway notes a revocation of its root token in its folder.

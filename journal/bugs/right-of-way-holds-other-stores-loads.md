@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester who checked records under faults.
+- **Found by** an independent test that checked records under faults.
 - **How it showed.** A load into another store took 15 s, until the update's third attempt had ended.
 - **Cause.** `RightOfWay` took every load, emptying and write of over 1,024 quads for a rival.
 - **Fix.** They wait only if they may touch a store that the update's reads depend on (`ReadSet.reach`).

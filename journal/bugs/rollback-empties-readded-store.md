@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** an independent test of the operator's tools.
 - **How it showed.** It reported success, and the store was empty.
 - **Cause.** The rebuild gave a dropped shard the lost ledger's version, 0.
 - **Fix.** The dossiers have the version of each drop. If none does, the rebuild's own version stands for it.

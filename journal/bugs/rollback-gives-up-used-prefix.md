@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of the operator's tools. Later graphs under the prefix went to the default store, and its readers.
+Found by an independent test of the operator's tools. Later graphs under the prefix went to the default store, and its readers.
 
 **Cause.** As in [replace-loses-graph-homes](replace-loses-graph-homes.md): only a load with very many names renewed its claims.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of `SERVICE`.
+- **Found by** an independent test of `SERVICE`.
 - **How it showed.** Latin-1 became U+FFFD, and an error after the last row was missed.
 - **Cause.** Jena's readers replace bad bytes, and stop at the last row.
 - **Fix.** `JsonResultReader` and `XmlResultReader` read strictly, to the end.

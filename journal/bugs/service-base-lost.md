@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of `SERVICE`.
+- **Found by** an independent test of `SERVICE`.
 - **How it showed.** The endpoint resolved against its own.
 - **Cause.** No base was sent.
 - **Fix.** It is sent if the body calls `IRI` or `URI`.

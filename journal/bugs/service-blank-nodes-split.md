@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of `SERVICE`.
+- **Found by** an independent test of `SERVICE`.
 - **How it showed.** One group of 450 came as 200, 200 and 50.
 - **Cause.** Each batch of keys had an answer, and labels, of its own. The same held for what `LIMIT` or `UUID` chose.
 - **Fix.** `ServiceCall` uses at most one such answer. It asks for the whole pattern, or else for all waiting keys at once.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the overload fixes.
+- **Found by** an independent test of the overload fixes.
 - **How it showed.** Of 64 queries at once with `timeout=40`, each reading 1.4 MB from an endpoint, 20 to 24 got 429. Release 0.2.0 refused 0 to 3.
 - **Cause.** Two changes since that release. The check for lone surrogates, a stream of code points, took a third of the gateway's profile. And a lane refused waiters after 0.6 s, not 0.7, even when the burst was nearly over.
 - **Fix.** The check is a plain loop. A waiter whose time is up stays if a newcomer would now be promised its place.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of `SERVICE`.
+- **Found by** an independent test of `SERVICE`.
 - **How it showed.** An endpoint that reads both as 7 answered twice, and both answers joined 7.
 - **Cause.** Nothing tied a solution to its key.
 - **Fix.** Such keys are numbered, and a solution counts only if it has its own key's terms.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the fix of service-echoes-keys, which caused it. No release had it.
+- **Found by** an independent test of the fix of service-echoes-keys, which caused it. No release had it.
 - **How it showed.** With numeric keys, and the prices `10` and `10.0` in another column, each price came with both keys, or twice.
 - **Cause.** To spare the endpoint a scan, it was made to join the body to a look-up of all other variables. It made that join by value too.
 - **Fix.** The look-up gives only the subjects of plain triples, which are never literals.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester who checked records under faults.
+- **Found by** an independent test that checked records under faults.
 - **How it showed.** With 1,000 keys, `BIND(STR(NOW()) AS ?t)` inside `SERVICE` had five values.
 - **Cause.** Only a bare `NOW() AS` counted as something that the endpoint chooses.
 - **Fix.** `RemoteChoices` finds the time anywhere in an assignment. It also knows the usual functions of other engines that draw or tell the time.

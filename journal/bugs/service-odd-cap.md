@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of `SERVICE`.
+- **Found by** an independent test of `SERVICE`.
 - **How it showed.** A 200, with 250 of 12,345 rows.
 - **Cause.** Only round sizes were checked.
 - **Fix.** Every answer with rows is checked by a count, or by `OFFSET` if that fails. A higher count is confirmed, since the data may have changed.

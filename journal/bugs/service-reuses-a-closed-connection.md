@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of `SERVICE`.
+- **Found by** an independent test of `SERVICE`.
 - **How it showed.** Every second request met a closed connection.
 - **Cause.** The JDK's client keeps such a connection, and repeats no POST.
 - **Fix.** A request that got no answer is repeated once, on a new connection.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of queries. Inside a `UNION` it got 502, or under `SILENT` no values, depending on the number of rows.
+Found by an independent test of queries. Inside a `UNION` it got 502, or under `SILENT` no values, depending on the number of rows.
 
 **Cause.** Only a bare `SERVICE` waited, and only for items before it. A join's inputs are in hashed order, so the test showed that even `?d :endpoint ?e SERVICE ?e {...}` could fail.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the fixes to `SERVICE`.
+- **Found by** an independent test of the fixes to `SERVICE`.
 - **How it showed.** One row of 60 came back, with no error.
 - **Cause.** The fix for service-equal-keys-repeat-rows numbers its keys in a variable of that name.
 - **Fix.** The name has a random ending.

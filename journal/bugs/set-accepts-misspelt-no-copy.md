@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of access rights.
+- **Found by** an independent test of access rights.
 - **How it showed.** The command exited with 0, and the store that was meant was copied.
 - **Cause.** Only `up` and `init` checked the names.
 - **Fix.** All three use one check.

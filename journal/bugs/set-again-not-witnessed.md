@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester who checked a record of requests.
+- **Found by** an independent test that checked a record of requests.
 - **How it showed.** With every store down it failed, and then succeeded. An old ledger undid it.
 - **Cause.** It sent nothing if a snapshot already had the policy.
 - **Fix.** It always sends the policy, and so waits for a store to note it.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of access rights.
+- **Found by** an independent test of access rights.
 - **How it showed.** Good tokens got 503 seconds into an outage.
 - **Cause.** Keys were fetched at the first sign-in, and kept in that process alone.
 - **Fix.** Gateways fetch them every five minutes, whether or not anyone signs in, and keep them in the ledger's settings.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the clients.
+- **Found by** an independent test of the clients.
 - **How it showed.** A store was replaced with the other file alone.
 - **Cause.** The rule was checked for each upload.
 - **Fix.** `LineReader` checks it for each file.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of requests near their limits.
+- **Found by** an independent test of requests near their limits.
 - **How it showed.** A gateway with a 1,200 MB heap ran out of memory at about the 55th slow client.
 - **Cause.** Each graph answer kept up to 16 MiB of triples to drop repeats, charged to nothing.
 - **Fix.** The table is charged to its request, and moves to disk sooner while memory is short. `DESCRIBE` and a graph's `GET` have no repeats, and keep no table.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of overload.
+- **Found by** an independent test of overload.
 - **How it showed.** Beside six slow readers of sorted answers, a `COUNT(DISTINCT ...)` of 3 s ran into its deadline of 30 s.
 - **Cause.** The readers held the queries' whole share of memory. The other query spilled only past an eighth of the heap, so it failed first, and began again until its deadline.
 - **Fix.** While the account is short, a query spills from 16 MiB on. Requests that have run short begin again one at a time (`MemoryTurn`).

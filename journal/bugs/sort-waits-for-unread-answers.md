@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the overload fixes.
+- **Found by** an independent test of the overload fixes.
 - **How it showed.** With 14 sorted answers unread on a gateway of 600 MB, a 15th kept a heavy place and got 504. Release 0.3.0 gave a 429 at the 14th.
 - **Cause.** The sort ran out of room only after about a second, when it was too old to refuse, and so began again and again.
 - **Fix.** A young query that holds over 4 MiB is refused if others hold three quarters of what large requests may, and leave under 64 MiB. The 14th now gets 429 after 0.1 s. Queries that gather little still run.

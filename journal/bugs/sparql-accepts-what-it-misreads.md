@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of loading and queries. A `BIND` of a bound variable inside `EXISTS` acted as a test, and `<a[1]>` stayed relative and matched nothing.
+Found by an independent test of loading and queries. A `BIND` of a bound variable inside `EXISTS` acted as a test, and `<a[1]>` stayed relative and matched nothing.
 
 **Cause.** Jena's scope check does not enter expressions, and its resolver returns a reference that it dislikes as it is.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of storage faults.
+- **Found by** an independent test of storage faults.
 - **How it showed.** A slowly read join was reset 86 s after its store was split.
 - **Cause.** A split shard was deleted a minute after its children served. The gateways' reminders kept versions, but not the shard.
 - **Fix.** `SplitParents` starts that minute again at each reminder of a version from before the children served.

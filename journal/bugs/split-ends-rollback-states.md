@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of the operator's tools. Straight after a split, `rollback` said that no state was kept.
+Found by an independent test of the operator's tools. Straight after a split, `rollback` said that no state was kept.
 
 **Cause.** A half, like any new replica, copied only its source's current files.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of queries. A `LIMIT` query whose replica paused midway was cached, and outlived a write to one of its rows.
+Found by an independent test of queries. A `LIMIT` query whose replica paused midway was cached, and outlived a write to one of its rows.
 
 **Cause.** A replica reports what it read on its last page. Under a plain `LIMIT` the gateway keeps the rows of the lost replica, which the next may never read.
 

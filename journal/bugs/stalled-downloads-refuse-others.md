@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** the tester of the memory account. It came in with that.
+- **Found by** an independent test of the memory account. It came in with that.
 - **How it showed.** 75 stalled `SELECT` downloads were charged 6.3 MB each in a heap of 1,200 MB, and others' long answers got 429.
 - **Cause.** Every long answer set aside four times its first buffer, which is over 1 MiB however short its rows are.
 - **Fix.** A table sets aside room only for rows that outgrow that buffer.

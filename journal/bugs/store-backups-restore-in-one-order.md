@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** an independent test of the operator's tools.
 - **How it showed.** Store a had a graph that was older than b's claim on its prefix. After `restore --store b`, a's own backup was refused.
 - **Cause.** A restore [places other stores' names](restore-store-by-store-refused.md) before it claims a prefix, but a backup of one store had none of them.
 - **Fix.** It now lists those that are under its prefixes. Such a backup has format 5; any other keeps its format.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester. A reader of the open store saw it.
+Found by an independent test. A reader of the open store saw it.
 
 **Cause.** A dropped name keeps its home, and a mismatch with `store` was refused only under a prefix.
 

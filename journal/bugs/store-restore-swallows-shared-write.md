@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the fix that restores one store's keys.
+- **Found by** an independent test of the fix that restores one store's keys.
 - **How it showed.** A keyed write to two stores fell between their backups. Both were restored, the repeat got 200, and one store never had it.
 - **Cause.** A backup of one store did not say that a key's write had others.
 - **Fix.** A backup puts the number of the write's stores in the key's fingerprint (`SharedKeys`). The ledger refuses a repeat, and says why, until as many stores have been restored with the key. Running the write would apply a part of it twice.

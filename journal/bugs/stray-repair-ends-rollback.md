@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** an independent test of the operator's tools.
 - **How it showed.** `rollback` of the default store got "the kept graph now lives in another store". So did one of a store whose stray had been renamed.
 - **Cause.** The kept state holds triples of a graph whose name the repair has left with another store.
 - **Fix.** They come back as `urn:recovered:STORE:NAME`, in their old store. A graph that was made again elsewhere after its prefix was given up is still refused: the catalog lists the released prefixes. One that 0.2.0 released is not listed, so its graph is renamed too.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** an independent test of the operator's tools.
 - **How it showed.** After an upgrade, a graph of the default store under another store's prefix read as empty, for good.
 - **Cause.** Taking a graph from a store marks that store as surveyed, which lets its listed names give way to other stores' claims. A rebuild lists them again; the repair did not. It was a regression from [our own fix](replace-loses-graph-homes.md).
 - **Fix.** The repair's record lists those names again.

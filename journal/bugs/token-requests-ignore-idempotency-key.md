@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the clients.
+- **Found by** an independent test of the clients.
 - **How it showed.** `DELETE /tokens/ann` was sent again with its key after a new `ann` had been made, and ended it.
 - **Cause.** The route never read the key.
 - **Fix.** A revocation with a key first asks the ledger for it, and records it afterwards with an empty write.

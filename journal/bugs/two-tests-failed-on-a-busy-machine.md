@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** From the code: a replica node now makes the file `pulse` after a second, which the test did not expect, and usually outran. A run whose store stalls may do twice its limit, and that doubled a trial's whole budget too.
 - **Fix.** `RecoveryTest` allows that file. A trial's budget now holds through a stall; only the cut-off of each run is doubled.
 - **Test.** Those two. `TrialTest` is unchanged, and meets a stall only by chance. Beside 40 spinning threads it failed 6 times of 25 without the fix, and never with it.
-- **Failed attempt.** Raising that test's bound was taken back when a tester found it less strict.
+- **Failed attempt.** Raising that test's bound was taken back when an independent test found it less strict.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the fixes to loads.
+- **Found by** an independent test of the fixes to loads.
 - **How it showed.** Behind four files of quads for a dead store, one-line uploads of N-Quads, JSON-LD and a form to a healthy store got 504.
 - **Cause.** Uploads whose store cannot be told before they are read share one lane, and keep their places while they wait for a store.
 - **Siblings.** So did quads for the dead store that were sent with `store=` of a healthy one, and uploads that had been cancelled. Two dead stores could fill the lane of all loads.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of learning. On a gateway that had restarted with the planners down, `shapes unpin` exited with 0, and the pin came back.
+Found by an independent test of learning. On a gateway that had restarted with the planners down, `shapes unpin` exited with 0, and the pin came back.
 
 **Cause.** The gateway numbered the decision from its own empty memory, and answered before the log had it.
 

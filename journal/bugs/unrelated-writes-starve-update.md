@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester. An update of one graph got 503 while another store took many triples of the same predicate.
+Found by an independent test. An update of one graph got 503 while another store took many triples of the same predicate.
 
 **Cause.** A read older than the ledger's window was judged by its predicate alone. A wide load conflicted with every read.
 

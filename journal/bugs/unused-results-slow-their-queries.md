@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of overload, in one run.
+- **Found by** an independent test of overload, in one run.
 - **How it showed.** A scan of 4,000 rows stayed at 1.36 times its median under `planner=baseline`, which bypasses the cache.
 - **Cause.** Each run recorded its result and what it read, for an entry that the next write dropped. Results that cannot be kept, being too large or drawn, were recorded each time too.
 - **Fix.** After two recordings in a row that answered nothing, `Refills` leaves out the next 2, 4, … 32.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the ledger.
+- **Found by** an independent test of the ledger.
 - **How it showed.** 200 with one store's row alone.
 - **Cause.** A waiver left no mark in the catalog.
 - **Fix.** The catalog marks the store (`Waivers`), and gives its shards a last commit that no copy can have. A query that may read the store fails by name.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the ledger's fixes.
+- **Found by** an independent test of the ledger's fixes.
 - **How it showed.** A write to two stores was never acknowledged, and only one had applied it. The ledger was lost, and rebuilt with `--waive` for that store. Once it was back, and after a second rebuild, it had its half and the other store had none.
 - **Cause.** The first rebuild cannot know of the commit. The other store went on, and dropped its staged half.
 - **Fix.** A staged batch names its write's stores, and a write to several is always staged. Before a store goes on beside a waived one, the ledger holds each undecided write that they share: the batch is kept, and nothing may read or write its subjects and predicates. The rebuild that finds its commit applies it last, which then equals applying it in its turn. In the other direction, a returning store is not readmitted while it lacks a write that another has applied, and logs from before a waiver are not trimmed.

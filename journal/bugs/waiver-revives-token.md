@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the ledger's fixes, by reading.
+- **Found by** an independent test of the ledger's fixes, by reading.
 - **How it showed.** With store a cut off, a token was revoked. The ledger was put back, and b was waived. The token got a 200.
 - **Cause.** Any one store is enough to note a change, and a waiver goes on without asking that store.
 - **Fix.** Each gateway notes on its disk when it last saw the settings change. Under a waiver it refuses tokens at a ledger that lacks that, and stops the ledger until it is rebuilt.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** an independent test of the operator's tools.
 - **How it showed.** With an unrelated store waived at an upgrade, every request got a 503.
 - **Cause.** Requests waited for the repair, and the ledger changes no home while a store is waived. A store that was down could not be searched at all.
 - **Fix.** A repair that still fails after four seconds is put off, by a setting that also has the common start of the strays' names, if they are known. `Strays` then says which names are in doubt: those with no home, and the default store's. Reads are checked pattern by pattern in `LastingReads`, and writes in `Homes`. A name of any other store stays there even if it is empty, since it has been served.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of loading. `CLEAR ALL` with `store=b` emptied every store; six more requests reached other data than they named.
+Found by an independent test of loading. `CLEAR ALL` with `store=b` emptied every store; six more requests reached other data than they named.
 
 **Cause.** Parameters were allowed by route, whatever the operation, and only inserts looked at `store`.
 

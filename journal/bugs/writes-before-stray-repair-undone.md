@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of the fix for [replace-loses-graph-homes](replace-loses-graph-homes.md). A PUT to a graph that had no home yet got 201, and the repair then gave it its old triples back.
+Found by an independent test of the fix for [replace-loses-graph-homes](replace-loses-graph-homes.md). A PUT to a graph that had no home yet got 201, and the repair then gave it its old triples back.
 
 **Cause.** Only the first gateway's readiness waited for the repair, and requests were served all the same.
 

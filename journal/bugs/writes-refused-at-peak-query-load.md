@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of overload.
+- **Found by** an independent test of overload.
 - **How it showed.** Beside 400 connections of scans, 42 of 45 one-triple inserts got the light lane's 429.
 - **Cause.** A write queued in the light lane before it took a place in its own.
 - **Fix.** A write enters the lane of writes directly. The check before a body is read, which always asked the light lane, asks the request's own.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester's lead, which a fixer showed on a cluster.
+- **Found by** a lead from an independent test, then shown on a cluster.
 - **How it showed.** A gateway whose clock was five hours ahead fetched the provider's keys, and then the provider went down. Another gateway, once restarted, gave good tokens 503.
 - **Cause.** The stored keys had one time, by the clock of whoever fetched them last. To the others they had expired.
 - **Fix.** The record keeps up to three earlier times that its own cannot stand in for. In an outage the keys hold if any of the times is near enough. When to fetch again still goes by the last one.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of loading.
+- **Found by** an independent test of loading.
 - **How it showed.** A flipped bit in the second header left a third of the triples, with a 200.
 - **Cause.** The JDK's stream takes any bad header for the end.
 - **Fix.** `WholeZip` compares the names and checksums of the files read with the archive's directory, and allows only padding after it.

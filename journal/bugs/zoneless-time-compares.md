@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of queries. It said that no such time compares with a zoned one within 14 hours, and only dates behave so.
+Found by an independent test of queries. It said that no such time compares with a zoned one within 14 hours, and only dates behave so.
 
 **Cause.** The code follows XPath, as SPARQL requires for `xsd:dateTime`. The sentence was too wide.
 

@@ -1,6 +1,6 @@
-# The manual against the brief
+# The manual against the requirements
 
-A reading of release 0.2.0 found 16 places where its manual promised less than the brief, and 18 where its documents disagreed. This is what became of each, checked against the manual, the changelog and `--help`.
+A reading of release 0.2.0 found 16 places where its manual promised less than the requirements, and 18 where its documents disagreed. This is what became of each, checked against the manual, the changelog and `--help`.
 
 ## Where it promised less
 
