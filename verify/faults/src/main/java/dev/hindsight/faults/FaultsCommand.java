@@ -68,7 +68,8 @@ public final class FaultsCommand implements Callable<Integer> {
       names = "--faults",
       split = ",",
       paramLabel = "KIND",
-      description = "Only these kinds, such as kill,pause,empty-disk. See docs/guides/fault-tests.md.")
+      description =
+          "Only these kinds, such as kill,pause,empty-disk. See docs/guides/fault-tests.md.")
   private @Nullable List<String> faults;
 
   @Option(names = "--reads", description = "Queries a second.")
