@@ -155,7 +155,7 @@ final class RelayedRequest<T> {
       return;
     }
     if (!patience.held) {
-      awaited.forEach(relays::suspect);
+      awaited.forEach(relays::overtaken);
     }
     result.complete(answer);
   }

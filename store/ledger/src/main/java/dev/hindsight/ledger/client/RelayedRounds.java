@@ -1,4 +1,5 @@
 package dev.hindsight.ledger.client;
+import dev.hindsight.ledger.protocol.Knobs;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
@@ -61,7 +62,7 @@ final class RelayedRounds {
       Supplier<CompletableFuture<ReadRound.Result>> direct,
       int attempts) {
     // Connections are new at first, and so are the relays' catalogs.
-    long firstNanos = followed.version() < 0 ? RelayedRequest.HEDGE_NANOS : FIRST_HEDGE_NANOS;
+    long firstNanos = followed.version() < 0 ? RelayedRequest.HEDGE_NANOS : FIRST_HEDGE_NANOS * Knobs.get("h", 4) / 4;
     return new RelayedRequest<Rest>(
             relays,
             home,
@@ -94,7 +95,7 @@ final class RelayedRounds {
     Offset offset = follower.offset();
     long confirmedBefore = follower.confirmed();
     return relays
-        .call(relay.node(), FeedFollower.question(offset, true, News.NONE), CALL_TIMEOUT_MILLIS)
+        .askVersion(relay.node(), FeedFollower.question(offset, true, News.NONE), CALL_TIMEOUT_MILLIS)
         .whenComplete(
             (_, failure) -> {
               if (failure != null
@@ -134,7 +135,7 @@ final class RelayedRounds {
       relays.suspect(relay.node());
       return Optional.empty();
     }
-    follower.adopt(relay);
+    if (relays.isFirstChoice(relay.node())) { follower.adopt(relay); }
     return Optional.of(new ReadRound.Result(catalog, answer.paceNanos()));
   }
 }
