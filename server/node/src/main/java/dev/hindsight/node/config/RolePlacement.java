@@ -99,9 +99,7 @@ public final class RolePlacement {
     boolean apart = tls && topology.gateways() == null && room >= LEAST_FOR_OWN_MACHINES;
     ledgers = or(topology.ledgers(), apart && room < LEAST_FOR_FIVE_MEMBERS ? 3 : ledgers);
     int storeMachines =
-        apart && room >= LEAST_FOR_STORE_MACHINES
-            ? Math.max(topology.replicas(), 12 + room / 20)
-            : 0;
+        tls && room >= LEAST_FOR_STORE_MACHINES ? Math.max(topology.replicas(), 12 + room / 20) : 0;
     int gateways =
         or(
             topology.gateways(),
@@ -111,7 +109,8 @@ public final class RolePlacement {
     placement.spread(Role.LEDGER, ledgers);
     placement.spread(Role.RELAY, relays);
 
-    if (apart) {
+    long unused = placement.slots.stream().filter(slot -> slot.roles.isEmpty()).count();
+    if (apart || (storeMachines > 0 && unused >= storeMachines)) {
       placement.slots.stream()
           .filter(
               slot ->

@@ -120,6 +120,17 @@ class RolePlacementTest {
   }
 
   @Test
+  void aLargeClusterKeepsReplicasOffTheNumberOfGatewaysThatItIsGiven() {
+    ClusterConfig config =
+        place(new Topology(STORES, 20, Map.of(), 3, 32, null, null, null, 0, List.of()), 100, 3);
+
+    assertEquals(32, config.nodesWith(Role.GATEWAY).size());
+    for (NodeConfig node : config.nodesWith(Role.REPLICA)) {
+      assertTrue(List.of(Role.REPLICA, Role.PLANNER).containsAll(node.roles()), node.name());
+    }
+  }
+
+  @Test
   void aLargeClusterGetsRelaysAndAStoreItsOwnNumberOfShards() {
     Topology topology =
         new Topology(
