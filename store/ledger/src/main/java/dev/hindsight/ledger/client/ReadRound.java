@@ -1,5 +1,4 @@
 package dev.hindsight.ledger.client;
-import dev.hindsight.ledger.protocol.Knobs;
 
 import static java.util.Objects.requireNonNull;
 
@@ -102,8 +101,8 @@ final class ReadRound {
 
   /** A ledger that is known to be busy is given that much longer before more members are asked. */
   CompletableFuture<Result> run(long slackNanos) {
-    timer = home.schedule(() -> retry(RETRIES), HEDGE_NANOS * Knobs.get("h", 4) / 4 + slackNanos, TimeUnit.NANOSECONDS);
-    List<Witness> first = witnesses.subList(0, (int) Knobs.get("ask", members.majority()));
+    timer = home.schedule(() -> retry(RETRIES), HEDGE_NANOS + slackNanos, TimeUnit.NANOSECONDS);
+    List<Witness> first = witnesses.subList(0, members.majority());
     Witness parent = parentAmong(first);
     first.forEach(witness -> ask(witness, witness == parent));
     return result;

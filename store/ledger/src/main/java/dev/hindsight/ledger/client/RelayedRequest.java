@@ -155,7 +155,7 @@ final class RelayedRequest<T> {
       return;
     }
     if (!patience.held) {
-      awaited.forEach(relays::overtaken);
+      awaited.forEach(relays::suspect);
     }
     result.complete(answer);
   }

@@ -1,5 +1,4 @@
 package dev.hindsight.ledger.client;
-import dev.hindsight.ledger.protocol.Knobs;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
@@ -62,7 +61,7 @@ final class RelayedRounds {
       Supplier<CompletableFuture<ReadRound.Result>> direct,
       int attempts) {
     // Connections are new at first, and so are the relays' catalogs.
-    long firstNanos = followed.version() < 0 ? RelayedRequest.HEDGE_NANOS : FIRST_HEDGE_NANOS * Knobs.get("h", 4) / 4;
+    long firstNanos = followed.version() < 0 ? RelayedRequest.HEDGE_NANOS : FIRST_HEDGE_NANOS;
     return new RelayedRequest<Rest>(
             relays,
             home,
@@ -95,7 +94,7 @@ final class RelayedRounds {
     Offset offset = follower.offset();
     long confirmedBefore = follower.confirmed();
     return relays
-        .askVersion(relay.node(), FeedFollower.question(offset, true, News.NONE), CALL_TIMEOUT_MILLIS)
+        .call(relay.node(), FeedFollower.question(offset, true, News.NONE), CALL_TIMEOUT_MILLIS)
         .whenComplete(
             (_, failure) -> {
               if (failure != null
@@ -135,7 +134,7 @@ final class RelayedRounds {
       relays.suspect(relay.node());
       return Optional.empty();
     }
-    if (relays.isFirstChoice(relay.node())) { follower.adopt(relay); }
+    follower.adopt(relay);
     return Optional.of(new ReadRound.Result(catalog, answer.paceNanos()));
   }
 }

@@ -1,5 +1,4 @@
 package dev.hindsight.ledger.client;
-import dev.hindsight.ledger.protocol.Knobs;
 
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Scheduler;
@@ -69,28 +68,6 @@ public final class Relays {
 
   /** Those to ask before the members, the best first. */
   synchronized List<String> worthAsking() {
-    List<String> ranked = ranked();
-    if (Knobs.get("turn", 0) == 0 || ranked.isEmpty() || !owing.containsKey(ranked.getFirst())) { return ranked; }
-    long due = System.nanoTime() - Knobs.get("late", 0) * 1_000_000;
-    return ranked.stream().sorted(Comparator.comparing(this::isSilent).thenComparing(suspects::containsKey)
-       .thenComparing(relay -> owing.containsKey(relay) && askedNanos.getOrDefault(relay, due) - due < 0)).toList();
-  }
-  private final Map<String, Integer> owing = new HashMap<>();
-  private final Map<String, Long> askedNanos = new HashMap<>();
-  synchronized boolean isFirstChoice(String relay) { return ranked().indexOf(relay) <= 0; }
-  synchronized void overtaken(String relay) {
-    if (System.nanoTime() - askedNanos.getOrDefault(relay, 0L) > Knobs.get("sus", 0) * 1_000_000) { suspect(relay); }
-  }
-  CompletableFuture<byte[]> askVersion(String relay, byte[] request, long timeoutMillis) {
-    owe(relay, 1);
-    return call(relay, request, timeoutMillis).whenComplete((_, _) -> owe(relay, -1));
-  }
-  private synchronized void owe(String relay, int more) {
-    if (more < 0 || !owing.containsKey(relay)) { askedNanos.put(relay, System.nanoTime()); }
-    owing.merge(relay, more, Integer::sum);
-    owing.remove(relay, 0);
-  }
-  private List<String> ranked() {
     if (suspects.isEmpty()) {
       return used;
     }

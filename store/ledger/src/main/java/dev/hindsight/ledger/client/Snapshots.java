@@ -1,5 +1,4 @@
 package dev.hindsight.ledger.client;
-import dev.hindsight.ledger.protocol.Knobs;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -133,7 +132,7 @@ public final class Snapshots {
   }
 
   private CompletableFuture<Catalog> enlist(CompletableFuture<Catalog> caller) {
-    enlisted.increment(); long came = System.nanoTime(); caller.thenRun(() -> Knobs.time(0, System.nanoTime() - came));
+    enlisted.increment();
     ScheduledExecutorService home = LoopTimers.current();
     // A thread that is no loop's would race with the one that serves its batch.
     boolean onLoop = home == Fiber.currentLoop();
@@ -212,7 +211,7 @@ public final class Snapshots {
       home.schedule(() -> begin(home), againNanos, TimeUnit.NANOSECONDS);
     }
     // Asking more nodes helps when one is slow. When all are, it only slows them further.
-    long slackNanos = Knobs.get("f", 20) * roundTime.nanos() / 10;
+    long slackNanos = 2 * roundTime.nanos();
     Catalog last = returned;
     long returnedBefore = last == null ? -1 : last.version();
     rounds
@@ -223,7 +222,7 @@ public final class Snapshots {
         .whenComplete(
             (result, failure) -> {
               if (failure == null) {
-                roundTime.add(System.nanoTime() - began); Knobs.time(1, System.nanoTime() - began);
+                roundTime.add(System.nanoTime() - began);
                 paceNanos = result.paceNanos();
                 succeed(home, own, result.catalog());
               } else {

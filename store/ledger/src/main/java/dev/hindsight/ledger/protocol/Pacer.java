@@ -63,7 +63,7 @@ public final class Pacer {
 
   /** Counts a round. Relays and other readers need a pacer each. */
   public synchronized long paceNanos(long reader) {
-    long elapsedNanos = clock.getAsLong() - periodBeganNanos; long nanosPerRound = this.nanosPerRound * Knobs.get(isRelay(reader) ? "mcost" : "cost", 400) / 400;
+    long elapsedNanos = clock.getAsLong() - periodBeganNanos;
     if (elapsedNanos > PERIOD_NANOS) {
       double load = (double) (rounds * nanosPerRound) / elapsedNanos;
       // If every reader kept to the upper bound, all could be busy.
@@ -86,7 +86,7 @@ public final class Pacer {
     long rising = BUSY_PACE_NANOS * (count() - 1) / (MANY_READERS - 1);
     return Math.max(
         neededNanos,
-        isRelay(reader) ? RELAY_PACE_NANOS * Knobs.get("rpace", 3) / 3 : Math.clamp(rising, LEAST_PACE_NANOS, BUSY_PACE_NANOS) * Knobs.get("pace", 6) / 6);
+        isRelay(reader) ? RELAY_PACE_NANOS : Math.clamp(rising, LEAST_PACE_NANOS, BUSY_PACE_NANOS));
   }
 
   private long count() {
