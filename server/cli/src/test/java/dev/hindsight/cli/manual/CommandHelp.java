@@ -2,10 +2,11 @@ package dev.hindsight.cli.manual;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.partitioningBy;
 
 import dev.hindsight.cli.Main;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -13,93 +14,89 @@ import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 
-/** Writes the commands' own help as Markdown. Options that several commands share appear once. */
+/** Writes the commands' own help as Markdown. Options that many commands share appear once. */
 final class CommandHelp {
   /** Tools for testing, whose many options are left to {@code --help}. */
   private static final Set<String> TOOLS = Set.of("bench", "faults");
 
-  private final CommandLine program = new CommandLine(Main.class);
+  private final CommandSpec program;
   private final List<String> client;
   private final List<String> folder;
   private final List<String> layout;
   private final List<String> live;
-  private final List<String> atStart;
+  private final List<String> settings;
 
   CommandHelp() {
-    Main.COMMANDS.forEach(program::addSubcommand);
-    CommandSpec cluster = subcommand(program.getCommandSpec(), "cluster");
+    CommandLine line = new CommandLine(Main.class);
+    Main.COMMANDS.forEach(line::addSubcommand);
+    program = line.getCommandSpec();
+    CommandSpec cluster = subcommand(program, "cluster");
     CommandSpec init = subcommand(cluster, "init");
-    CommandSpec settings = mixin(init, "settings");
-    client = rows(subcommand(program.getCommandSpec(), "export"));
-    folder = rows(subcommand(cluster, "down"));
-    layout = rows(mixin(init, "topology"));
-    live = rows(mixin(settings, "policy"));
-    atStart = rows(settings).stream().filter(row -> !live.contains(row)).toList();
+    client = items(subcommand(program, "export"));
+    folder = items(subcommand(cluster, "down"));
+    layout = items(mixin(init, "topology"));
+    settings = items(mixin(init, "settings"));
+    live = items(mixin(mixin(init, "settings"), "policy"));
   }
 
   String settings() {
     return section("Layout of a new cluster", layout)
         + section("Settings that apply at once", live)
-        + section("Settings that apply when a node starts", atStart);
+        + section(
+            "Settings that apply when a node starts",
+            settings.stream().filter(item -> !live.contains(item)).toList());
   }
 
   String commands() {
-    return section("Client options", client)
-        + program.getSubcommands().values().stream()
-            .map(command -> describe(command.getCommandSpec(), "##"))
-            .collect(joining());
+    return section("Client options", client) + commandsOf(program);
   }
 
-  private String describe(CommandSpec command, String heading) {
-    String name = command.qualifiedName().substring("hindsight ".length());
-    String summary = prose(command.usageMessage().description());
-    String operands =
-        command.positionalParameters().stream()
-            .map(operand -> (operand.required() ? " %s" : " [%s]").formatted(usage(operand)))
-            .collect(joining());
-    StringBuilder text = new StringBuilder("\n%s `%s%s`\n\n".formatted(heading, name, operands));
-    if (TOOLS.contains(name)) {
-      return text + "%s See `hindsight %s --help`.\n".formatted(summary, name);
-    }
-    List<String> rows = new ArrayList<>(rows(command));
-    rows.removeAll(client);
-    rows.removeAll(folder);
-    text.append(summary);
-    if (rows.containsAll(layout) && rows.removeAll(layout)) {
-      text.append(" It takes the [layout options](settings.md#layout-of-a-new-cluster).");
-    }
-    if (rows.containsAll(live) && rows.removeAll(live) && rows.removeAll(atStart)) {
-      text.append(" It takes all [settings](settings.md#settings-that-apply-at-once).");
-    }
-    text.append('\n').append(list(rows));
-    for (CommandLine subcommand : command.subcommands().values()) {
-      text.append(describe(subcommand.getCommandSpec(), heading + "#"));
-    }
-    return text.toString();
+  private String commandsOf(CommandSpec parent) {
+    Map<Boolean, List<CommandSpec>> byIsGroup =
+        parent.subcommands().values().stream()
+            .map(CommandLine::getCommandSpec)
+            .collect(partitioningBy(each -> !each.subcommands().isEmpty() && !isTool(each)));
+    return section(
+            parent.qualifiedName(),
+            requireNonNull(byIsGroup.get(false)).stream().map(this::summary).toList())
+        + requireNonNull(byIsGroup.get(true)).stream().map(this::commandsOf).collect(joining());
   }
 
-  private static String section(String title, List<String> rows) {
-    return "\n## " + title + "\n" + list(rows);
+  private String summary(CommandSpec command) {
+    String synopsis = command.name() + (isTool(command) ? " ..." : arguments(command));
+    return "- `%s`\\\n  %s\n".formatted(synopsis, prose(command.usageMessage().description()));
   }
 
-  private static String list(List<String> rows) {
-    return rows.isEmpty() ? "" : "\n" + String.join("", rows);
+  private String arguments(CommandSpec command) {
+    List<String> shared =
+        Stream.of(client, folder, layout, settings).flatMap(List::stream).toList();
+    Stream<OptionSpec> own = options(command).filter(option -> !shared.contains(item(option)));
+    return Stream.<ArgSpec>concat(command.positionalParameters().stream(), own)
+            .map(argument -> (argument.required() ? " %s" : " [%s]").formatted(usage(argument)))
+            .collect(joining())
+        + (items(command).containsAll(layout) ? " [LAYOUT...]" : "")
+        + (items(command).containsAll(settings) ? " [SETTING...]" : "");
   }
 
-  private static List<String> rows(CommandSpec command) {
-    Stream<OptionSpec> options =
-        command.options().stream().filter(option -> !option.usageHelp() && !option.versionHelp());
-    return Stream.<ArgSpec>concat(command.positionalParameters().stream(), options)
-        .filter(
-            argument ->
-                !argument.hidden() && (argument.isOption() || argument.description().length > 0))
-        .map(CommandHelp::row)
-        .toList();
+  private static boolean isTool(CommandSpec command) {
+    return TOOLS.contains(command.name());
   }
 
-  private static String row(ArgSpec argument) {
-    String required = argument.isOption() && argument.required() ? " Required." : "";
-    return "- `%s`: %s%s\n".formatted(usage(argument), prose(argument.description()), required);
+  private static String section(String title, List<String> items) {
+    return "\n## " + title + "\n\n" + String.join("", items);
+  }
+
+  private static Stream<OptionSpec> options(CommandSpec command) {
+    return command.options().stream()
+        .filter(option -> !option.usageHelp() && !option.versionHelp() && !option.hidden());
+  }
+
+  private static List<String> items(CommandSpec command) {
+    return options(command).map(CommandHelp::item).toList();
+  }
+
+  private static String item(OptionSpec option) {
+    return "- `%s`: %s\n".formatted(usage(option), prose(option.description()));
   }
 
   private static String usage(ArgSpec argument) {
