@@ -1,6 +1,7 @@
 package dev.hindsight.learning;
 
 import dev.hindsight.core.Term;
+import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,6 +23,8 @@ final class QuerySample {
   private static final int MAX_BYTES_PER_PARAMETER = 256;
   private static final int MAX_DATASET_BYTES = 4 << 10;
 
+  private static final Deadline PAST = Deadline.afterMillis(0);
+
   /** A query that was answered lately, and the work that a plan needed for it. */
   record Recent(Query query, String plan, double micros) {}
 
@@ -34,6 +37,11 @@ final class QuerySample {
   private double latestRuns;
 
   private long lastOfferNanos;
+
+  /** A copy that keeps neither its request nor its snapshot alive. */
+  static Query bare(Query query, Selection selection) {
+    return query.replay(selection.catalog(), PAST);
+  }
 
   /** Whether a query's constants are short enough to be kept for trials. */
   static boolean canKeep(Query query) {

@@ -17,6 +17,7 @@ final class RunTotals {
   private final long[] rowsIn;
   private final long[] rowsOut;
   private Query query;
+  private long version;
   private double queryMicros;
   private boolean detoured;
   private long count;
@@ -46,7 +47,12 @@ final class RunTotals {
       RunStats run,
       long nanos) {
     return sample(
-        kind, knownClass, plan, query, runs(run, nanos), Beliefs.observed(plan.choices(), run));
+        kind,
+        knownClass,
+        plan,
+        query.catalog().version(),
+        runs(run, nanos),
+        Beliefs.observed(plan.choices(), run));
   }
 
   static Runs runs(RunStats run, long nanos) {
@@ -60,11 +66,13 @@ final class RunTotals {
   /** The sample of a run that ended in an error. */
   static Sample failure(KnownClass knownClass, PreparedPlan plan, Query query) {
     Runs runs = new Runs(1, 1, 0, 0, Moments.NONE, Moments.NONE);
-    return sample(Sample.Kind.FAILURE, knownClass, plan, query, runs, List.of());
+    return sample(
+        Sample.Kind.FAILURE, knownClass, plan, query.catalog().version(), runs, List.of());
   }
 
   void add(Query ran, RunStats run, long nanos) {
-    query = ran;
+    query = QuerySample.bare(ran, selection);
+    version = ran.catalog().version();
     queryMicros = run.work().micros();
     detoured = run.detoured();
     count++;
@@ -93,7 +101,7 @@ final class RunTotals {
             new Moments(count, logWork, logWorkSquares),
             new Moments(count, logLatency, logLatencySquares));
     List<FanOut> steps = Beliefs.observed(plan.choices(), rowsIn, rowsOut, count);
-    Sample sample = sample(Sample.Kind.FOLDED, knownClass, plan, query, runs, steps);
+    Sample sample = sample(Sample.Kind.FOLDED, knownClass, plan, version, runs, steps);
     return new Observation(
         knownClass, selection, sample, query, queryMicros, detoured, covered, null, false);
   }
@@ -102,17 +110,10 @@ final class RunTotals {
       Sample.Kind kind,
       KnownClass knownClass,
       PreparedPlan plan,
-      Query query,
+      long version,
       Runs runs,
       List<FanOut> steps) {
-    return new Sample(
-        kind,
-        knownClass.shape.id,
-        knownClass.key,
-        plan.id(),
-        query.catalog().version(),
-        runs,
-        steps);
+    return new Sample(kind, knownClass.shape.id, knownClass.key, plan.id(), version, runs, steps);
   }
 
   private static double log(double value) {

@@ -4,7 +4,6 @@ import dev.hindsight.learning.history.Decision;
 import dev.hindsight.learning.history.Runs;
 import dev.hindsight.learning.history.Sample;
 import dev.hindsight.learning.log.LogClient;
-import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;
 import java.util.HashMap;
 import java.util.List;
@@ -90,8 +89,7 @@ final class SampleIntake {
     boolean showsPlansWork = current && !seen.detoured();
     String plan = showsPlansWork ? selection.plan().id() : "";
     if (knownClass.shape.isReplayable) {
-      // A copy that keeps nothing of its request alive.
-      Query bare = seen.query().replay(selection.catalog(), Deadline.afterMillis(0));
+      Query bare = QuerySample.bare(seen.query(), selection);
       study.panel.offer(
           new QuerySample.Recent(bare, plan, seen.micros()), runs.count(), recentRuns, nowNanos);
     }

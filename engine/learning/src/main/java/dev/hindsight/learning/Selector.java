@@ -180,8 +180,7 @@ final class Selector {
       return selection;
     }
     // The guard checks such a plan only if the shape is still remembered at its next query.
-    return shared.get().bySignature().isEmpty()
-            || knownClass.shape.arrival != KnownShape.Arrival.NEW
+    return shared.get().isEmpty() || knownClass.shape.arrival != KnownShape.Arrival.NEW
         ? selection
         : predicted(knownClass, selection, "the history of other shapes predicts");
   }

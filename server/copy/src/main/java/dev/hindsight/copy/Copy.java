@@ -16,7 +16,6 @@ import dev.hindsight.core.Term;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.storage.ShardChange;
-import dev.hindsight.storage.ShardView;
 import dev.hindsight.writer.protocol.ShardBatch;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,13 +37,10 @@ import org.slf4j.LoggerFactory;
  * </pre>
  *
  * <p>The tables count versions of their own, since a lagging store's commits are applied late.
- * Queries take no lock. Nothing that blocks is done under this object's.
+ * Queries never take this object's lock, and nothing that blocks is done under it.
  */
 final class Copy {
   private static final Logger LOG = LoggerFactory.getLogger(Copy.class);
-
-  /** A query on an older snapshot asks the stores. */
-  private static final int VERSIONS_KEPT = 1 << 14;
 
   private static final int STUCK_FAILURES = 6;
 
@@ -55,26 +50,12 @@ final class Copy {
   static final ShardChange EMPTYING =
       ShardChange.of(List.of(ShardChange.EVERY_GRAPH), List.of(), List.of());
 
-  /**
-   * @param shown the mask of the stores that are exact in anything. The catalog may know another to
-   *     lack rows that are still here, and so leave it out of a pattern's sources
-   */
-  private record State(
-      long version, CompactStore tables, long ownVersion, Coverage coverage, long shown)
-      implements ServingCopy.State {
-    @Override
-    public @Nullable ShardView open(long stores) {
-      return tables.view(ownVersion, stores & shown);
-    }
-  }
-
   final Path folder;
   final StagedLoads loads = new StagedLoads(this);
   final CopyFiles files = new CopyFiles(this);
 
   private final Runnable onLag;
-  private final AtomicReferenceArray<@Nullable State> states =
-      new AtomicReferenceArray<>(VERSIONS_KEPT);
+  private final RecentStates states = new RecentStates();
   private final Map<Integer, Lag> lags = new HashMap<>();
   private volatile CopyScope scope;
   private volatile CopyScope served;
@@ -118,8 +99,7 @@ final class Copy {
   }
 
   ServingCopy.State at(long version) {
-    State state = states.get((int) (version % VERSIONS_KEPT));
-    return state != null && state.version == version ? state : ServingCopy.State.NONE;
+    return states.at(version);
   }
 
   /** What it holds, or is fetching. */
@@ -270,9 +250,7 @@ final class Copy {
   private void publish() {
     CompactStore open = tables;
     if (open != null && !hasEnded()) {
-      states.set(
-          (int) (heard.version() % VERSIONS_KEPT),
-          new State(heard.version(), open, ownVersion, coverage, shown));
+      states.publish(heard.version(), open, ownVersion, coverage, shown);
     }
   }
 

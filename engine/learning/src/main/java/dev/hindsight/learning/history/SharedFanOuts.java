@@ -2,6 +2,7 @@ package dev.hindsight.learning.history;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,11 +15,32 @@ import java.util.stream.Stream;
  * <p>Each class of each shape has one vote at most, however busy it is. So the spread says how much
  * shapes disagree, which is how far a new shape should trust the mean.
  */
-public record SharedFanOuts(Map<Long, Moments> bySignature) {
+public final class SharedFanOuts {
   public static final SharedFanOuts NONE = new SharedFanOuts(Map.of());
 
   private static final double RUNS_FOR_A_FULL_VOTE = 4;
   private static final int MAX_SIGNATURES = 20_000;
+
+  // Every gateway gets a new one every few seconds. Arrays spare its collector thousands of
+  // objects.
+  private final long[] signatures;
+  private final double[] weights;
+  private final double[] sums;
+  private final double[] squares;
+
+  public SharedFanOuts(Map<Long, Moments> bySignature) {
+    signatures = bySignature.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
+    weights = new double[signatures.length];
+    sums = new double[signatures.length];
+    squares = new double[signatures.length];
+    bySignature.forEach(
+        (signature, votes) -> {
+          int at = Arrays.binarySearch(signatures, signature);
+          weights[at] = votes.weight();
+          sums[at] = votes.sum();
+          squares[at] = votes.squares();
+        });
+  }
 
   public static SharedFanOuts of(Stream<ClassHistory> classes) {
     Map<Long, Moments> pooled = new HashMap<>();
@@ -41,23 +63,38 @@ public record SharedFanOuts(Map<Long, Moments> bySignature) {
   }
 
   public SharedFanOuts plus(SharedFanOuts other) {
-    Map<Long, Moments> pooled = new HashMap<>(bySignature);
-    other.bySignature.forEach((signature, votes) -> pooled.merge(signature, votes, Moments::plus));
+    Map<Long, Moments> pooled = bySignature();
+    other
+        .bySignature()
+        .forEach((signature, votes) -> pooled.merge(signature, votes, Moments::plus));
     return new SharedFanOuts(pooled);
+  }
+
+  private Map<Long, Moments> bySignature() {
+    Map<Long, Moments> all = HashMap.newHashMap(signatures.length);
+    for (long signature : signatures) {
+      all.put(signature, votes(signature));
+    }
+    return all;
+  }
+
+  public boolean isEmpty() {
+    return signatures.length == 0;
   }
 
   /** How long it serves. A large one is renewed less often, so renewal is cheap at any size. */
   public long freshNanos() {
-    return 1_000_000_000L + 2_000_000L * bySignature.size();
+    return 1_000_000_000L + 2_000_000L * signatures.length;
   }
 
   public Moments votes(long signature) {
-    return bySignature.getOrDefault(signature, Moments.NONE);
+    int at = Arrays.binarySearch(signatures, signature);
+    return at < 0 ? Moments.NONE : new Moments(weights[at], sums[at], squares[at]);
   }
 
   public void write(Encoder out) {
     out.list(
-        bySignature.entrySet(), (_, entry) -> entry.getValue().write(out.fixed(entry.getKey())));
+        bySignature().entrySet(), (_, entry) -> entry.getValue().write(out.fixed(entry.getKey())));
   }
 
   public static SharedFanOuts read(Decoder in) {

@@ -14,7 +14,6 @@ import dev.hindsight.storage.QuadSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
@@ -46,8 +45,35 @@ final class AddedTerms {
 
   private sealed interface Page {}
 
-  /** Its places are null from the first that is not used. */
-  private record Plain(byte[][] terms) implements Page {}
+  /**
+   * Terms end to end from the second byte on, so that the collector moves two objects for them all.
+   * Each place starts where the one before it ends, and one that is not used ends at 0.
+   */
+  private record Plain(byte[] bytes, int[] starts) implements Page {
+    static Plain blank() {
+      int[] starts = new int[PAGE + 1];
+      starts[0] = 1;
+      return new Plain(new byte[0], starts);
+    }
+
+    Plain withRoomFor(int end) {
+      int doubled = Math.min(2 * bytes.length, MOST_PAGE_BYTES);
+      return new Plain(Arrays.copyOf(bytes, Math.max(end, doubled)), starts);
+    }
+
+    boolean has(int place) {
+      return starts[place + 1] != 0;
+    }
+
+    Slice read(int place, Slice into) {
+      return into.set(bytes, starts[place], starts[place + 1] - starts[place]);
+    }
+
+    int compare(int one, int other) {
+      return Arrays.compareUnsigned(
+          bytes, starts[one], starts[one + 1], bytes, starts[other], starts[other + 1]);
+    }
+  }
 
   /** By a term's place, its number in the run. */
   private record Packed(SortedRun run, char[] ranks) implements Page {}
@@ -92,7 +118,7 @@ final class AddedTerms {
   void read(int number, Slice into) {
     int place = number & (PAGE - 1);
     switch (pages[number >>> PAGE_BITS]) {
-      case Plain(byte[][] terms) -> into.set(terms[place], 0, terms[place].length);
+      case Plain plain -> plain.read(place, into);
       case Packed(SortedRun run, char[] ranks) -> run.read(ranks[place], into);
     }
   }
@@ -101,7 +127,7 @@ final class AddedTerms {
   boolean isUsed(int number) {
     int place = number & (PAGE - 1);
     return switch (pages[number >>> PAGE_BITS]) {
-      case Plain(byte[][] terms) -> terms[place] != null;
+      case Plain plain -> plain.has(place);
       case Packed(_, char[] ranks) -> place < ranks.length;
     };
   }
@@ -133,15 +159,26 @@ final class AddedTerms {
       throw new HindsightException(ErrorCode.MEMORY_LIMIT, "a copy has no more ids for new terms");
     }
     if (number % PAGE == 0) {
-      setPage(number / PAGE, new Plain(new byte[PAGE][]));
+      setPage(number / PAGE, Plain.blank());
       pageBytes = 0;
     }
-    ((Plain) pages[number / PAGE]).terms[number % PAGE] = term.bytes();
+    append(number, term.bytes());
     pageBytes += term.bytes().length;
     heapBytes.addAndGet(HEAP_BYTES_PER_TERM + term.bytes().length);
     index(number, term.hash());
     count = number + 1;
     return number;
+  }
+
+  private void append(int number, byte[] term) {
+    Plain page = (Plain) pages[number / PAGE];
+    int start = page.starts[number % PAGE];
+    if (start + term.length > page.bytes.length) {
+      page = page.withRoomFor(start + term.length);
+      setPage(number / PAGE, page);
+    }
+    System.arraycopy(term, 0, page.bytes, start, term.length);
+    page.starts[number % PAGE + 1] = start + term.length;
   }
 
   private synchronized void setPage(int number, Page page) {
@@ -195,22 +232,21 @@ final class AddedTerms {
   /** Compresses the pages that have filled. For one thread at a time, beside the one that adds. */
   void pack() {
     for (; packedPages < (count - 1) / PAGE; packedPages++) {
-      if (pages[packedPages] instanceof Plain(byte[][] terms)) {
-        setPage(packedPages, pack(terms));
+      if (pages[packedPages] instanceof Plain plain) {
+        setPage(packedPages, pack(plain));
       }
     }
   }
 
-  private Packed pack(byte[][] terms) {
+  private Packed pack(Plain plain) {
     int[] order =
         IntStream.range(0, PAGE)
-            .filter(place -> terms[place] != null)
+            .filter(plain::has)
             .boxed()
-            .sorted((one, other) -> Arrays.compareUnsigned(terms[one], terms[other]))
+            .sorted(plain::compare)
             .mapToInt(Integer::intValue)
             .toArray();
-    QuadSource.TermReader sorted =
-        (ordinal, into) -> into.set(terms[order[ordinal - 1]], 0, terms[order[ordinal - 1]].length);
+    QuadSource.TermReader sorted = (ordinal, into) -> plain.read(order[ordinal - 1], into);
     if (matcher == null || packedPages % PAGES_PER_TRAINING == 0) {
       matcher = Symbols.train(TermSample.of(sorted, order.length, SAMPLED_PER_PAGE)).matcher();
     }
@@ -240,9 +276,13 @@ final class AddedTerms {
     SortedRun previous = null;
     for (int page = 0; page < Math.ceilDiv(known, PAGE); page++) {
       switch (pages[page]) {
-        case Plain(byte[][] terms) -> {
+        case Plain plain -> {
           int size = Math.min(PAGE, known - page * PAGE);
-          List<byte[]> used = Arrays.stream(terms, 0, size).filter(Objects::nonNull).toList();
+          List<byte[]> used =
+              IntStream.range(0, size)
+                  .filter(plain::has)
+                  .mapToObj(place -> plain.read(place, new Slice()).toTerm().bytes())
+                  .toList();
           out.record(new Encoder().bool(false).list(used, Encoder::bytes));
         }
         case Packed(SortedRun run, char[] ranks) -> {

@@ -11,7 +11,6 @@ import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardView;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** All terms of a copy. Any thread may use it. */
 public final class Dictionary {
@@ -23,9 +22,6 @@ public final class Dictionary {
 
   /** Each run makes the search for a term that it lacks longer, so with this many that doubles. */
   private static final int RUNS_PER_DOUBLING = 32;
-
-  private static final int RECENT_TERMS = 1 << 12;
-  private static final int MOST_RECENT_BYTES = 256;
 
   private static final int SHORT_TERM_BITS = 11;
 
@@ -40,14 +36,8 @@ public final class Dictionary {
   private final SortedRun base;
   private final ShardView.SortedTerms sorted;
 
-  // What writes named lately, since predicates and graphs keep coming. Under the lock.
-  private final @Nullable Term[] recentTerms = new Term[RECENT_TERMS];
-
-  /**
-   * Each id is below a part of its term's hash, so that another term is told without being read.
-   */
-  private final long[] recentIds = new long[RECENT_TERMS];
-
+  // Under the lock.
+  private final RecentTerms recent = new RecentTerms();
   private final Slice scratch = new Slice();
 
   Dictionary(SortedRun base, Allocator allocator) {
@@ -76,15 +66,14 @@ public final class Dictionary {
 
   private synchronized int idOf(Term term, boolean adds) {
     long hash = term.hash();
-    int place = (int) hash & (RECENT_TERMS - 1);
-    if ((recentIds[place] ^ hash) >>> Integer.SIZE == 0 && term.equals(recentTerms[place])) {
-      return (int) recentIds[place];
+    int id = recent.find(term.bytes(), hash);
+    if (id != 0) {
+      return id;
     }
-    int id = snapshot().find(term.bytes(), 0, term.bytes().length, scratch);
+    id = snapshot().find(term.bytes(), 0, term.bytes().length, scratch);
     id = id == 0 && adds ? FIRST_ADDED + added.add(term) : id;
-    if (id != 0 && term.bytes().length <= MOST_RECENT_BYTES) {
-      recentTerms[place] = term;
-      recentIds[place] = hash >>> Integer.SIZE << Integer.SIZE | id;
+    if (id != 0) {
+      recent.remember(term.bytes(), hash, id);
     }
     return id;
   }
