@@ -75,9 +75,12 @@ final class CopyRequests implements Network.Handler {
 
   /** Stages a load, so that its commit can be applied at once. */
   private CompletableFuture<?> expect(List<ShardBatch> load) {
+    return held.onCurrent(serving -> stage(load, serving));
+  }
+
+  private CompletableFuture<?> stage(List<ShardBatch> load, Kept serving) {
     Catalog catalog = ledger.latest();
-    Kept serving = held.current();
-    if (!upkeep.isWanted() || catalog == null || serving == null) {
+    if (!upkeep.isWanted() || catalog == null) {
       return CompletableFuture.completedFuture(null);
     }
     List<CompletableFuture<?>> waits = new ArrayList<>();

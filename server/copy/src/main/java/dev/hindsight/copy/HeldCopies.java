@@ -10,6 +10,7 @@ import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.wire.Fiber;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -111,6 +112,25 @@ final class HeldCopies implements CommitListener, Room {
       retire(replaced);
     }
     return true;
+  }
+
+  /**
+   * Has some work done on the copy in service, and again on any that has taken over meanwhile. The
+   * result completes normally even if the work fails.
+   */
+  CompletableFuture<?> onCurrent(Function<Kept, CompletableFuture<?>> work) {
+    Kept serving = current;
+    if (serving == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return work.apply(serving)
+        .handle((_, _) -> isCurrent(serving))
+        .thenCompose(same -> same ? CompletableFuture.completedFuture(null) : onCurrent(work));
+  }
+
+  /** Under the lock, so that a promotion either sees the work or is seen. */
+  private synchronized boolean isCurrent(Kept kept) {
+    return current == kept;
   }
 
   /** Its memory is freed once the queries that are reading it have ended. */
