@@ -25,9 +25,9 @@ record CopyIndexes(HeldCopies held, Executor threads) {
     if (serving == null || !serving.copy().scope().equals(successor.scope())) {
       return;
     }
-    for (Term predicate : requireNonNull(serving.copy().tables()).indexedPredicates()) {
+    for (Term predicate : requireNonNull(serving.copy().tables()).text().indexedPredicates()) {
       successor.checkOpen();
-      requireNonNull(successor.tables()).expectSearches(predicate);
+      requireNonNull(successor.tables()).text().expectSearches(predicate);
       long roomBytes = spareBytes() - of(serving.copy()).totals().bytes();
       of(successor).review(roomBytes, successor.folder.resolve(FOLDER), threads).join();
     }
@@ -38,6 +38,6 @@ record CopyIndexes(HeldCopies held, Executor threads) {
   }
 
   static TextIndexes of(Copy copy) {
-    return requireNonNull(copy.tables()).textIndexes();
+    return requireNonNull(copy.tables()).text().indexes();
   }
 }

@@ -118,7 +118,7 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
     upkeep.close();
     List<Kept> open = held.all();
     open.forEach(kept -> kept.copy().end("the gateway is stopping"));
-    tablesOf(open).forEach(tables -> tables.textIndexes().stop());
+    tablesOf(open).forEach(tables -> tables.text().indexes().stop());
     threads.close();
     upkeep.lending.close();
     tablesOf(open).forEach(CompactStore::close);

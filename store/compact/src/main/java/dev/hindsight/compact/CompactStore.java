@@ -18,28 +18,21 @@ import dev.hindsight.compact.table.Tables;
 import dev.hindsight.compact.table.Times;
 import dev.hindsight.compact.terms.Dictionary;
 import dev.hindsight.compact.terms.TermMerge;
-import dev.hindsight.core.Background;
 import dev.hindsight.core.Clock;
 import dev.hindsight.core.Encoder;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardView;
-import dev.hindsight.text.index.TextIndexes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
@@ -67,12 +60,8 @@ public final class CompactStore implements AutoCloseable {
   private final Dictionary dictionary;
   private final Tables tables;
   private final FoldPolicy policy;
-  private final TextIndexes textIndexes;
-
-  /** The owner, open views and work under way. The last frees the memory. */
-  private final AtomicInteger users = new AtomicInteger(1);
-
-  private final AtomicBoolean closed = new AtomicBoolean();
+  private final Lifetime lifetime = new Lifetime(this::free);
+  private final TextIndexHost text;
   private final Object addingTerms = new Object();
 
   private final Deque<Moment> moments = new ArrayDeque<>();
@@ -85,7 +74,7 @@ public final class CompactStore implements AutoCloseable {
     this.dictionary = dictionary;
     this.tables = tables;
     policy = new FoldPolicy(tables, MOST_CHANGE_BYTES);
-    textIndexes = new TextIndexes(new TableCorpus(dictionary, tables, this::whileOpen));
+    text = new TextIndexHost(dictionary, tables, lifetime);
   }
 
   /** Merges parts, none of them subtracted, into a store at version 0. */
@@ -159,7 +148,7 @@ public final class CompactStore implements AutoCloseable {
    */
   public Load stage(List<Part> parts, Workers workers) {
     Load load = new Load();
-    enter();
+    lifetime.enter();
     tables.reclaim();
     try (TermMerge terms = termsOf(parts, workers)) {
       synchronized (addingTerms) {
@@ -171,7 +160,7 @@ public final class CompactStore implements AutoCloseable {
       load.discard();
       throw failure;
     } finally {
-      leave();
+      lifetime.leave();
     }
   }
 
@@ -188,7 +177,7 @@ public final class CompactStore implements AutoCloseable {
    * up.
    */
   public long apply(int store, ShardChange change, @Nullable Load load) {
-    enter();
+    lifetime.enter();
     try {
       synchronized (tables) {
         long version = tables.applied() + 1;
@@ -206,7 +195,7 @@ public final class CompactStore implements AutoCloseable {
         return version;
       }
     } finally {
-      leave();
+      lifetime.leave();
     }
   }
 
@@ -269,12 +258,12 @@ public final class CompactStore implements AutoCloseable {
     if (version > tables.applied()) {
       throw new IllegalArgumentException("version " + version + " is not applied");
     }
-    if (!tryEnter()) {
+    if (!lifetime.tryEnter()) {
       return null;
     }
     Root root = tables.hold(version);
     if (root == null) {
-      leave();
+      lifetime.leave();
       return null;
     }
     return new CompactView(
@@ -283,13 +272,13 @@ public final class CompactStore implements AutoCloseable {
 
   /** For a root that the caller holds already. */
   void retain(Root root) {
-    users.incrementAndGet();
+    lifetime.enterAgain();
     root.tryRetain();
   }
 
   void release(Root root) {
     root.release();
-    leave();
+    lifetime.leave();
   }
 
   /**
@@ -314,18 +303,18 @@ public final class CompactStore implements AutoCloseable {
   }
 
   private void maintain(boolean all, BooleanSupplier goesOn) {
-    if (!tryEnter()) {
+    if (!lifetime.tryEnter()) {
       return;
     }
     try {
       synchronized (moments) {
         advanceHorizon();
-        policy.fold(all, () -> !closed.get() && goesOn.getAsBoolean());
+        policy.fold(all, () -> !lifetime.isClosed() && goesOn.getAsBoolean());
         dictionary.pack();
         tables.reclaim();
       }
     } finally {
-      leave();
+      lifetime.leave();
     }
   }
 
@@ -385,7 +374,7 @@ public final class CompactStore implements AutoCloseable {
   }
 
   private void forEachPredicate(BiConsumer<Term, Integer> action) {
-    enter();
+    lifetime.enter();
     try {
       Root root = tables.current();
       Dictionary.Snapshot terms = dictionary.snapshot();
@@ -395,7 +384,7 @@ public final class CompactStore implements AutoCloseable {
         action.accept(predicate.toTerm(), number);
       }
     } finally {
-      leave();
+      lifetime.leave();
     }
   }
 
@@ -438,7 +427,7 @@ public final class CompactStore implements AutoCloseable {
 
   /** Its newest version. Like a view, it holds the chunks that are replaced until it is closed. */
   public Image image() {
-    enter();
+    lifetime.enter();
     Root root;
     long version;
     synchronized (tables) {
@@ -458,73 +447,23 @@ public final class CompactStore implements AutoCloseable {
     }
   }
 
-  /** They are not counted in {@link #bytes}, nor saved. */
-  public TextIndexes textIndexes() {
-    return textIndexes;
-  }
-
-  /** Those that have a text index, or are getting one. */
-  public List<Term> indexedPredicates() {
-    List<Term> predicates = new ArrayList<>();
-    Slice term = new Slice();
-    whileOpen(
-        () -> {
-          for (int id : textIndexes.predicates()) {
-            dictionary.snapshot().read(id, term);
-            predicates.add(term.toTerm());
-          }
-        });
-    return predicates;
-  }
-
-  /** See {@link TextIndexes#expectSearches}. */
-  public void expectSearches(Term predicate) {
-    whileOpen(() -> textIndexes.expectSearches(dictionary.find(predicate)));
-  }
-
-  private void whileOpen(Runnable work) {
-    if (tryEnter()) {
-      try {
-        work.run();
-      } finally {
-        leave();
-      }
-    }
-  }
-
-  private boolean tryEnter() {
-    return !closed.get() && users.getAndUpdate(count -> count == 0 ? 0 : count + 1) != 0;
-  }
-
-  private void enter() {
-    if (!tryEnter()) {
-      throw new HindsightException(ErrorCode.CANCELLED, "the copy is closed");
-    }
-  }
-
-  private void leave() {
-    if (users.decrementAndGet() == 0) {
-      // Freeing stops every thread briefly, and the caller may be an event loop.
-      Background.threads("free").newThread(this::free).start();
-    }
+  public TextIndexHost text() {
+    return text;
   }
 
   private void free() {
-    textIndexes.reclaim();
+    text.indexes().reclaim();
     allocator.close();
   }
 
   /** Whether it is closed, and no view or work uses it any more. */
   public boolean isReleased() {
-    return users.get() == 0;
+    return !lifetime.hasUsers();
   }
 
   /** Open views stay readable. */
   @Override
   public void close() {
-    if (!closed.getAndSet(true)) {
-      textIndexes.stop();
-      leave();
-    }
+    lifetime.close(text.indexes()::stop);
   }
 }

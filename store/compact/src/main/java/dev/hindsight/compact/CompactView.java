@@ -83,7 +83,7 @@ final class CompactView implements ShardView, Searchable {
 
   @Override
   public TextIndexes textIndexes() {
-    return store.textIndexes();
+    return store.text().indexes();
   }
 
   /** Its memory may have been freed. */

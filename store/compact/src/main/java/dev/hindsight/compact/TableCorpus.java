@@ -8,15 +8,13 @@ import dev.hindsight.compact.terms.Dictionary;
 import dev.hindsight.text.index.Corpus;
 import dev.hindsight.text.index.ObjectWatcher;
 import dev.hindsight.text.index.TermReader;
-import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /** A store as its text indexes see it. A predicate's objects are the keys of its backward table. */
-record TableCorpus(Dictionary dictionary, Tables tables, Consumer<Runnable> keepingOpen)
-    implements Corpus {
+record TableCorpus(Dictionary dictionary, Tables tables, Lifetime lifetime) implements Corpus {
   @Override
   public void whileOpen(Runnable work) {
-    keepingOpen.accept(work);
+    lifetime.whileOpen(work);
   }
 
   @Override
