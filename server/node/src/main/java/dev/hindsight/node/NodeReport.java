@@ -38,7 +38,7 @@ public record NodeReport(
     return waitingFor.startsWith(Node.REPLICA_WAIT) && !waitingFor.contains(Node.GATEWAY_WAIT);
   }
 
-  byte[] encode() {
+  public byte[] encode() {
     return new Encoder()
         .string(state.name())
         .string(waitingFor)

@@ -2,7 +2,7 @@ package dev.hindsight.cli.local;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.hindsight.core.Encoder;
+import dev.hindsight.node.NodeReport;
 import dev.hindsight.node.NodeState;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Secrets;
@@ -16,6 +16,7 @@ import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -34,7 +35,7 @@ class AdminClientTest {
             Host.parse("127.0.0.1", 7170),
             7070);
     byte[] ready =
-        new Encoder().string("READY").string("").fixed(1).number(0).number(0).number(0).toBytes();
+        new NodeReport(NodeState.READY, "", 1, List.of(), 0, Map.of(), 0, 0, 0, 0).encode();
     Executor late = CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS);
     // The others have no address, and fail at once.
     List<String> asked =
