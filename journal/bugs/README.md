@@ -12,7 +12,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A gateway kept running a plan that suited only another's queries](gateway-keeps-anothers-plan.md)
 - [A burst of heavy queries beside light ones was let in, and timed out](heavy-burst-times-out.md)
 - [A very large `BIND` inside an `OPTIONAL` or a joined subquery breaks the answer off](large-bind-inside-optional-breaks-off.md)
-- [A nearly full copy is dropped for small loads of new terms](full-copy-dropped-for-new-terms.md)
 
 ## Not reproduced
 
@@ -21,6 +20,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ## Fixed
 
+- [A nearly full copy is dropped for small loads of new terms](full-copy-dropped-for-new-terms.md)
 - [A long answer whose client reads none of its others is refused late](download-past-share-refused-late.md)
 - [A dead store's copy was lost when a store with a prefix is replaced](restart-after-replace-drops-dead-stores-copy.md)
 - [A held write is torn if its shard's disks are replaced during the waiver](held-write-is-lost-with-its-disks.md)

@@ -98,6 +98,21 @@ class LargeBindsTest {
         query("?u", ":s1 :k ?k OPTIONAL { ?s :p ?o %s }").on(federation.copy(Coverage.ALL)));
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void insideAJoinedSubquery() {
+    assertGivesEveryNumber(
+        query("?u", ":s1 :k ?k { SELECT ?u { ?s :p ?o %s } }").on(federation.copy(Coverage.ALL)));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void insideAMinus() {
+    assertGivesEveryNumber(
+        query("?n", "?x :p ?n MINUS { ?s :p ?o %s BIND(?u AS ?n) }")
+            .on(federation.copy(Coverage.ALL)));
+  }
+
   private static Query query(String pattern) {
     return query(NUMBER, pattern);
   }

@@ -125,6 +125,17 @@ class LongWorkTest extends Simulation {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void soAreThoseThatLightOnesSlowOnlyLater() {
+    timeoutNanos = 21 * SECOND;
+    burst("shape", SECOND, 1);
+    after(2 * SECOND, () -> slowdown = 10);
+    burst("shape", SECOND, 22);
+
+    assertAllInTime();
+  }
+
+  @Test
   void steadyOverloadLetsInOnlyWhatEndsInTime() {
     long workNanos = 3 * SECOND / 2;
     burst("shape", workNanos, 1);
