@@ -102,7 +102,8 @@ class LargeBindsTest {
   @ExpectedToFail(withExceptions = AssertionError.class)
   void insideAJoinedSubquery() {
     assertGivesEveryNumber(
-        query("?u", ":s1 :k ?k { SELECT ?u { ?s :p ?o %s } }").on(federation.copy(Coverage.ALL)));
+        query("?u", "{ SELECT ?k { :s1 :k ?k } LIMIT 1 } { SELECT DISTINCT ?u { ?s :p ?o %s } }")
+            .on(federation.copy(Coverage.ALL)));
   }
 
   @Test
