@@ -91,6 +91,7 @@ run_hindsight() {
         collector="-XX:+UseG1GC -XX:MaxGCPauseMillis=10 -XX:MaxTenuringThreshold=1"
         collector+=" -XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=40"
         collector+=" -XX:G1HeapRegionSize=8m -XX:-ClassUnloadingWithConcurrentMark"
+        collector+=" -XX:MetaspaceSize=256m" # Below this, more classes cost no full collection.
         tuning=${tuning/Percentage=50/Percentage=18} # Its serving copy lies outside the heap.
         if [[ $OSTYPE == linux* ]]; then tuning+=" -XX:+UseTransparentHugePages $(touched_heap)"; fi
       fi
