@@ -46,6 +46,7 @@ public final class RunQueue {
   public static final long LONG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final long TURN_NANOS = 4_000_000;
+  private static final long SHORT_TURN_NANOS = 1_000_000;
 
   /** After this long between two fibers, the loop has most likely looked at its sockets. */
   private static final long GAP_NANOS = 200_000;
@@ -102,6 +103,9 @@ public final class RunQueue {
   private boolean restTimed;
   private long spentNanos;
   private long ranUntilNanos = System.nanoTime();
+
+  /** Its turns are short for so much more work. */
+  private long listeningNanos;
 
   private int pending;
   private long pendingNanos;
@@ -257,9 +261,21 @@ public final class RunQueue {
     return level >= LONG - 1 && hasLightWork(now) ? CROWDED_SLICE_NANOS : SLICE_NANOS;
   }
 
+  /**
+   * Has the loop read its sockets more often for a while. A request that will be refused takes up
+   * its connection until it is read, and a client may have few.
+   */
+  public void listenOften() {
+    listeningNanos = WINDOW_NANOS;
+  }
+
+  private long turnNanos() {
+    return listeningNanos > 0 ? SHORT_TURN_NANOS : TURN_NANOS;
+  }
+
   boolean mayRunNow(Fiber fiber) {
     return fiber.level() == 0
-        && spentNanos <= TURN_NANOS
+        && spentNanos <= turnNanos()
         && turns.getFirst().isEmpty()
         && fiber.share.account.debtNanos(ranUntilNanos) == 0;
   }
@@ -345,6 +361,7 @@ public final class RunQueue {
     long nanos = untilNanos - fromNanos;
     spentNanos = (fromNanos - ranUntilNanos > GAP_NANOS ? 0 : spentNanos) + nanos;
     ranUntilNanos = untilNanos;
+    listeningNanos -= nanos;
     virtualNanos[line] =
         Math.max(virtualNanos[line], virtualNow)
             + (Math.min(nanos, TURN_NANOS) << (line == OVERDUE ? 0 : line));
@@ -413,7 +430,7 @@ public final class RunQueue {
       int level = nextLevel(start);
       while (level >= 0) {
         runNext(level);
-        level = ranUntilNanos - start < TURN_NANOS ? nextLevel(ranUntilNanos) : -1;
+        level = ranUntilNanos - start < turnNanos() ? nextLevel(ranUntilNanos) : -1;
         if (level > 0 && turns.getFirst().isEmpty() && virtualNanos[level] >= virtualNanos[0]) {
           break;
         }

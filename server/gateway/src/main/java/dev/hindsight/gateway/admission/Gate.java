@@ -45,6 +45,22 @@ final class Gate {
   /** A shorter queue is drained. Under overload it is kept to this. */
   private static final long SHORT_NANOS = 10 * MILLI;
 
+  /**
+   * The same while clients have no connection to spare, since the rest of it then waits in them.
+   */
+  private static final long SHORTEST_NANOS = 2 * MILLI;
+
+  /** For how long connections are idle follows about so many requests, and at most so long each. */
+  private static final int IDLES_REMEMBERED = 1024;
+
+  private static final long LONGEST_IDLE_NANOS = 1000 * MILLI;
+
+  /**
+   * The queue of a full pool also empties whenever its client or the ledger pauses. So one that has
+   * stood may be short for half as long, up to this, and still stand.
+   */
+  private static final long LONGEST_DIP_NANOS = 100 * MILLI;
+
   private static final long LONG_NANOS = 100 * MILLI;
 
   /** No burst is queued for longer. */
@@ -80,6 +96,10 @@ final class Gate {
 
   private @Nullable ArrivalRate demand;
   private long openedNanos;
+  private long judgedNanos;
+  private long idleNanos = LONGEST_IDLE_NANOS;
+  private long dipLeftNanos;
+  private boolean wasShort;
 
   /** When the queue was last drained, when last not long, and its peak since it drained. */
   private long drainedNanos;
@@ -121,10 +141,20 @@ final class Gate {
     }
   }
 
+  /** Hears for how long a newcomer's connection had been without a request. */
+  void connectionWasIdle(long nanos) {
+    idleNanos += (Math.min(nanos, LONGEST_IDLE_NANOS) - idleNanos) / IDLES_REMEMBERED;
+  }
+
+  private long shortNanos() {
+    return Math.clamp(idleNanos / 2, SHORTEST_NANOS, SHORT_NANOS);
+  }
+
   private boolean sheds(Outlook outlook, long now) {
     if (demand == null) {
       demand = new ArrivalRate(now);
       openedNanos = now;
+      judgedNanos = now;
       drainedNanos = now;
       modestNanos = now;
     }
@@ -133,8 +163,8 @@ final class Gate {
     boolean overloaded =
         stands(outlook, demand, now) && (warm || (now - modestNanos > WARMING_PATIENCE_NANOS));
     if (shedding ? now - countedSinceNanos > SHEDDING_NANOS : overloaded) {
-      shedding =
-          overloaded || (shed * RARELY > arrived && now - countedSinceNanos < LONG_PATIENCE_NANOS);
+      boolean often = shed * RARELY > arrived || (shed > 0 && shortNanos() < SHORT_NANOS);
+      shedding = overloaded || (often && now - countedSinceNanos < LONG_PATIENCE_NANOS);
       countedSinceNanos = now;
       arrived = 0;
       shed = 0;
@@ -142,7 +172,7 @@ final class Gate {
     if (!shedding) {
       return outlook.ahead >= MANY && outlook.waitNanos > LONGEST_NANOS;
     }
-    boolean over = outlook.ahead >= (warm ? FEW : MANY) && outlook.waitNanos > SHORT_NANOS;
+    boolean over = outlook.ahead >= (warm ? FEW : MANY) && outlook.waitNanos > shortNanos();
     arrived++;
     shed += over ? 1 : 0;
     return over;
@@ -153,7 +183,15 @@ final class Gate {
     if (outlook.count < FEW || outlook.nanos <= LONG_NANOS) {
       modestNanos = now;
     }
-    if (outlook.count < FEW || outlook.nanos <= SHORT_NANOS) {
+    boolean isShort = outlook.count < FEW || outlook.nanos <= shortNanos();
+    long gapNanos = now - judgedNanos;
+    judgedNanos = now;
+    // A loop reads in batches, so the gap goes by the last of a batch, who found all of it.
+    boolean dipped = wasShort || gapNanos > LONGEST_DIP_NANOS;
+    wasShort = isShort;
+    dipLeftNanos =
+        Math.clamp(dipLeftNanos + (dipped ? -gapNanos : gapNanos / 2), 0, LONGEST_DIP_NANOS);
+    if (isShort && dipLeftNanos == 0) {
       drainedNanos = now;
       peak = 0;
     } else if (outlook.count >= peak) {
@@ -169,6 +207,8 @@ final class Gate {
     boolean due =
         now - drainedNanos > (arrivals.isAboveUsual() ? RISING_PATIENCE_NANOS : PATIENCE_NANOS)
             || now - modestNanos > LONG_PATIENCE_NANOS;
-    return due && outlook.count >= peak * (1 - (double) (now - peakNanos) / DRAINING_NANOS);
+    return due
+        && !isShort
+        && outlook.count >= peak * (1 - (double) (now - peakNanos) / DRAINING_NANOS);
   }
 }

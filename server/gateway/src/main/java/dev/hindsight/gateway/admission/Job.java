@@ -70,6 +70,11 @@ public abstract class Job implements Congestion, AutoCloseable {
   /** Whether its answer has begun, after which it waits for no permit. */
   protected abstract boolean isAnswering();
 
+  /** For how long its connection had been without a request. */
+  protected long idleNanos() {
+    return Long.MAX_VALUE;
+  }
+
   /** Hears of a refusal at the door, and may hold it back for at most so long. */
   protected void refusedAtOnce(Supplier<Long> holdNanos) {}
 
@@ -102,6 +107,7 @@ public abstract class Job implements Congestion, AutoCloseable {
       return;
     }
     long now = System.nanoTime();
+    resources.cpu.connectionWasIdle(idleNanos());
     try {
       boolean full = entering && of == Kind.WRITE && !seat.mayWrite(now);
       resources.judge(shareOf(of), admission.snapshots().nanos(), full, leftNanos, now);
@@ -117,6 +123,7 @@ public abstract class Job implements Congestion, AutoCloseable {
       // A client that has met its own limit says nothing of the gateway.
       if (cores() == Double.POSITIVE_INFINITY) {
         admission.strained();
+        RunQueue.of(resources.loop).listenOften();
       }
       refusedAtOnce(() -> resources.spacing.holdNanos(now));
       throw admission.snapshots().explain(refusal);

@@ -87,6 +87,11 @@ public final class CallJob extends Job {
   }
 
   @Override
+  protected long idleNanos() {
+    return exchange.idleNanos();
+  }
+
+  @Override
   protected void refusedAtOnce(Supplier<Long> holdNanos) {
     if (exchange.nanosSinceRefusal() < TimeUnit.SECONDS.toNanos(Exchange.RETRY_AFTER_SECONDS)) {
       long nanos = Math.min(holdNanos.get(), Admission.REFUSABLE_NANOS - exchange.ageNanos());

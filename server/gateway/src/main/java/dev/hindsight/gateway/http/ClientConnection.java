@@ -59,6 +59,7 @@ final class ClientConnection extends ChannelDuplexHandler {
   final Channel channel;
   final ConnectionTimer timer;
   long refusedNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
+  long answeredNanos = refusedNanos;
 
   private final ConnectionMemory memory;
   private final LoopLag lag;
@@ -222,6 +223,7 @@ final class ClientConnection extends ChannelDuplexHandler {
   private void retire(Exchange exchange) {
     watchUnread(exchange.recipient());
     handled = true;
+    answeredNanos = System.nanoTime();
     proceed();
     adjustReading();
   }

@@ -260,6 +260,11 @@ public final class Exchange {
     return ageNanos() <= Admission.REFUSABLE_NANOS && !response.isCommitted();
   }
 
+  /** For how long its connection had been without a request. Very long if it is the first. */
+  public long idleNanos() {
+    return arrivalNanos - connection.answeredNanos;
+  }
+
   /** How long ago this connection was last told to retry later. */
   public long nanosSinceRefusal() {
     return System.nanoTime() - connection.refusedNanos;
@@ -471,7 +476,10 @@ public final class Exchange {
       response.header(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
       connection.refusedNanos = System.nanoTime();
     }
-    response.send(status, Problem.MEDIA_TYPE, Problem.of(failure, outcome));
+    byte[] problem = Problem.of(failure, outcome);
+    response.header(HttpHeaderNames.CONTENT_TYPE, Problem.MEDIA_TYPE);
+    // An interrupted handler may be slow to return.
+    response.finish(status, problem, problem.length, status == 429 && interruption == null);
   }
 
   /** What is known of a write if it has failed. Null for any other request. */

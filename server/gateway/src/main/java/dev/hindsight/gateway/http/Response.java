@@ -179,7 +179,8 @@ public final class Response {
     finish(200, bytes, length, state == State.UNSENT);
   }
 
-  private void finish(int status, byte[] bytes, int length, boolean mayWait) {
+  /** {@code mayWait} leaves it to {@link Flushes}, once the handler has returned. */
+  void finish(int status, byte[] bytes, int length, boolean mayWait) {
     ByteBuf last;
     if (state == State.HOLDING) {
       sendHeld(bytes, length);

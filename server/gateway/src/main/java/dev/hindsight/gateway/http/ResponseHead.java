@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** A response's headers. They are few, so a list beats a hash table. */
 final class ResponseHead {
   private static final AsciiString OK = statusLine(200);
+  private static final AsciiString REFUSED = statusLine(429);
 
   private CharSequence[] namesAndValues = new CharSequence[24];
   private int size;
@@ -60,7 +61,7 @@ final class ResponseHead {
 
   /** The status line, the headers and the empty line. */
   byte[] encode(int status) {
-    AsciiString line = status == 200 ? OK : statusLine(status);
+    AsciiString line = status == 200 ? OK : status == 429 ? REFUSED : statusLine(status);
     int length = line.length() + 4;
     for (int at = 0; at < size; at++) {
       length += namesAndValues[at].length() + 2;
