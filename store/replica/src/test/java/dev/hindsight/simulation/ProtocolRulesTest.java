@@ -4,9 +4,16 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.keeper.Keep;
+import dev.hindsight.ledger.keeper.Kept;
+import dev.hindsight.ledger.log.Entry;
+import dev.hindsight.ledger.log.Position;
+import dev.hindsight.ledger.log.Proposal;
 import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -300,5 +307,39 @@ class ProtocolRulesTest extends Scene {
 
     assertTrue(cluster.clients.requests.stream().allMatch(Request::isAcknowledged));
     assertTrue(cluster.chronicle.newest().outline().last().index() - before < 40);
+  }
+
+  /** The leader goes by the keeper's last answer, and its disk may have been put back since. */
+  @Test
+  void aKeeperTakesNoEntryThatFollowsAnotherTermsAtItsLastIndex() {
+    simulator.lose = message -> shipsTo("a", message) && message.touches(cluster.members);
+    write("A");
+    Position last = lastAfter(Keep.Append.NOTHING);
+    Position other = new Position(last.era(), last.index(), last.term() + 1);
+    Entry next =
+        new Entry(
+            new Position(other.era(), other.index() + 1, other.term()),
+            new Proposal(1, 0, 0, 0, false, new byte[0]));
+
+    assertEquals(last, lastAfter(new Keep.Append(other, List.of(next))));
+  }
+
+  private Position lastAfter(Keep.Step step) {
+    Keep keep =
+        new Keep(
+            "1",
+            catalog().history().era(),
+            Ancestry.FIRST,
+            cluster.statuses().getFirst().index(),
+            List.of(store("A")),
+            List.of(),
+            0,
+            0,
+            step);
+    return cluster
+        .await(
+            LogOwner.keeper("a").call(cluster.host(OPERATOR), keep.encode(), 1_000, Kept::decode))
+        .orElseThrow()
+        .last();
   }
 }
