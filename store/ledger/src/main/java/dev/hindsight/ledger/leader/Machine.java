@@ -117,8 +117,8 @@ public final class Machine {
     return log.image();
   }
 
-  /** Takes the next proposal that Raft has committed. */
-  public synchronized void commit(long term, Proposal content) {
+  /** Takes the next proposal that Raft has committed, and gives how many commands that executes. */
+  public synchronized int commit(long term, Proposal content) {
     Entry entry = log.next(term, content);
     Recorder recorder = new Recorder();
     synchronized (readers) {
@@ -127,10 +127,12 @@ public final class Machine {
     remember(entry);
     publish();
     onCommit.accept(entry, recorder.executions);
+    return recorder.commands;
   }
 
   private final class Recorder implements KeptLog.Observer {
     final List<Execution> executions = new ArrayList<>();
+    int commands;
 
     @Override
     public void executed(
@@ -139,6 +141,7 @@ public final class Machine {
         executions.add(
             new Execution(entry, before.version(), new ArrayList<>(), new ArrayList<>()));
       }
+      commands++;
       executions.getLast().commands.add(command);
       executions.getLast().outcomes.add(outcome);
       Change change =

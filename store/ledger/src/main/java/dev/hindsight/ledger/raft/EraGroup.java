@@ -22,6 +22,7 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -36,6 +37,9 @@ final class EraGroup implements Consensus.Group {
   /** A write waits for little more than one sync that takes so long. */
   private static final long FROZEN_MILLIS = 4_000;
 
+  /** For so long, Ratis joins further requests for a snapshot to the one that is open. */
+  private static final long SNAPSHOT_REQUEST_MILLIS = 30_000;
+
   private final long life = ThreadLocalRandom.current().nextLong();
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
@@ -43,6 +47,8 @@ final class EraGroup implements Consensus.Group {
   private final MemberFolder folder;
   private final StartGate gate;
   private final Machine machine;
+  private final RaftMachine feeder;
+  private final long commandsPerSnapshot;
   private final Function<EraGroup, CompletableFuture<?>> stopper;
   private final RaftServer server;
   private final RaftServer.Division raft;
@@ -63,7 +69,7 @@ final class EraGroup implements Consensus.Group {
       MemberFolder folder,
       StartGate gate,
       Machine machine,
-      long entriesPerSnapshot,
+      SnapshotInterval snapshots,
       Function<EraGroup, CompletableFuture<?>> stopper)
       throws IOException {
     this.peers = peers;
@@ -71,7 +77,8 @@ final class EraGroup implements Consensus.Group {
     this.gate = gate;
     this.machine = machine;
     this.stopper = stopper;
-    RaftMachine feeder = new RaftMachine(folder, machine, gate::fail);
+    commandsPerSnapshot = snapshots.commands();
+    feeder = new RaftMachine(folder, machine, gate::fail);
     RaftSender sender = new RaftSender(peers, gate);
     Parameters parameters = new Parameters();
     parameters.put(RaftOverWire.SENDER, sender, RaftSender.class);
@@ -86,7 +93,7 @@ final class EraGroup implements Consensus.Group {
                         peers.members().names().stream()
                             .map(name -> RaftPeer.newBuilder().setId(name).setAddress(name).build())
                             .toList()))
-                .setProperties(RaftSettings.of(folder.prepare(peers.era()), entriesPerSnapshot))
+                .setProperties(RaftSettings.of(folder.prepare(peers.era()), snapshots.entries()))
                 .setParameters(parameters)
                 .setStateMachine(feeder)
                 .setOption(RaftStorage.StartupOption.RECOVER));
@@ -162,6 +169,9 @@ final class EraGroup implements Consensus.Group {
       LOG.error("The ledger member failed, and starts again: {}", failure.getMessage());
       stopped = true;
     }
+    if (feeder.commandsSinceSnapshot() >= commandsPerSnapshot) {
+      requestSnapshot();
+    }
     if (!tidied && gate.isTrusted() && machine.view().hasBegun()) {
       tidied = true;
       try {
@@ -170,6 +180,18 @@ final class EraGroup implements Consensus.Group {
         LOG.warn("A folder that the ledger no longer needs stays: {}", failure.toString());
       }
     }
+  }
+
+  /** Ratis counts only entries, and one may hold thousands of commands. */
+  private void requestSnapshot() {
+    server.snapshotManagementAsync(
+        SnapshotManagementRequest.newCreate(
+            clientId,
+            raft.getId(),
+            raft.getMemberId().getGroupId(),
+            calls.incrementAndGet(),
+            SNAPSHOT_REQUEST_MILLIS,
+            /* creationGap= */ 1));
   }
 
   @Override

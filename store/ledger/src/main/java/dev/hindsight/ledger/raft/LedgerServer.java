@@ -28,10 +28,10 @@ public final class LedgerServer implements AutoCloseable {
   private final RatisConsensus consensus;
   private final Member member;
 
-  LedgerServer(Path folder, Setup setup, long entriesPerSnapshot, MemberFolder.Room room) {
+  LedgerServer(Path folder, Setup setup, SnapshotInterval snapshots, MemberFolder.Room room) {
     MemberCalls members = new MemberCalls(setup.network(), setup.members());
     try {
-      consensus = new RatisConsensus(members, new MemberFolder(folder, room), entriesPerSnapshot);
+      consensus = new RatisConsensus(members, new MemberFolder(folder, room), snapshots);
     } catch (IOException failure) {
       throw new UncheckedIOException(
           "cannot use " + folder + " for the ledger: " + failure, failure);
@@ -65,8 +65,7 @@ public final class LedgerServer implements AutoCloseable {
             ASIDE,
             System::currentTimeMillis,
             new SplittableRandom(new SecureRandom().nextLong()));
-    return new LedgerServer(
-        folder, setup, RaftSettings.ENTRIES_PER_SNAPSHOT, MemberFolder.Room.OF_DISK);
+    return new LedgerServer(folder, setup, SnapshotInterval.USUAL, MemberFolder.Room.OF_DISK);
   }
 
   /** Whether it takes reads and writes, leads or follows a leader, and can write its log. */

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.Message;
@@ -49,6 +50,7 @@ final class RaftMachine extends BaseStateMachine {
   private final MemberFolder folder;
   private final Machine machine;
   private final Runnable onLogFailure;
+  private final AtomicLong commandsSinceSnapshot = new AtomicLong();
   private volatile @Nullable SnapshotInfo latestSnapshot;
   private long restUntilNanos = System.nanoTime();
 
@@ -99,6 +101,7 @@ final class RaftMachine extends BaseStateMachine {
               new FileInfo(file, MD5FileUtil.computeMd5ForFile(file.toFile())),
               snapshot.getTermIndex());
       setLastAppliedTermIndex(snapshot.getTermIndex());
+      commandsSinceSnapshot.set(0);
     }
     getLifeCycle().startAndTransition(() -> {});
   }
@@ -107,7 +110,8 @@ final class RaftMachine extends BaseStateMachine {
   public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     syncNamesIfLeading(transaction);
     LogEntryProto entry = transaction.getLogEntry();
-    machine.commit(entry.getTerm(), Proposal.decode(StoredLog.contentOf(entry)));
+    commandsSinceSnapshot.addAndGet(
+        machine.commit(entry.getTerm(), Proposal.decode(StoredLog.contentOf(entry))));
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
@@ -126,6 +130,10 @@ final class RaftMachine extends BaseStateMachine {
   /** Whether Ratis has put a leader's snapshot in place, and has yet to load it. */
   boolean isPaused() {
     return getLifeCycleState() != LifeCycle.State.RUNNING;
+  }
+
+  long commandsSinceSnapshot() {
+    return commandsSinceSnapshot.get();
   }
 
   /** Ratis would offer a damaged snapshot for ever. */
@@ -160,6 +168,7 @@ final class RaftMachine extends BaseStateMachine {
     latestSnapshot =
         new SingleFileSnapshotInfo(
             new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file)), last);
+    commandsSinceSnapshot.set(0);
     return last.getIndex();
   }
 

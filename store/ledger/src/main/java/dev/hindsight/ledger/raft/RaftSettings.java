@@ -12,8 +12,6 @@ import org.apache.ratis.util.TimeDuration;
 
 /** Where the ledger departs from Ratis' defaults, and why. */
 final class RaftSettings {
-  /** About two minutes of steady writing. */
-  static final long ENTRIES_PER_SNAPSHOT = 15_000;
 
   static final int KEPT_SNAPSHOTS = 2;
 

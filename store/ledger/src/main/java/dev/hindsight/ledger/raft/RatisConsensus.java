@@ -36,14 +36,14 @@ final class RatisConsensus implements Consensus, AutoCloseable {
           Thread.ofPlatform().name("ledger").daemon().factory());
   private final MemberCalls members;
   private final MemberFolder folder;
-  private final long entriesPerSnapshot;
+  private final SnapshotInterval snapshots;
   private @Nullable EraGroup group;
   private long nextJoinMillis = LeaderWatch.nowMillis();
 
-  RatisConsensus(MemberCalls members, MemberFolder folder, long entriesPerSnapshot) {
+  RatisConsensus(MemberCalls members, MemberFolder folder, SnapshotInterval snapshots) {
     this.members = members;
     this.folder = folder;
-    this.entriesPerSnapshot = entriesPerSnapshot;
+    this.snapshots = snapshots;
     thread.scheduleWithFixedDelay(this::tend, 0, TEND_MILLIS, TimeUnit.MILLISECONDS);
   }
 
@@ -94,7 +94,7 @@ final class RatisConsensus implements Consensus, AutoCloseable {
             folder,
             gate,
             machine,
-            entriesPerSnapshot,
+            snapshots,
             closed -> inTurn(() -> stop(closed)));
     return group;
   }

@@ -176,7 +176,7 @@ final class LedgerRecoveryTest {
         folder,
         new StartGate(0),
         machine,
-        1_000,
+        new SnapshotInterval(1_000, SnapshotInterval.USUAL.commands()),
         _ -> new CompletableFuture<>());
   }
 

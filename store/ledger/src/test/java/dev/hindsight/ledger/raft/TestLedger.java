@@ -68,7 +68,7 @@ public final class TestLedger implements AutoCloseable {
   private final ScheduledExecutorService home =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
   private final Path root;
-  private final int entriesPerSnapshot;
+  private final SnapshotInterval snapshots;
   private final Map<String, LedgerServer> servers = new ConcurrentHashMap<>();
 
   public TestLedger(Path root, int members) {
@@ -76,7 +76,12 @@ public final class TestLedger implements AutoCloseable {
   }
 
   TestLedger(Path root, int members, int entriesPerSnapshot) {
-    this.entriesPerSnapshot = entriesPerSnapshot;
+    this(
+        root, members, new SnapshotInterval(entriesPerSnapshot, SnapshotInterval.USUAL.commands()));
+  }
+
+  TestLedger(Path root, int members, SnapshotInterval snapshots) {
+    this.snapshots = snapshots;
     this.root = root;
     names = IntStream.range(0, members).mapToObj(i -> "l" + i).toList();
     Network network = networks.start("client");
@@ -114,7 +119,7 @@ public final class TestLedger implements AutoCloseable {
         new LedgerServer(
             folder(name),
             setup,
-            entriesPerSnapshot,
+            snapshots,
             _ -> {
               roomChecks.incrementAndGet();
               await(() -> !frozen.contains(name));
