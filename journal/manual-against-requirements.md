@@ -14,9 +14,9 @@ A reading of release 0.2.0 found 16 places where its manual promised less than t
 | 6 | The minority is of each shard's voters | Stays. A read-only replica exists to hold up no write, so it cannot count. |
 | 7 | Undefined JSON-LD keys, settings and revocations could vanish | The answer lists such keys, and an old ledger that lacks a setting or a revocation no longer serves. |
 | 8 | Rare classes could keep a poor plan for minutes | Fixed but for [one case](bugs/gateway-keeps-anothers-plan.md). Pins, and 10% for noise, stay. `faults` checks P4. |
-| 9 | Overload gave timeouts after a start, and at scale | The exceptions are gone from the promises. What is left is in the README's known issues. |
+| 9 | Overload gave timeouts after a start, and at scale | The exceptions are gone from the promises. What is left is in the [known issues](../docs/known-issues.md). |
 | 10 | A request that is not refused in a second is carried through | Stays, but a queue that is too long for a request's timeout now refuses it at once. |
-| 11, 13, 14 | Speed and scale | Not worked on; in the README's known issues and limits. |
+| 11, 13, 14 | Speed and scale | Not worked on; in the known issues and the README's limits. |
 | 12 | History never excludes a store | Stays: only a proof can, if plans are not to change answers. |
 | 15 | Everything needs the ledger, and a cold start every store | Stays, in the README's limits. A store that was not heard may hold later writes. |
 | 16 | Keys ended with a rebuild or a restore, kept states with a split, and audit lines with a crash | Fixed. The bound of 250,000 keys stays, a full disk still ends kept states, and a node's key still opens all data. |

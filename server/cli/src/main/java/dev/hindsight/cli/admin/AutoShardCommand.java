@@ -14,8 +14,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "auto-shard",
     description = {
-      "Say whether the cluster splits shards and moves replicas by itself, as its disks fill.",
-      "It does by default. After 'off' it finishes the moves that it has begun."
+      "Turn automatic splitting and moving of shards on or off.",
+      "It is on by default. After 'off', moves that have begun are finished."
     })
 final class AutoShardCommand extends ChangeCommand {
   @Parameters(paramLabel = "on|off")

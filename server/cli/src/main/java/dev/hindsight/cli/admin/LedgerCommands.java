@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
 /** The commands for a ledger that will not start. */
 final class LedgerCommands {
   private static final String NEW_TOKEN =
-      "A forced start ends every token, and prints a new one. Until then, that is the last line of "
+      "A forced start ends every token, and prints a new one. If the command is interrupted, the token is the last line of "
           + LedgerStart.TOKEN_FILE
           + " in the cluster's folder.";
 
@@ -50,7 +50,9 @@ final class LedgerCommands {
     }
   }
 
-  @Command(name = "ledger-status", description = "Show what each ledger member says of itself.")
+  @Command(
+      name = "ledger-status",
+      description = "Show each ledger member's state, and what it is waiting for.")
   static final class Status extends ChangeCommand {
     @Override
     boolean onlyLooks() {
@@ -80,7 +82,7 @@ final class LedgerCommands {
       name = "ledger-override",
       description = {
         "Have the running ledger members resume without waiting for the others.",
-        "It loses nothing, since they still hear over half of the stores, which keep the log."
+        "Nothing is lost, since they still recover the log from more than half of the stores."
       })
   static final class Resume extends Restart {
     @Override
@@ -109,7 +111,7 @@ final class LedgerCommands {
   @Command(
       name = "ledger-rebuild",
       description = {
-        "Bring the ledger back from the log that the stores keep, or say what it waits for.",
+        "Recover the ledger from the log that the stores keep, or say what it is waiting for.",
         "First start every node that you can, lost members on empty folders.",
         "It implies ledger-override. Only --without, --waive and --history force the start.",
         NEW_TOKEN

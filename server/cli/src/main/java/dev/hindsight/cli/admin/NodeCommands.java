@@ -139,7 +139,7 @@ final class NodeCommands {
       name = "replace",
       description = {
         "Put an empty node in the place of a dead one, of any role. It fills itself from its peers.",
-        "It keeps that one's zone and ports, unless others are given. Locally, its old files are moved to replaced/."
+        "It keeps the old node's zone and ports, unless others are given. Locally, its old files are moved to replaced/."
       })
   static final class Replace extends ChangeCommand {
     @Parameters(paramLabel = "NAME")
@@ -270,7 +270,7 @@ final class NodeCommands {
   @Command(
       name = "restart",
       description = {
-        "Restart nodes one at a time, each once the last is ready and it can be spared.",
+        "Restart nodes one at a time, waiting until each is ready. A node that cannot be spared is refused.",
         "A gateway serves on for up to 10 s, and then gives its requests a minute.",
         "On real machines a node exits, and its service manager must start it again."
       })

@@ -33,7 +33,7 @@ final class PolicyOptions {
   @Option(
       names = "--trust-proxy",
       paramLabel = "ADDRESS[/BITS]",
-      description = "Believes this proxy's X-Forwarded-For. Repeatable.")
+      description = "Trusts this proxy's X-Forwarded-For. Repeatable.")
   @Nullable List<String> proxies;
 
   @Option(
@@ -45,7 +45,7 @@ final class PolicyOptions {
   @Option(
       names = "--oidc-audience",
       paramLabel = "AUDIENCE",
-      description = "What those tokens must be issued for.")
+      description = "The audience that those tokens must name.")
   @Nullable String audience;
 
   @Option(

@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
     name = "salvage",
     description = {
       "Bring back a store that a forced start has fenced.",
-      "It exports the store with the writes that were left behind, and replaces the store with that. If this would tear, undo or lose a write, it says which and changes nothing.",
+      "It exports the store with the writes that were left behind, and replaces the store with that. If that would lose a write, or bring back only part of one, it says which and changes nothing.",
       "The store's old files are set aside, and never deleted."
     })
 final class SalvageCommand extends ChangeCommand {

@@ -24,13 +24,14 @@ final class SettingsOptions {
   @Option(
       names = "--balancer",
       paramLabel = "HOST[:PORT]",
-      description = "A further name for gateways' certificates. Repeatable.")
+      description = "A load balancer's name, to add to gateways' certificates. Repeatable.")
   @Nullable List<String> balancers;
 
   @Option(
       names = "--graph-base",
       paramLabel = "URL",
-      description = "Names the graph at /data/PATH URL/data/PATH. Default: the cluster's address.")
+      description =
+          "The graph at /data/PATH gets the name URL/data/PATH. Default: the cluster's address.")
   @Nullable String graphBase;
 
   @Option(
@@ -50,7 +51,7 @@ final class SettingsOptions {
       paramLabel = "SIZE",
       converter = ByteSize.class,
       description =
-          "The most that a gateway's serving copy takes, such as 512m or 4g; 0 for none. By default, what its machine can spare.")
+          "The memory limit of a gateway's serving copy, such as 512m or 4g; 0 for none. By default, what its machine can spare.")
   @Nullable Long copyMemory;
 
   /**

@@ -127,7 +127,7 @@ final class StoreCommands {
 
   @Command(
       name = "drop-replica",
-      description = "Take a node's replicas of a store away. Fewer voters survive fewer failures.")
+      description = "Remove a store's replicas from a node. Fewer voters survive fewer failures.")
   static final class DropReplica extends ChangeCommand {
     @Mixin ShardOptions target = new ShardOptions();
 

@@ -35,7 +35,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Bulk load RDF files, plain or compressed. Each store's files load whole or not at all.",
       "With no --store or --graph, a file goes to the store that its name gives: sider.nt.gz to sider.",
-      "RDF Patch files (.rdfp) that are called after no store are one write to any stores."
+      "RDF Patch files (.rdfp) that are not named after a store may change several stores, in one write."
     })
 public final class LoadCommand implements Callable<Integer> {
   private static final int RETRIES_WHEN_BUSY = 120;

@@ -66,7 +66,7 @@ public final class TokenCommand {
     outline.print(gateway.ask(client -> client.request("/tokens")));
   }
 
-  @Command(name = "revoke", description = "Revoke a token, and those that came from it.")
+  @Command(name = "revoke", description = "Revoke a token, and those that it created.")
   void revoke(
       @Mixin GatewayOptions gateway,
       @Option(names = "--keep-made", description = "Spare the tokens that it made.") boolean keep,
