@@ -2,6 +2,8 @@ package dev.hindsight.node.sharding;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.hindsight.core.Background;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.replica.ShardSize;
 import dev.hindsight.wire.Address;
@@ -53,6 +55,10 @@ public final class DiskGauge implements Network.Handler, AutoCloseable {
 
   @Override
   public synchronized CompletableFuture<byte[]> handle(byte[] request) {
+    if (thread.isShutdown()) {
+      return CompletableFuture.failedFuture(
+          new HindsightException(ErrorCode.NOT_READY, self.name() + " is stopping"));
+    }
     if (reading.isDone()) {
       reading = CompletableFuture.supplyAsync(() -> read().encode(), thread);
     }
@@ -112,7 +118,7 @@ public final class DiskGauge implements Network.Handler, AutoCloseable {
   }
 
   @Override
-  public void close() {
-    thread.shutdownNow();
+  public synchronized void close() {
+    thread.shutdown();
   }
 }
