@@ -48,7 +48,13 @@ final class ChangeBackfill {
   private final Map<Source, Integer> lenders = new ConcurrentHashMap<>();
 
   private CompletableFuture<Void> pass = CompletableFuture.completedFuture(null);
-  private volatile boolean hasFetched;
+
+  /**
+   * Whether a commit may be here without its files, which no gap shows: one peer may have given it
+   * and another have them, or they were lost before the start.
+   */
+  private volatile boolean mayLackFiles;
+
   private long restMillis = FIRST_REST_MILLIS;
   private long dueMillis = Long.MIN_VALUE;
 
@@ -58,6 +64,7 @@ final class ChangeBackfill {
     this.history = history;
     this.peers = peers;
     this.threads = threads;
+    mayLackFiles = !log.beganEmpty();
   }
 
   /** Hears that the shard's data has been replaced with a node's. */
@@ -105,8 +112,7 @@ final class ChangeBackfill {
     boolean whole = true;
     try {
       long missing = log.lastMissing(applied);
-      // One peer may have given a commit, and another have its files.
-      if (missing == 0 && !hasFetched) {
+      if (missing == 0 && !mayLackFiles) {
         return true;
       }
       List<ChangeFiles> offered =
@@ -173,7 +179,7 @@ final class ChangeBackfill {
           copy, FileTime.fromMillis(System.currentTimeMillis() - wanted.ageMillis()));
       Folders.sync(copy);
       log.adopt(wanted, copy);
-      hasFetched = true;
+      mayLackFiles = true;
       return true;
     } finally {
       Folders.delete(incoming);

@@ -106,6 +106,11 @@ final class ChangeLog implements AutoCloseable {
     return shardFolder.resolve(PREFIX + history);
   }
 
+  /** It does not block. */
+  boolean beganEmpty() {
+    return savedBefore.through() == 0;
+  }
+
   Path folder() {
     return folder;
   }

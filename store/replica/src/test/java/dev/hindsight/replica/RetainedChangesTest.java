@@ -190,7 +190,21 @@ class RetainedChangesTest {
     }
     Folders.delete(cluster.folderOf("a").resolve("shard-2/changes-0"));
     cluster.start("a");
-    // Nobody has asked for it.
+    awaitFirstLoadUnasked();
+    assertWhole("a");
+  }
+
+  /** As when the scrub has deleted them, and the node is killed before it has fetched them. */
+  @Test
+  void aLoadsFilesThatWereLostBeforeARestartAreFetchedAgain() throws IOException {
+    cluster.stop("a");
+    Folders.delete(cluster.folderOf("a").resolve("shard-1/changes-0/1"));
+    cluster.start("a");
+    awaitFirstLoadUnasked();
+    assertWhole("a");
+  }
+
+  private void awaitFirstLoadUnasked() {
     Path load = Path.of("shard-1/changes-0/1/0");
     await(
         () -> {
@@ -202,7 +216,6 @@ class RetainedChangesTest {
             return false;
           }
         });
-    assertWhole("a");
   }
 
   @Test
