@@ -57,6 +57,10 @@ final class Maintenance {
   private boolean flushWanted;
   private boolean flushing;
   private long loads;
+
+  /** What loads have brought since the last merge that followed a run of them. */
+  private long loadedRows;
+
   private boolean loading;
   private boolean settling;
 
@@ -182,17 +186,21 @@ final class Maintenance {
   }
 
   /** Hears that a bulk load was applied. */
-  synchronized void loaded() {
+  synchronized void loaded(long rows) {
     long last = ++loads;
+    loadedRows += rows;
     settling = false;
     loading = true;
-    long rows = durable.segments().stream().mapToLong(segment -> segment.rowCount).sum();
     CompletableFuture.delayedExecutor(
             Clock.realNanos(
-                Duration.ofNanos(Math.max(SETTLED_NANOS, rows * SETTLED_NANOS_PER_ROW))),
+                Duration.ofNanos(Math.max(SETTLED_NANOS, durableRows() * SETTLED_NANOS_PER_ROW))),
             TimeUnit.NANOSECONDS,
             StorageThreads.THREADS)
         .execute(() -> settleAfter(last));
+  }
+
+  private long durableRows() {
+    return Segment.rowsIn(durable.segments());
   }
 
   private synchronized void settleAfter(long load) {
@@ -201,10 +209,14 @@ final class Maintenance {
     }
   }
 
-  /** Merges what loads have left above the largest segment into it, unless that is very little. */
+  /**
+   * Merges what loads have left above the largest segment into it, unless that is very little.
+   * Loads that are small beside the shard, such as patches, wait as small writes do: the merge
+   * would cost many times what they did.
+   */
   synchronized void settle() {
     loading = false;
-    settling = true;
+    settling = MergePolicy.RATIO * loadedRows >= durableRows();
     mergeSoon();
   }
 
@@ -230,12 +242,13 @@ final class Maintenance {
       // A second one would only wait, in a place that small merges need.
       candidates = LargeMerges.smallEnd(candidates);
     }
-    int ratio =
-        settling && merges.isEmpty()
-            ? MergePolicy.SETTLING_RATIO
-            : MergePolicy.ratioFor(Math.max(fillingNanos, System.nanoTime() - filledNanos));
-    settling &= !merges.isEmpty();
-    int first = MergePolicy.start(MergePolicy.candidates(candidates, loading), ratio);
+    int ratio = MergePolicy.ratioFor(Math.max(fillingNanos, System.nanoTime() - filledNanos));
+    if (settling && merges.isEmpty()) {
+      ratio = MergePolicy.SETTLING_RATIO;
+      settling = false;
+      loadedRows = 0;
+    }
+    int first = MergePolicy.start(MergePolicy.candidates(candidates, loading, ratio), ratio);
     List<Segment> inputs = candidates.subList(first, candidates.size());
     if (!inputs.isEmpty()) {
       merges.add(inputs);

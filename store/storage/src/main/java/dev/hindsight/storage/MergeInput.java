@@ -36,6 +36,9 @@ final class MergeInput extends RowRun {
    */
   private final BitSet hidingSubjects = new BitSet();
 
+  /** Of the others. Only a subject with both kinds needs another look. */
+  private final BitSet spentSubjects = new BitSet();
+
   private final SegmentRows deletion;
   private final int[] keys = new int[BATCH];
   private final int[] keyEnds = new int[BATCH];
@@ -227,13 +230,12 @@ final class MergeInput extends RowRun {
     deletion.predicate = predicates[place];
     deletion.object = backward ? key : value;
     deletion.graph = segment.graphOrdinals[tag >>> 1];
-    if (passes > 1 && !hidingSubjects.get(deletion.subject)) {
-      return false;
+    if (passes > 1
+        && !(hidingSubjects.get(deletion.subject) && spentSubjects.get(deletion.subject))) {
+      return hidingSubjects.get(deletion.subject);
     }
     boolean hides = around.holdsBelow(level, deletion);
-    if (hides) {
-      hidingSubjects.set(deletion.subject);
-    }
+    (hides ? hidingSubjects : spentSubjects).set(deletion.subject);
     return hides;
   }
 }

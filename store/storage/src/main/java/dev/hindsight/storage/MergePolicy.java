@@ -82,18 +82,23 @@ final class MergePolicy {
     return start;
   }
 
-  static List<Candidate> candidates(List<Segment> segments, boolean loading) {
+  static List<Candidate> candidates(List<Segment> segments, boolean loading, int ratio) {
     List<Candidate> candidates = new ArrayList<>();
     List<Segment> clearing = new ArrayList<>();
     boolean mayRest = loading;
+    long newerRows = 0;
     for (Segment segment : segments.reversed()) {
-      // Readers check each row against a bulk delete, until that has been merged.
-      mayRest &= !segment.negated;
+      // Readers check each row against a bulk delete, until that has been merged. With too few
+      // newer rows for that, it needs an older segment.
+      mayRest &= !segment.negated || ratio * newerRows >= segment.rowCount;
+      newerRows += segment.rowCount;
       candidates.add(
           new Candidate(
               segment.rowCount,
               clearing.isEmpty() ? 0 : hiddenRows(segment, clearing),
-              mayRest ? System.nanoTime() - segment.openedNanos : Long.MAX_VALUE));
+              mayRest && !segment.negated
+                  ? System.nanoTime() - segment.openedNanos
+                  : Long.MAX_VALUE));
       if (segment.hasClears()) {
         clearing.add(segment);
       }

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -118,6 +119,10 @@ final class Segment implements Layer {
       file.close();
       throw failure;
     }
+  }
+
+  static long rowsIn(List<Segment> segments) {
+    return segments.stream().mapToLong(segment -> segment.rowCount).sum();
   }
 
   static Path newPath(Path directory) {

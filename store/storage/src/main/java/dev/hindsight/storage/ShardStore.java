@@ -189,14 +189,15 @@ public final class ShardStore implements AutoCloseable {
     prepare(change);
     maintenance.run(
         () -> {
-          if (timeline.apply(version, change, loads.take(change))) {
+          PreparedLoads.Load load = loads.take(change);
+          if (timeline.apply(version, change, load)) {
             if (!change.hasSegments()) {
               maintenance.filled();
             }
             maintenance.flushSoon();
           }
           if (change.hasSegments()) {
-            maintenance.loaded();
+            maintenance.loaded(Segment.rowsIn(load.segments()));
           }
         });
   }

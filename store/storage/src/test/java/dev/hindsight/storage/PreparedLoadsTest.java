@@ -78,6 +78,50 @@ class PreparedLoadsTest {
     }
   }
 
+  @Test
+  void patchesLeaveASettledShardAloneUntilTheyComeToAnEighthOfIt() throws IOException {
+    Path folder = scratch.resolve("shard");
+    try (ShardStore store = ShardStore.open(folder)) {
+      store.apply(1, Quads.loading(scratch, Quads.range(0, 40_000)));
+      settle(store);
+      for (int patch = 0; patch < 3; patch++) {
+        store.apply(2 + patch, patch(1000 * patch, 40_000 + 1000 * patch));
+        settle(store);
+        assertEquals(patch < 2 ? 2 : 1, segmentsIn(folder));
+      }
+      assertEquals(new HashSet<>(Quads.range(3000, 43_000)), Quads.all(store, 4));
+    }
+  }
+
+  @Test
+  void aPatchIsMergedWhileTheLoadsBeforeItRest() throws IOException {
+    Path folder = scratch.resolve("shard");
+    try (ShardStore store = ShardStore.open(folder)) {
+      store.apply(1, Quads.loading(scratch, Quads.range(0, 70_000)));
+      store.apply(2, Quads.loading(scratch, Quads.range(70_000, 140_000)));
+      store.apply(3, patch(0, 140_000));
+      store.flush();
+      store.awaitIdle();
+
+      assertEquals(3, segmentsIn(folder));
+      assertEquals(new HashSet<>(Quads.range(1000, 141_000)), Quads.all(store, 3));
+    }
+  }
+
+  /** Deletes a thousand quads, and adds as many. */
+  private ShardChange patch(int firstDeleted, int firstAdded) {
+    return ShardChange.NONE.withSegments(
+        Quads.loading(scratch, Quads.range(firstDeleted, firstDeleted + 1000)).addedSegments(),
+        Quads.loading(scratch, Quads.range(firstAdded, firstAdded + 1000)).addedSegments());
+  }
+
+  private static void settle(ShardStore store) {
+    store.flush();
+    store.awaitIdle();
+    store.settle();
+    store.awaitIdle();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   @Timeout(60)
