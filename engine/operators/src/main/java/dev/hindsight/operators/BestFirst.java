@@ -33,11 +33,15 @@ final class BestFirst {
   private final List<MatchOperator> required;
   private final int slot;
 
+  /** The rows expected of a plain plan's start that is no pattern, such as VALUES or a path. */
+  private final long startRows;
+
   /** Most plans never need it. Runs share it, and a lost update does no harm. */
   private @Nullable Compiled compiled;
 
-  private BestFirst(Plan.Order order, Plan.Match match, List<Plan.Match> all) {
+  private BestFirst(Plan.Order order, Plan.Match match, List<Plan.Match> all, long startRows) {
     this.order = order;
+    this.startRows = startRows;
     pattern = new MatchOperator(match, false);
     required = all.stream().map(each -> new MatchOperator(each, false)).toList();
     slot = pattern.slot(2);
@@ -72,12 +76,19 @@ final class BestFirst {
                     && !match.firstOnly()
                     && beginsAt(head, subject.slot()))
         .findFirst()
-        .map(match -> new BestFirst(order, match, all))
+        .map(match -> new BestFirst(order, match, all, startRows(head)))
         .orElse(null);
   }
 
   private static Plan firstOf(Plan plan) {
     return plan instanceof Plan.Sequence(var stages) ? firstOf(stages.getFirst().plan()) : plan;
+  }
+
+  private static long startRows(Plan head) {
+    return head instanceof Plan.Conjunction joined
+            && !(joined.members().getFirst().plan() instanceof Plan.Match)
+        ? (long) joined.members().getFirst().fanOut()
+        : Long.MAX_VALUE;
   }
 
   /** Otherwise the planned order would make a product of the rows that it is given. */
@@ -93,7 +104,7 @@ final class BestFirst {
     if (!Gathering.isShareable(run, input) || !pattern.isApartFrom(input)) {
       return false;
     }
-    long fewest = Long.MAX_VALUE;
+    long fewest = startRows;
     for (MatchOperator each : required) {
       fewest = each.isApartFrom(input) ? Math.min(fewest, each.estimate(run)) : 0;
       if (fewest < run.batchRows()) {
@@ -219,8 +230,12 @@ final class BestFirst {
       for (long each = FIRST_OBJECTS; budget >= 0; each *= GROWTH) {
         long most = each;
         boolean areAll = sources.stream().allMatch(it -> it.span.to() - it.span.from() <= most);
-        long[] ranked =
-            ranked(sources.stream().flatMapToInt(source -> best(source, most)).toArray());
+        int[] objects = sources.stream().flatMapToInt(source -> best(source, most)).toArray();
+        budget -= objects.length;
+        if (budget < 0) {
+          return false;
+        }
+        long[] ranked = ranked(objects);
         // Of the best so many, the last may tie with one that its block has not given.
         int safe = areAll ? ranked.length : (int) most - 1;
         while (ties(ranked, safe)) {
@@ -252,7 +267,6 @@ final class BestFirst {
 
     /** Each object once, below its rank, the best first. */
     private long[] ranked(int[] objects) {
-      budget -= objects.length;
       run.passed(objects.length);
       long sign = descending ? -1 : 1;
       return Fiber.inOneGo(

@@ -212,6 +212,24 @@ class ValueOrderTest {
     assertTrue(entries < SUBJECTS / 10, entries + " entries");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "VALUES ?r { :r1 :r2 :r3 }",
+        "{ ?r :text 't1' } UNION { ?r :text 't2' }",
+        "?r :in* :r1 .",
+        "BIND(:r1 AS ?r)",
+        "{ SELECT ?r { ?r :text 't1' } ORDER BY ?r LIMIT 3 }",
+        "FILTER(?r IN (:r1, :r2, :r3))"
+      })
+  void aPlanThatBeginsWithFewRowsDoesNotWalkTheOrder(String start) {
+    long entries =
+        check(
+            "SELECT * { " + start + " ?r :real ?v ; :in ?g } ORDER BY DESC(?v) ?r LIMIT 10",
+            Query.ALL_STORES);
+    assertTrue(entries < 100, entries + " entries");
+  }
+
   @Test
   void theFirstGroupsAreTheStartOfAllGroups() {
     for (int draw = 0; draw < 60; draw++) {
