@@ -13,7 +13,7 @@ final class Tick {
   private static final long MICROS_PER_COMMAND = 3_000;
   private static final long NARROWEST_CAP_MICROS = 16_000;
   private static final long WIDEST_CAP_MICROS = 40_000;
-  private static final long CAP_MICROS_PER_KEEPER = 500;
+  private static final long MICROS_PER_KEEPER = 250;
   private static final long LOADED_MICROS = 100_000;
 
   // Between these shares of the cores in use, the cap rises to the widest.
@@ -39,12 +39,15 @@ final class Tick {
    * @param commands how many it holds, or 0 if it is full and more are waiting
    */
   void made(int commands, int writes, int keepers, double coreUse, long nowMicros) {
-    long cap = Math.clamp(keepers * CAP_MICROS_PER_KEEPER, NARROWEST_CAP_MICROS, WIDEST_CAP_MICROS);
+    long forKeepers = Math.min(keepers * MICROS_PER_KEEPER, WIDEST_CAP_MICROS);
+    long cap = Math.max(forKeepers, NARROWEST_CAP_MICROS);
     cap +=
         (long)
             ((WIDEST_CAP_MICROS - cap)
                 * Math.clamp((coreUse - SPARE_USE) / (FULL_USE - SPARE_USE), 0, 1));
-    dueMicros = nowMicros + Math.clamp((commands - 1) * MICROS_PER_COMMAND, 0, cap);
+    // Or a trickle of writes would get an entry each, and cost keepers more than a flood does.
+    long least = commands > 0 && isLoaded(nowMicros) ? forKeepers : 0;
+    dueMicros = nowMicros + Math.clamp((commands - 1) * MICROS_PER_COMMAND, least, cap);
     if (writes > 1) {
       loadedUntilMicros = nowMicros + LOADED_MICROS;
     }

@@ -14,8 +14,27 @@ class TickTest {
   @Test
   void widensWithKeepersAndWithBusyCores() {
     assertEquals(16_000, waitMicros(100, 3, 0.2));
-    assertEquals(36_000, waitMicros(100, 72, 0.2));
+    assertEquals(18_000, waitMicros(100, 72, 0.2));
+    assertEquals(40_000, waitMicros(100, 192, 0.2));
     assertEquals(40_000, waitMicros(100, 3, 0.9));
+  }
+
+  @Test
+  void gathersATrickleOnlyWhileWritesShareEntries() {
+    Tick tick = new Tick();
+    tick.made(2, 2, 72, 0, 0);
+    tick.made(1, 1, 72, 0, 10_000);
+    assertEquals(28_000, tick.dueMicros());
+    tick.made(1, 1, 72, 0, 200_000);
+    assertEquals(200_000, tick.dueMicros());
+  }
+
+  @Test
+  void neverDelaysWhatAFullEntryLeftOver() {
+    Tick tick = new Tick();
+    tick.made(2, 2, 72, 0, 0);
+    tick.made(0, 500, 72, 1, 10_000);
+    assertEquals(10_000, tick.dueMicros());
   }
 
   @Test
