@@ -16,27 +16,54 @@ public final class ChunkWriter {
 
   private static final int START_BITS = 8;
 
+  /** What a writer works in: some 20 MB for full chunks. One that has finished may pass them on. */
+  static final class Buffers {
+    private final Rows rows = new Rows();
+    private final Rows scratch = new Rows();
+    private final BitBuffer out = new BitBuffer();
+
+    // Of the chunk that is being packed: by key, and by row.
+    private int[] keys = {};
+    private int[] firstRows = {};
+    private int[] codes = {};
+    private int[] members = {};
+
+    private void fitRows() {
+      if (keys.length <= rows.size) {
+        keys = new int[rows.pairs.length + 1];
+        firstRows = new int[keys.length];
+        codes = new int[keys.length];
+        members = new int[keys.length];
+      }
+    }
+  }
+
   private final Sources sources;
   private final Allocator allocator;
   private final long floor;
   private final int usualRows;
-  private final Rows rows = new Rows();
-  private final Rows scratch = new Rows();
-  private final BitBuffer out = new BitBuffer();
+  private final Buffers buffers;
+  private final Rows rows;
+  private final Rows scratch;
+  private final BitBuffer out;
   private final List<Chunk> chunks = new ArrayList<>();
   private final List<Long> fences = new ArrayList<>();
   private long lastPair;
 
-  // The chunk that is being packed: by key, and by row.
-  private int[] keys = {};
-  private int[] firstRows = {};
-  private int[] codes = {};
-  private int[] members = {};
-
   /**
    * @param fence the least pair that the first chunk is for
    */
-  public ChunkWriter(long fence, long floor, int usualRows, Sources sources, Allocator allocator) {
+  ChunkWriter(
+      long fence,
+      long floor,
+      int usualRows,
+      Sources sources,
+      Allocator allocator,
+      Buffers buffers) {
+    this.buffers = buffers;
+    rows = buffers.rows;
+    scratch = buffers.scratch;
+    out = buffers.out;
     this.sources = sources;
     this.allocator = allocator;
     this.floor = floor;
@@ -81,12 +108,9 @@ public final class ChunkWriter {
 
   private Chunk pack() {
     Members.Writer sets = new Members.Writer(sources);
-    if (keys.length <= rows.size) {
-      keys = new int[rows.pairs.length + 1];
-      firstRows = new int[keys.length];
-      codes = new int[keys.length];
-      members = new int[keys.length];
-    }
+    buffers.fitRows();
+    int[] keys = buffers.keys;
+    int[] firstRows = buffers.firstRows;
     int keyCount = 0;
     int count = 0;
     for (int from = 0, to; from < rows.size; from = to) {
@@ -99,8 +123,8 @@ public final class ChunkWriter {
         keys[keyCount] = Pairs.key(pair);
         firstRows[keyCount++] = count;
       }
-      codes[count] = Pairs.value(pair);
-      members[count++] = sets.of(rows.tags, from, to);
+      buffers.codes[count] = Pairs.value(pair);
+      buffers.members[count++] = sets.of(rows.tags, from, to);
     }
     firstRows[keyCount] = count;
     Encoder header =
@@ -113,6 +137,10 @@ public final class ChunkWriter {
   }
 
   private Blob write(Members.Writer sets, int keyCount, int count, Encoder header) {
+    int[] keys = buffers.keys;
+    int[] firstRows = buffers.firstRows;
+    int[] codes = buffers.codes;
+    int[] members = buffers.members;
     int memberWidth = sets.write(members, count, scratch, out, header);
     boolean oneEach = keyCount == count;
     boolean direct =

@@ -7,12 +7,14 @@ import dev.hindsight.compact.memory.ImageWriter;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.text.index.ObjectWatcher;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,10 @@ public final class Tables {
   private volatile long changeCount;
   private volatile long chunkCount;
   private final AtomicLong rewrittenBytes = new AtomicLong();
+
+  /** New buffers for each fold would be nearly half of a gateway's garbage under many writes. */
+  private final AtomicReference<@Nullable SoftReference<ChunkWriter.Buffers>> spareBuffers =
+      new AtomicReference<>();
 
   // Under the lock.
   private final List<Root> olderRoots = new ArrayList<>();
@@ -144,7 +150,7 @@ public final class Tables {
   }
 
   public ChunkWriter writer(long fence, long floor, int usualRows) {
-    return new ChunkWriter(fence, floor, usualRows, sources, allocator);
+    return new ChunkWriter(fence, floor, usualRows, sources, allocator, new ChunkWriter.Buffers());
   }
 
   /** Gives a table its first chunks, before anything is applied. */
@@ -222,8 +228,10 @@ public final class Tables {
     // Parts of equal size, and none until it has grown well past the usual.
     int most = old.rows * old.sourcesPerRow + old.loud.size() + to - from + 1;
     int parts = Math.ceilDiv(most, chunkRows + chunkRows / 2);
+    int usualRows = Math.max(chunkRows / 2, Math.ceilDiv(most, parts));
+    ChunkWriter.Buffers buffers = takeBuffers();
     ChunkWriter out =
-        writer(table.fences[index], floor, Math.max(chunkRows / 2, Math.ceilDiv(most, parts)));
+        new ChunkWriter(table.fences[index], floor, usualRows, sources, allocator, buffers);
     Table.Span span;
     try {
       new Fold(old, new Sight(sources, floor, stores), added, from, to, out).run();
@@ -232,6 +240,7 @@ public final class Tables {
       out.abandon();
       throw failure;
     }
+    spareBuffers.set(new SoftReference<>(buffers));
     Table fresh = new Table(table.predicate, span);
     Changes.Visitor carry = (pair, time, source) -> fresh.change(pair, time, source, sources);
     long carried = Times.after(applied);
@@ -245,6 +254,12 @@ public final class Tables {
       }
       replace(number, index, span, floor);
     }
+  }
+
+  private ChunkWriter.Buffers takeBuffers() {
+    SoftReference<ChunkWriter.Buffers> spare = spareBuffers.getAndSet(null);
+    ChunkWriter.Buffers buffers = spare == null ? null : spare.get();
+    return buffers == null ? new ChunkWriter.Buffers() : buffers;
   }
 
   private synchronized void replace(int number, int index, Table.Span span, long floor) {
