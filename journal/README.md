@@ -25,6 +25,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Many cores](many-cores.md) | On a large machine, gateways keep their loops, start with a larger heap and inline as usual. |
 | [48 machines of one core](small-machines.md) | A relay for seven gateways, a smaller heap, and builds that read ahead. |
 | [Goodput on 32 cores](goodput.md) | A gateway with many loops uses ZGC, recounts back off, and the driver gets a loop for 4 cores. The target is missed. |
+| [Where 32 cores' time goes](cpu-by-thread.md) | A plan that begins with few rows does not search an order for its first ones. With 72 keepers, a trickle of writes and a flood on idle cores both get a tick of 18 ms. |
 | [The tail](tail.md) | On one core, the collector pauses seldom in a heap that is touched beforehand, background threads give way, and snapshot rounds overlap. |
 | [The request path](request-path.md) | A recurring text is compared with its known wording, and a reply is one buffer. The collector and the HTTP parser stay. |
 | [Queries in batches](query-batches.md) | A busy gateway spaces its rounds by 4 ms and sleeps between them, unless that lowers its rate. |

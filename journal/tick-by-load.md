@@ -16,7 +16,7 @@ Four cores of a shared machine, three nodes, writes at 5%, one run each. The wor
 | 40 ms, `hubs` | 510 | 0.59 | 1,150 | 250 |
 
 The price is 12 ms more for a write on a busy machine.
-With 72 keepers the tick stays at 36 to 40 ms. A narrower one would be paid by the keepers' machines, which the leader does not see.
+With 72 keepers the tick stays at 36 to 40 ms. A narrower one would be paid by the keepers' machines, which the leader does not see. [It has since been halved on idle cores](cpu-by-thread.md#2-the-tick).
 
 **A least tick of 8 ms was tried (fe5b1faa) and taken back.** At only 500 writes a second, in their first minute, three nodes took two of their four cores, which is enough to widen the tick again. The median was 24 ms. A simulated scene of batched deliveries also failed with it.
 
