@@ -101,6 +101,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Simulating the kept log](ledger-simulation.md) | The real members, keepers and replicas run from a seed. It showed eleven bugs, and a test fails with any of 87 rules taken out. |
 | [The ledger under load](ledger-under-load.md) | Commands are repeated only to a new leader, and members serve relays, not nodes. |
 | [Its leader](ledger-leader.md) | A slow leader hands over, and one that is still starting is given time. |
+| [Its snapshots](ledger-snapshots.md) | One comes after 500,000 commands at most, which bounds a restart's replay. |
 
 ## Load, clients and failures
 

@@ -36,7 +36,7 @@ The ported tests of relays, rounds and settled writes are as strict as before, b
 
 ## Left open
 
-- **A restarted member replays for long.** Raft's snapshot comes every 15,000 entries however full they are, which is millions of writes at the highest rates. Beside 15,000 writes a second on four full cores, 1.4 million took 26 s and about 2 million 34 s. A snapshot by bytes would bound that, but each stalls the member, so it needs measuring.
+- **A restarted member replays for long.** Raft's snapshot comes every 15,000 entries however full they are, which is millions of writes at the highest rates. Beside 15,000 writes a second on four full cores, 1.4 million took 26 s and about 2 million 34 s. [Snapshots now go by commands too](ledger-snapshots.md).
 - **Members' heaps.** With 512 MB and about a million ids, a leader had 259 MB in use after a collection, and ran on. By arithmetic, both tables at their bounds and an image in the making would not fit. Keepers copy images by pages, and had 72 MB.
 - **Seen once:** a gateway logged an internal error on its copy's thread, in a run in which the other gateway was killed twice. Its trace was lost, and a second run did not show it. No query failed.
 - The scan that passed its deadline with seed 31 was not traced. That seed did not show it again.

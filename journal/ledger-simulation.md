@@ -52,6 +52,7 @@ Each scene failed before its fix. The first 1,600 storms met none of these bugs,
 | 40,000 to 42,999 | 0eb3c5da, with the fix of 3f38edf0 | None |
 | 46,000 to 48,999 | 39ede27e, without the changes to bunches and images that came just before it | None |
 | 32559, and 40,000 to 42,999 | 39ede27e | 42584 |
+| 700,000 to 702,999, and the first 750 under load too | e516b3ce | None |
 
 One storm in seven drops a store. In 42584 a keeper had not synced the move of a log to `aside/`. The simulated operator, who reads what a power cut would leave, salvaged without that log. A real keeper repeats the move when it starts, and now syncs it too.
 
@@ -121,6 +122,8 @@ Each of 87 edits took one rule out of the real code. With the first 122 scenes, 
 | I3 | Incarnations; a repair is a start; handing over while recovering; links | A shard never recovers; a wrong answer |
 | I4 | Suspect starts; all of three members | Two entries at one position; it starts too soon |
 | I5 | Keeping commits, and their data, until they are applied | A wrong answer; a shard never recovers |
+
+On e516b3ce, 36 such edits were written anew, at least one for each of K1 to K12. A scene failed for 35. The other had the keeper match entries by index alone, which the leader's own match hides. `aKeeperTakesNoEntryThatFollows…` now fails for it.
 
 ## Wrong guesses
 
