@@ -28,8 +28,25 @@ The builder came within 140 MB of the kernel's killer, and the others had 200 to
 
 - **388 MB of one process was freed memory that the C library kept.** The JVM now trims it every ten seconds, and gateways had about 600 MB left.
 - **After 320,000 small writes the same graph no longer fitted.** A new build took 1,831 MiB where the first had taken 1,621, against a limit of 1,797, and was thrown away after seven minutes.
-  That is 13% for 0.3% more triples. The format had changed in between, and I did not separate the two; I suspect that one row of another graph gives every row of its chunk a bit for the source.
+  That is 13% for 0.3% more triples. [The cause](#why-the-copy-grew) was found later.
   Meanwhile under 300 MB of a 1,000 MB heap was live. The heap is now 18% of the machine, and the limit 2,147 MiB. No node had under 360 MB left, even during a load.
+
+### Why the copy grew
+
+A throwaway program built copies of the stand-in with 5 million edges, and added rows like those of the benchmark's writes: one insert for each 2,000 triples, at entities drawn evenly.
+
+| Added | Bytes a quad | Of those, IRIs | Rows' sources |
+|---|---:|---:|---:|
+| Nothing | 4.70 | under 0.005 | 0.44 |
+| Only the edges that are copied into another store | 4.76 | under 0.005 | 0.48 |
+| Only the new entities | 5.18 | 0.45 | 0.44 |
+| Both | 5.23 | 0.45 | 0.50 |
+
+I had suspected the sources, and then that the dictionary fell into many pieces. Both guesses were wrong: the IRIs were in 38.
+A new entity's IRI is an old one with a suffix, so it sorts among the numbered ones, and still fits their template. Each place of its suffix becomes a low digit of the whole piece. The numbers are then far apart, and every IRI takes 4.4 bytes where it took none.
+
+**It is not fixed.** Ending a piece at each such term needs no new format. But one IRI in a hundred was of that kind, which makes pieces too short to be numbers, and at 300 million edges would make hundreds of thousands of them.
+The cure is a piece that keeps its exceptions apart. That changes the format and the path that reads every term, which was too much for the last hours before a release. Neither was built. `DictionaryTest` has the case.
 
 ## The tail
 
@@ -56,7 +73,7 @@ A round costs a relay 0.25 ms, of which our own code is under a quarter; the res
 What is left, in the ten minutes:
 
 - The snapshot takes 9 of the median's 12.7 ms: two paces, and two round trips of 2 to 3 ms.
-- A young collection stops a gateway for 15 to 19 ms every 5 s, and a mixed one for 30 to 60 ms about once a minute. About 1 KB of each write lives long enough to be promoted, on every gateway. That is the next thing to remove.
+- A young collection stops a gateway for 15 to 19 ms every 5 s, and a mixed one for 30 to 60 ms about once a minute. About 1 KB of each write lives long enough to be promoted, on every gateway. [Part of it was removed later](survivors.md).
 - A driver whose host takes two cores or more has a p99 over 50, whatever the cluster does.
 
 With three relays, 30,000 a second were all answered for 17 s, at a p99 of 58 to 84, and most gateways were still a third idle.

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Terms of every spelling come back as they went in, by each way into a copy. */
 class DictionaryTest {
@@ -150,6 +151,22 @@ class DictionaryTest {
       store.apply(0, ShardChange.of(List.of(), List.of(), quadsOf(all)), null);
       assertEquals(before, store.wornBytes());
       assertHolds(store, all);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aFewLongerNamesAmongNumberedOnesTakeOnlyTheirOwnRoom() throws IOException {
+    List<Term> all = new ArrayList<>();
+    IntStream.range(0, 50_000).forEach(n -> all.add(Term.iri("urn:entry:%06d".formatted(n))));
+    long numberedBytes;
+    try (CompactStore store = build(all)) {
+      numberedBytes = store.bytes();
+    }
+    IntStream.range(0, 250)
+        .forEach(n -> all.add(Term.iri("urn:entry:%06d-variant-%d".formatted(200 * n, 37 * n))));
+    try (CompactStore store = build(all)) {
+      assertTrue(store.bytes() - numberedBytes < 250 * 100, store.bytes() + " of " + numberedBytes);
     }
   }
 
