@@ -21,6 +21,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 ## Fixed
 
 - [The fault checker did not expect an excused keeper to fence its stores](excused-keeper-fences-heard-stores.md)
+- [A salvage undid claims and writes that were acknowledged beside it](salvage-undoes-what-came-meanwhile.md)
 - [A nearly full copy is dropped for small loads of new terms](full-copy-dropped-for-new-terms.md)
 - [A long answer whose client reads none of its others is refused late](download-past-share-refused-late.md)
 - [A dead store's copy was lost when a store with a prefix is replaced](restart-after-replace-drops-dead-stores-copy.md)

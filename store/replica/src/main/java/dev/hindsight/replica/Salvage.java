@@ -275,8 +275,21 @@ public final class Salvage {
         coverage);
   }
 
+  /** With the prefixes that the store has claimed since, which the load would otherwise release. */
   private GraphHomes homesIn(Branch own) {
-    return own.catalog().homes().only(id -> own.layout().store(id).name().equals(name));
+    GraphHomes homes = own.catalog().homes().only(id -> own.layout().store(id).name().equals(name));
+    Store then = own.layout().store(name);
+    Store now = fenced.store();
+    if (then == null || now == null) {
+      return homes;
+    }
+    List<GraphHomes.Claim> released = own.catalog().releasedAfter(then.id(), lastShared);
+    return homes.claiming(
+        fenced.present().catalog().homes().claims().stream()
+            .filter(claim -> claim.store() == now.id())
+            .map(claim -> new GraphHomes.Claim(claim.prefix(), then.id()))
+            .filter(claim -> !released.contains(claim))
+            .toList());
   }
 
   /** Replaces the store with the export, which ends the fence. Gives the version. */

@@ -1,12 +1,15 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.SealedFile;
 import dev.hindsight.core.Term;
@@ -106,7 +109,9 @@ record StoreExport(
                     .withNewGraphStore(store.name())
                     .withIdempotencyKey(key)));
     try {
-      claimsFor(store, catalog).forEach(load::keep);
+      load.describe((now, record) -> requireStillFenced(store, now, record));
+      // Emptying the store would release the prefixes that no quad's graph is under.
+      load.describe((_, record) -> claimsFor(store, catalog).forEach(record::claim));
       try (Inlet inlet = load.inserter()) {
         for (String segment : segments) {
           SegmentQuads.read(
@@ -124,6 +129,17 @@ record StoreExport(
     } finally {
       load.abort();
     }
+  }
+
+  /** A client's replacement ends the fence too. It and the writes after it must then stand. */
+  private static void requireStillFenced(Store store, Catalog now, CommitRecordBuilder record) {
+    if (!now.outages().covers(store.id())) {
+      throw new HindsightException(
+          ErrorCode.CONFLICT,
+          "another write has replaced all of store %s meanwhile, so it is back in service without the export"
+              .formatted(store.name()));
+    }
+    record.relyOnHomes(store.id());
   }
 
   private Stream<GraphHomes.Claim> claimsFor(Store store, Catalog catalog) {

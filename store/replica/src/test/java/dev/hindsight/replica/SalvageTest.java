@@ -14,6 +14,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Standby;
@@ -317,6 +319,41 @@ class SalvageTest {
   }
 
   @Test
+  void aClientsReplacementThatOvertakesTheLoadIsNotUndone() throws IOException {
+    add(quads(GRAPH, 0, 30));
+    fence();
+    LedgerClient overtaken =
+        (LedgerClient)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {LedgerClient.class},
+                (_, method, arguments) -> {
+                  if (arguments != null
+                      && arguments[0] instanceof Command.Commit commit
+                      && commit.record().empties(1)) {
+                    return CompletableFuture.runAsync(this::replaceAndWriteOnce)
+                        .thenCompose(_ -> cluster.ledger.submit(commit));
+                  }
+                  return method.invoke(cluster.ledger, arguments);
+                });
+    Salvage salvage = cluster.salvage("right", overtaken);
+    salvage.export();
+
+    String failure = assertThrows(HindsightException.class, salvage::load).getMessage();
+
+    assertTrue(failure.contains("another write has replaced"), failure);
+    assertEquals(Set.copyOf(quads(RIGHT, 100, 120)), cluster.content("b", "c"));
+    assertFalse(cluster.salvage("right").isNeeded());
+  }
+
+  private void replaceAndWriteOnce() {
+    if (cluster.catalog().outages().covers(1)) {
+      cluster.write(insert(quads(RIGHT, 100, 110)).emptying(2));
+      add(quads(RIGHT, 110, 120));
+    }
+  }
+
+  @Test
   void aStoreWhoseDisksAreGoneSaysSoAndComesBackEmpty() throws IOException {
     cluster.start("a");
     cluster.write(insert(quads(RIGHT, 0, LOAD)).emptying(2).withIdempotencyKey("gone"));
@@ -378,6 +415,42 @@ class SalvageTest {
     Term renamed = Strays.recovered(new Store(1, "right"), GRAPH);
     lost.forEach(quad -> expected.add(new Quad(quad.subject(), PREDICATE, quad.object(), renamed)));
     assertEquals(expected, cluster.content("b", "c"));
+  }
+
+  private GraphHomes.Claim claim(String prefix) {
+    GraphHomes.Claim claim = new GraphHomes.Claim(GraphPrefix.parse(prefix), 1);
+    Fiber.await(cluster.writer.claim(claim));
+    return claim;
+  }
+
+  @Test
+  void aPrefixThatOnlyThePresentHistoryClaimedIsKept() throws IOException {
+    forceWithoutTheLastWitnessOf(
+        quads(GRAPH, 0, 30).stream()
+            .filter(quad -> cluster.catalog().layout().shard(1).owns(quad.subject().hash()))
+            .toList(),
+        "c");
+    cluster.awaitReady();
+    GraphHomes.Claim later = claim("urn:later:");
+    cluster.start("b");
+
+    loadWithoutObjection(cluster.salvage("right"));
+
+    assertEquals(List.of(later), cluster.catalog().homes().claims());
+  }
+
+  @Test
+  void oneThatOnlyTheLostHistoryReleasedIsNot() throws IOException {
+    cluster.start("a");
+    claim("urn:released:");
+    cluster.write(insert(quads(LEFT, 3, 6)));
+    cluster.stop("a");
+    cluster.write(insert(quads(RIGHT, 0, 30)).emptying(2));
+    GraphHomes.Claim kept = claim("urn:kept:");
+
+    loadWithoutObjection(fence());
+
+    assertEquals(List.of(kept), cluster.catalog().homes().claims());
   }
 
   /**

@@ -2,7 +2,6 @@ package dev.hindsight.writer;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecordBuilder;
-import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
@@ -15,11 +14,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +44,8 @@ public final class BulkLoad {
   private final Path folder;
   private final Uploads uploads;
   private final LoadSegments segments;
-  private final Set<GraphHomes.Claim> kept = ConcurrentHashMap.newKeySet();
+  private final List<BiConsumer<Catalog, CommitRecordBuilder>> descriptions =
+      new CopyOnWriteArrayList<>();
   private final AtomicBoolean ending = new AtomicBoolean();
   private volatile boolean over;
   private volatile @Nullable Consumer<SplitWrite> finished;
@@ -172,15 +172,15 @@ public final class BulkLoad {
       uploads.addTo(split);
       graphs.place(split);
       split.describe(contents::describe);
-      split.describe((_, record) -> kept.forEach(record::claim));
+      descriptions.forEach(split::describe);
       segments.homeless().forEach(split::requireHomeless);
       split.loaded(quads);
     };
   }
 
-  /** Has a store that the load empties keep a prefix, even if no quad's graph is under it. */
-  public void keep(GraphHomes.Claim claim) {
-    kept.add(claim);
+  /** Adds to the record of each try to commit, or fails the load by throwing. */
+  public void describe(BiConsumer<Catalog, CommitRecordBuilder> description) {
+    descriptions.add(description);
   }
 
   private void declare(LoadContents contents) {

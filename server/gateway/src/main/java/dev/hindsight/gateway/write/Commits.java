@@ -432,6 +432,8 @@ public final class Commits {
     call.rights().requireAdmin();
     StandbyGate.pass(call);
     call.exchange().notes().putAll(Map.of("store", store.name(), "prefix", prefix.toString()));
+    // The ledger cannot tell this from a salvage's own claim, and that one's load would release it.
+    OutageGate.requireInService(call.catalog(), store.mask());
     GraphHomes.Claim claim = new GraphHomes.Claim(prefix, store.id());
     return unlessRepeated(() -> decide(() -> call.backend().writer().claim(claim, key())));
   }

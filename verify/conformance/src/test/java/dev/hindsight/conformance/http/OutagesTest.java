@@ -117,6 +117,9 @@ class OutagesTest {
     WriteId id = new WriteId(ledger.snapshot().join().version(), 1, 0);
     ledger.submit(new Command.Salvage(id, 1, List.of(), true)).join();
     assertEquals("503 STORE_UNREACHABLE", client.query(ALL).problem());
+    Client.Reply claim = client.send("POST", "/claim?store=b&prefix=urn:doc:");
+    assertEquals(503, claim.status(), "the load would release it");
+    assertEquals("WRITE_NOT_APPLIED", claim.json().get("outcome").asText());
     load.get().ok();
     assertEquals(List.of("1", "4"), client.rows(ALL));
   }
