@@ -92,6 +92,7 @@ run_hindsight() {
         collector+=" -XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=40"
         collector+=" -XX:G1HeapRegionSize=8m -XX:-ClassUnloadingWithConcurrentMark"
         collector+=" -XX:MetaspaceSize=256m" # Below this, more classes cost no full collection.
+        collector+=" -XX:-G1UseAdaptiveIHOP" # With so large a young part it would mark without end.
         tuning=${tuning/Percentage=50/Percentage=18} # Its serving copy lies outside the heap.
         if [[ $OSTYPE == linux* ]]; then tuning+=" -XX:+UseTransparentHugePages $(touched_heap)"; fi
       fi

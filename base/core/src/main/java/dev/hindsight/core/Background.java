@@ -5,6 +5,8 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Threads that no request waits for. On a machine of one or two cores they give way to the others:
@@ -15,6 +17,8 @@ public final class Background {
 
   /** With this, Linux gives a thread a sixth of a core that an event loop wants too. */
   private static final int NICENESS = 7;
+
+  private static final int RESTS_PER_STEP = 3;
 
   private static final int CALLING_THREAD = 0;
   private static final int PRIO_PROCESS = 0;
@@ -40,6 +44,22 @@ public final class Background {
                   }
                   task.run();
                 });
+  }
+
+  /**
+   * What long work runs between its steps, so that it takes a quarter of a core where threads give
+   * way. A low priority is not enough there: a virtual machine that never idles gets its packets
+   * late. See journal/slow-relays.md.
+   */
+  public static Runnable rests() {
+    if (!givesWay()) {
+      return () -> {};
+    }
+    AtomicLong restedNanos = new AtomicLong(System.nanoTime());
+    return () -> {
+      LockSupport.parkNanos(RESTS_PER_STEP * (System.nanoTime() - restedNanos.get()));
+      restedNanos.set(System.nanoTime());
+    };
   }
 
   /** Lowers a thread, by Linux's number for it, for good: raising it again takes privileges. */

@@ -18,6 +18,7 @@ import dev.hindsight.compact.table.Tables;
 import dev.hindsight.compact.table.Times;
 import dev.hindsight.compact.terms.Dictionary;
 import dev.hindsight.compact.terms.TermMerge;
+import dev.hindsight.core.Background;
 import dev.hindsight.core.Clock;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Quad;
@@ -287,7 +288,16 @@ public final class CompactStore implements AutoCloseable {
    */
   public void maintain() {
     long start = System.nanoTime();
-    maintain(false, () -> System.nanoTime() - start < MAINTENANCE_NANOS);
+    Runnable rest = Background.rests();
+    maintain(
+        false,
+        () -> {
+          boolean goesOn = System.nanoTime() - start < MAINTENANCE_NANOS;
+          if (goesOn && tables.changeBytes() < 3 * MOST_CHANGE_BYTES / 2) {
+            rest.run();
+          }
+          return goesOn;
+        });
   }
 
   /** Folds everything, so that only the newest version is sure to stay readable. */

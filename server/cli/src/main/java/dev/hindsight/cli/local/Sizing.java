@@ -134,6 +134,7 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
             "-XX:+UnlockExperimentalVMOptions",
             "-XX:G1NewSizePercent=40",
             "-XX:G1HeapRegionSize=8m",
+            "-XX:-G1UseAdaptiveIHOP",
             "-XX:-ClassUnloadingWithConcurrentMark",
             "-XX:ParallelGCThreads=" + loops(node))
         : List.of("-XX:+UseSerialGC");
