@@ -34,3 +34,5 @@ The steps were run on a local cluster, and those for tokens on three nodes with 
 - A store whose replicas have all lost their disks, under a running ledger, can be neither salvaged nor waived while its nodes run. It must be dropped, added and restored.
 - Restarting only the ledger with one keeper down needs no forced start, since a majority of keepers have not restarted.
 - A cold start takes a version, so a runbook with literal version numbers undid the wrong write when followed after the tutorial. It now uses a variable.
+
+A reader who had not seen the code then followed the tutorial, six runbooks and the upgrade from the release archive. One step failed: with `backup --follow` running, dropping a wiped store began a new base without it, so the restore needs `--to`. The same step also threw away a serving copy that still had the newest writes. The runbook now saves that first.
