@@ -68,8 +68,7 @@ final class DemoCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(cluster)));
     URI gateway = cluster.config().gateways().getFirst();
     System.out.printf(
-        "Starting %d stores, each with a copy in %d processes...%n",
-        showcase.stores().size(), PROCESSES);
+        "Starting %d stores, each with %d replicas...%n", showcase.stores().size(), PROCESSES);
     cluster.up(_ -> {});
     load(showcase, gateway);
     stream(showcase, gateway);
