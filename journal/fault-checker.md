@@ -727,3 +727,20 @@ The failures of 7101 and 3 fit [the cold start](bugs/cold-start-gives-timeouts.m
 In 8811 a node that was stopping logged an error, since `DiskGauge` was asked after its thread had ended.
 
 **The new `misleading` is not shown to be as strict as the old.** With a guard planted that always renews (seed 9009, 60 reads a second), P4 failed none of 389 checks: the bad plan's median was 55 ms against the baseline's 61. The cores were full, so queueing may have hidden it. It needs a run on idle ones.
+
+## Before the release
+
+A tester who wrote none of it ran these on five cores of its own, on a shared machine.
+
+**On idle cores `misleading` does catch the planted guard.** With the same seed and rate, P4 failed 10 of 374 checks: the bad plan's median was 8.1 ms against the baseline's 4.5. Without the plant it failed none of 380. That is one run of each, and the fixture is unchanged. On full cores a pass still shows little.
+
+| Seed | Commit | All kinds and clients, with | Answers | Result |
+|---|---|---|---|---|
+| 44001 | 42ffb64a | Four nodes; five episodes | 58,570 | Held |
+| 44002 | e4c6b5de | A process for each role; seven episodes | 45,200 | **21 Homes:** [a salvage released claims](bugs/salvage-undoes-what-came-meanwhile.md) |
+| 44002 | 1db8fdb5 | The same, after the fix | 43,799 | Held |
+
+A second checker, which is not in this repository, aimed at lending, handovers, views' owners and automatic splits. It sent updates, loads, patches, replacements and rollbacks, and wore copies out so that they were built and lent again and again.
+It compared each panel, search and look-up, of full and limited tokens, with a model at its version. So it did with two change streams at every version, and with a restore from a followed backup.
+Four runs of 200 s had four to six gateways with heaps of 320 to 700 MB. Nodes were killed or paused, many within half a second of a build's end; whether a transfer was then under way was not recorded.
+**None of 86,000 answers was wrong,** beside 9,000 writes, 256 copies put in service and 22 splits.
