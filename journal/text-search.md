@@ -56,29 +56,40 @@ I guessed that building the automaton and reading Lucene's blocks were the cost.
 
 A script made the labels from the 168,000 names and synonyms of the drug data: half are those with words swapped and added, a quarter are chemical names, and the rest gene symbols and doses of coined drugs. One client asks over HTTP while another inserts 100 labels a second. CPU is the whole gateway's, or all of Virtuoso's, for each query. The JIT's is left out, and so is what the writes take alone; in brackets they are left in.
 
-Virtuoso 7.20 has **a quarter of the labels**. With all of them its file passed the 7 GB of disk that I had before its text index was done.
+Both hold the same 20 million labels, and both index each write as it commits. Hindsight is one process with every role, at 88960cb0; Virtuoso is 7.20.3242, with buffers for its whole file. The writes alone took a third of a core in each.
+In Hindsight that wandered between 0.33 and 0.49, and the least was subtracted. Each row is one run, of 5 s in Hindsight and 8 to 70 s in Virtuoso. The two score differently, so their best ten differ.
 
-| Query | Hindsight, ms of CPU | p99 latency, ms | Virtuoso, ms of CPU |
-|---|---:|---:|---:|
-| A label by its IRI, for scale | 0.29 (0.49) | 1.8 | 1.4 (2.0) |
-| Best 10 for a word of the vocabulary | 0.53 (0.75) | 2.4 | 2.4 (3.4) |
-| Best 10 for a word as they occur | 0.51 (0.72) | 1.9 | 33 (43) |
-| All matches of a rare word | 0.51 (0.71) | 1.9 | 2.2 (3.0) |
-| Two words with `AND` | 0.49 (0.70) | 1.8 | 2.0 (2.8) |
-| A prefix of five letters | 0.71 (0.96) | 4.7 | 108 (138), with a median of 7 |
-| A prefix of three, or of one | 0.70 (0.95), 0.80 (1.08) | 4.9, 2.6 | needs four |
-| A misspelling, within two edits | 1.6 (2.1) | 4.5 | not tried |
-| The console's search: best 100 for one or two words, each also as a prefix and misspelt | 2.8 (3.7) | 8.5 | not tried |
-| `CONTAINS(LCASE(STR(?l)), ...)` with most of a rare word | 1.7 (2.4) | 7.2 | not tried |
-| `STRSTARTS`, `REGEX` likewise | 0.72 (1.03), 1.3 (1.7) | 3.6, 4.7 | not tried |
-| **Bytes of index for a label** | **16.1** | | 40 |
-| Building it, on one core | 119 s | | 471 s |
+| Query | Hindsight, ms of CPU | p99, ms | Virtuoso, ms of CPU | p99, ms |
+|---|---:|---:|---:|---:|
+| A label by its IRI, for scale | 0.25 (0.50) | 2.2 | 1.5 (2.3) | 8.8 |
+| Best 10 for a word of the vocabulary | 0.60 (0.87) | 2.0 | 2.8 (4.7) | 33 |
+| Best 10 for a word as they occur | 0.79 (1.10) | 2.5 | 91 (144) | 726 |
+| All matches of a rare word | 0.60 (0.87) | 1.9 | 2.0 (3.0) | 10 |
+| Two words with `AND` | 0.55 (0.81) | 1.9 | 2.7 (4.1) | 17 |
+| A prefix of five letters | 0.79 (1.13) | 4.5 | 294 (463), with a median latency of 13 | 21,000, of 143 queries |
+| A prefix of three | 0.81 (1.18) | 4.8 | needs four | |
+| A misspelling, within two edits | 1.9 (2.6) | 6.1 | not tried | |
+| The console's search: best 100 for one or two words, each also as a prefix and misspelt | 2.8 (4.0) | 12 | not tried | |
+| `CONTAINS(LCASE(STR(?l)), ...)` with most of a rare word | 0.89 (1.31) | 5.4 | not tried | |
+| `STRSTARTS`, `REGEX` likewise | 0.52 (0.83), 0.81 (1.20) | 3.5, 3.4 | not tried | |
+| **Bytes of index for a label** | **16.1** | | 35.9, in the pages of its table of words | |
+| Building it, on one core | 99 and 106 s | | 1,832 s | |
+
+A run just before, on another load of the labels, had less warming up, and counted compiler threads once they had ended. With the writes left in, a word took 1.13 there, a common one 0.69, and a misspelling 3.7.
 
 The copy itself takes 18.7 bytes for a label.
 
 **Roofline.** A word needs a look-up in each of about eight segments and some 20 candidates, about 200 cache misses or 20 µs, and a microsecond for each waiting id, 64 on average. The index takes 90 µs in a loop. Behind HTTP it takes about 0.3 ms more than a look-up by IRI, with one cold request at a time. I stopped there.
 
-**Where nobody searches,** a write pays one test of an empty map, and a pattern one test of a null. On the stand-in graph with a million edges at 2,000 queries a second, four runs each in turn took 0.96, 0.75, 0.61 and 0.62 ms of CPU a query with this work reverted, and 0.86, 0.64, 0.59 and 0.59 with it. Both were warming up, and the difference is noise.
+**Where nobody searches,** a write pays one test of an empty map, a pattern one test of a null, and a new shape some looks for a search in the parser and the planner.
+A build with those seven hooks cut out ran beside the real one **on the same core at the same time,** so that both met the same noise. Each had the stand-in with a million edges, and got 800 queries a second and 5% writes for 66 s. Each round had new processes.
+
+| ms of CPU a query | 1 | 2 | 3 | 4 | 5 |
+|---|---:|---:|---:|---:|---:|
+| With search | 0.573 | 0.568 | 0.592 | 0.557 | 0.569 |
+| With the hooks cut out | 0.580 | 0.580 | 0.585 | 0.568 | 0.568 |
+
+The real one is 0.8% cheaper, which is noise: with 95% confidence it lies between 2.6% cheaper and 1.0% dearer. Of 13,671 samples of its threads other than the compilers, 18 were in search code, or **0.13%**; 17 of those were parsing one-off shapes.
 
 ## What went wrong
 
