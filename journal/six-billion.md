@@ -39,3 +39,7 @@ A builder read 55 to 60 GB. While it merged terms it used 3.5 of its 8 cores, a 
 [Reading all segments ahead](large-copies.md#a-build-under-overload) came after this run. Copies turned out from 5% smaller to 29% larger than planned, and all fitted.
 
 The disks had 23 GB each, and the data took 12. Kept states, merges and the segments that builds had borrowed left 0 to 4 GB free, and one merge was put off for lack of room. No copy could be saved, so a full restart would have cost the builds again.
+
+## Gateways on machines of their own
+
+**The question.** With no replica beside it and a heap of 3 GB, a gateway has room for about 70% of the copy, not half. Does that bring the queries that need a store well under a hundredth, and so the p99 under 40 ms?
