@@ -17,7 +17,7 @@ public interface LedgerClient extends AutoCloseable {
    */
   CompletableFuture<Catalog> snapshot();
 
-  /** The same, but it fails at once as {@code OVERLOADED} whenever this node {@link #isBehind}. */
+  /** The same, but it fails at once while this node {@link #isBehind}, and soon if cut off. */
   default CompletableFuture<Catalog> snapshotUnlessBehind() {
     return snapshot();
   }

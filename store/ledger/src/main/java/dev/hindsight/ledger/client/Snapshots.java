@@ -38,7 +38,13 @@ public final class Snapshots {
   /** A node is behind while a round has waited so long for the feed. */
   private static final long BEHIND_NANOS = 400_000_000;
 
-  /** A caller that would rather be refused than wait for a node that is behind. */
+  /** While rounds keep failing to reach the ledger, an impatient caller waits only so long. */
+  private static final long CUT_OFF_NANOS = 200_000_000;
+
+  /** After a failure and so long with no round, a node is no longer taken to be cut off. */
+  private static final long FORGOTTEN_NANOS = 100_000_000;
+
+  /** A caller that would rather be refused than wait for a node that is behind or cut off. */
   private static final class Impatient extends CompletableFuture<Catalog> {}
 
   /** One loop's callers in one round. Once it is listed there, only that loop touches them. */
@@ -74,6 +80,8 @@ public final class Snapshots {
 
   private volatile long paceNanos;
   private volatile boolean behind;
+  private volatile @Nullable HindsightException cutOff;
+  private long endedNanos;
   private volatile @Nullable Catalog returned;
   private volatile Runnable onFed = () -> {};
 
@@ -126,9 +134,27 @@ public final class Snapshots {
     return enlist(new CompletableFuture<>());
   }
 
-  /** The same, but it fails as {@code OVERLOADED} if this node is behind, or turns out to be. */
+  /**
+   * The same, but it fails as {@code OVERLOADED} if this node is behind, or turns out to be. While
+   * the ledger stays out of reach, it fails long before its own round does.
+   */
   public CompletableFuture<Catalog> takeUnlessBehind() {
-    return behind ? CompletableFuture.failedFuture(refusal()) : enlist(new Impatient());
+    if (behind) {
+      return CompletableFuture.failedFuture(refusal());
+    }
+    CompletableFuture<Catalog> caller = enlist(new Impatient());
+    if (cutOff != null) {
+      LoopTimers.current()
+          .schedule(() -> failIfCutOff(caller), CUT_OFF_NANOS, TimeUnit.NANOSECONDS);
+    }
+    return caller;
+  }
+
+  private void failIfCutOff(CompletableFuture<Catalog> caller) {
+    HindsightException failure = cutOff;
+    if (failure != null) {
+      caller.completeExceptionally(failure);
+    }
   }
 
   private CompletableFuture<Catalog> enlist(CompletableFuture<Catalog> caller) {
@@ -196,7 +222,9 @@ public final class Snapshots {
       own = next;
       next = new Round();
       unserved.add(own);
-      roundsOut++;
+      if (roundsOut++ == 0 && began - endedNanos > FORGOTTEN_NANOS) {
+        cutOff = null;
+      }
       beganNanos = began;
       if (ownPace.isPeriodOver(began)) {
         ownPace.endPeriod(enlisted.sumThenReset(), newestBatches.size(), began);
@@ -226,7 +254,10 @@ public final class Snapshots {
                 paceNanos = result.paceNanos();
                 succeed(home, own, result.catalog());
               } else {
-                finish(home, ended(own, false), caller -> caller.completeExceptionally(failure));
+                finish(
+                    home,
+                    ended(own, HindsightException.of(failure)),
+                    caller -> caller.completeExceptionally(failure));
               }
             });
   }
@@ -237,15 +268,23 @@ public final class Snapshots {
         returned = catalog;
       }
     }
-    finish(home, ended(own, true), caller -> caller.complete(catalog));
+    finish(home, ended(own, null), caller -> caller.complete(catalog));
   }
 
-  /** Takes out a round's waiters, unless a later round has served them, and maybe earlier ones. */
-  private synchronized List<Batch> ended(Round own, boolean earlierToo) {
+  /**
+   * Takes out a round's waiters, unless a later round has served them, and on success earlier ones.
+   */
+  private synchronized List<Batch> ended(Round own, @Nullable HindsightException failure) {
     roundsOut--;
+    endedNanos = System.nanoTime();
     behind = false;
     int end = unserved.indexOf(own) + 1;
-    List<Round> part = unserved.subList(earlierToo || end == 0 ? 0 : end - 1, end);
+    if (failure == null) {
+      cutOff = null;
+    } else if (end > 0 && failure.code() == ErrorCode.LEDGER_UNREACHABLE) {
+      cutOff = failure;
+    }
+    List<Round> part = unserved.subList(failure == null || end == 0 ? 0 : end - 1, end);
     List<Batch> ended = new ArrayList<>();
     part.forEach(round -> ended.addAll(round.batches));
     part.clear();

@@ -1,9 +1,13 @@
 package dev.hindsight.ledger.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
@@ -11,10 +15,15 @@ import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -84,5 +93,30 @@ class SnapshotsTest {
     answer(second, 3);
 
     assertEquals(3, late.join().version());
+  }
+
+  @Test
+  void aCutOffNodeFailsQueriesBeforeTheirRoundsEndAndServesThemAfterAnAnswer()
+      throws InterruptedException {
+    Queue<CompletableFuture<Catalog>> patient = new ArrayDeque<>();
+    for (int round = 0; round < 3; round++) {
+      patient.add(snapshots.take());
+      asked.take();
+    }
+    CompletableFuture<Catalog> waiting = snapshots.take();
+    patient.forEach(caller -> assertThrows(CompletionException.class, caller::join));
+    CompletableFuture<byte[]> question = asked.take();
+
+    Throwable failure = assertThrows(CompletionException.class, snapshots.takeUnlessBehind()::join);
+
+    assertEquals(ErrorCode.LEDGER_UNREACHABLE, HindsightException.of(failure).code());
+    assertFalse(waiting.isDone());
+    answer(question, 2);
+    assertEquals(2, waiting.join().version());
+    answer(asked.take(), 2);
+    CompletableFuture<Catalog> later = snapshots.takeUnlessBehind();
+    assertThrows(TimeoutException.class, () -> later.get(400, TimeUnit.MILLISECONDS));
+    answer(asked.take(), 3);
+    assertEquals(3, later.join().version());
   }
 }
