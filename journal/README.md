@@ -108,6 +108,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 
 | Entry | Decided |
 |---|---|
+| [Overload that waits in the client](full-pools.md) | A short queue is shed too if its clients have no connection to spare. |
 | [When to shed](shedding.md) | A queue is shed only if it does not drain, and waiting for a snapshot is no backlog. |
 | [One scheduler](scheduler.md) | Each resource has one fair queue of permits, and a query sinks by the CPU that it has used. |
 | [Held loops](held-loops.md) | A watch finds code that holds an event loop, and cursors give way. |
