@@ -49,7 +49,6 @@ public final class CompactStore implements AutoCloseable {
   /** A version stays readable for at least this long after the next. */
   private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private static final long MOST_CHANGE_BYTES = Runtime.getRuntime().maxMemory() / 16;
   private static final long MAINTENANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** So few changes are cheap to keep, for readers of older versions. */
@@ -74,7 +73,7 @@ public final class CompactStore implements AutoCloseable {
     this.allocator = allocator;
     this.dictionary = dictionary;
     this.tables = tables;
-    policy = new FoldPolicy(tables, MOST_CHANGE_BYTES);
+    policy = new FoldPolicy(tables, Tables.MOST_CHANGE_BYTES);
     text = new TextIndexHost(dictionary, tables, lifetime);
   }
 
@@ -158,7 +157,7 @@ public final class CompactStore implements AutoCloseable {
       new Intake(parts, terms, tables, load, workers).run();
       return load;
     } catch (RuntimeException | Error failure) {
-      load.discard();
+      tables.discard(load);
       throw failure;
     } finally {
       lifetime.leave();
@@ -166,9 +165,7 @@ public final class CompactStore implements AutoCloseable {
   }
 
   public void discard(Load load) {
-    synchronized (tables) {
-      load.discard();
-    }
+    tables.discard(load);
   }
 
   /**
@@ -331,7 +328,8 @@ public final class CompactStore implements AutoCloseable {
   private void advanceHorizon() {
     long now = Clock.nanos();
     // Where changes take too much heap, only the last moments' versions are kept.
-    boolean crowded = tables.changeBytes() > Math.max(FEW_CHANGE_BYTES, 2 * MOST_CHANGE_BYTES);
+    boolean crowded =
+        tables.changeBytes() > Math.max(FEW_CHANGE_BYTES, 2 * Tables.MOST_CHANGE_BYTES);
     while (!moments.isEmpty() && (crowded || now - moments.getFirst().nanos >= KEPT_NANOS)) {
       tables.advanceHorizon(moments.removeFirst().version);
     }
@@ -342,7 +340,7 @@ public final class CompactStore implements AutoCloseable {
    * False once changes come faster than they are folded, so that a caller should hold more back.
    */
   public boolean isKeepingUp() {
-    return tables.changeBytes() < 4 * MOST_CHANGE_BYTES;
+    return tables.changeBytes() < 4 * Tables.MOST_CHANGE_BYTES;
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.hindsight.compact;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.compact.table.Load;
@@ -11,6 +12,7 @@ import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardView;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -71,6 +73,70 @@ class PartialRewriteTest {
       assertEquals(0, store.retiredBytes());
       assertEquals(5_000, count(store, before, P, 1));
       assertEquals(5_004, count(store, after, P, 1));
+    }
+  }
+
+  @Test
+  void patchesOfOnePercentRewriteNoChunk() throws IOException {
+    Set<Quad> expected = new HashSet<>(quads(P, 0, 0, 500_000));
+    try (Segments first = new Segments(folder).add(0, expected, false);
+        CompactStore store = CompactStore.build(first.parts, Workers.CALLER, 1 << 16);
+        ShardView _ = store.view(0, -1L)) {
+      for (int patch = 0; patch < 8; patch++) {
+        // Each puts back what the one before has deleted.
+        Set<Quad> deleted = spread(patch + 1);
+        Set<Quad> added = spread(patch);
+        try (Segments segments = new Segments(folder).add(0, deleted, true).add(0, added, false)) {
+          store.apply(0, ShardChange.NONE, store.stage(segments.parts, Workers.CALLER));
+        }
+        expected.removeAll(deleted);
+        expected.addAll(added);
+        assertEquals(expected.size(), count(store, store.appliedVersion(), P, 1));
+        assertSubjectsHave(0, deleted, store);
+        assertSubjectsHave(1, added, store);
+      }
+      assertEquals(0, store.retiredBytes());
+      store.settle();
+      try (ShardView view = store.view(store.appliedVersion(), -1L)) {
+        assertTrue(expected.equals(new HashSet<>(new Reads(view).all())));
+      }
+    }
+  }
+
+  private static Set<Quad> spread(int first) {
+    return IntStream.iterate(first, i -> i < 500_000, i -> i + 199)
+        .mapToObj(i -> quads(P, 0, i, i + 1))
+        .flatMap(Set::stream)
+        .collect(Collectors.toSet());
+  }
+
+  private static void assertSubjectsHave(int triples, Set<Quad> quads, CompactStore store) {
+    try (ShardView view = store.view(store.appliedVersion(), 1)) {
+      Reads reads = new Reads(view);
+      ShardView.Cursor cursor = view.cursor();
+      for (Quad quad : quads) {
+        cursor.seekTriples(reads.id(quad.subject()), reads.id(P), ShardView.ANY, null);
+        assertEquals(triples, cursor.skipAll());
+      }
+    }
+  }
+
+  @Test
+  void rowsThatWaitForTheirCommitReachTheChunksThatHaveReplacedTheirs() throws IOException {
+    Set<Quad> deleted = new HashSet<>(spread(0));
+    deleted.retainAll(quads(P, 0, 0, 5_000));
+    try (CompactStore store = build();
+        Segments few = new Segments(folder).add(0, deleted, true);
+        Segments many = new Segments(folder)) {
+      for (int other = 2; other < 8; other++) {
+        many.add(other, quads(P, other, 0, 5_000), false);
+      }
+      Load load = store.stage(few.parts, Workers.CALLER);
+      store.discard(store.stage(many.parts, Workers.CALLER));
+      store.apply(0, ShardChange.NONE, load);
+
+      assertSubjectsHave(0, deleted, store);
+      assertEquals(5_000 - deleted.size(), count(store, store.appliedVersion(), P, 1));
     }
   }
 

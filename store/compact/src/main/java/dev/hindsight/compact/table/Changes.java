@@ -1,9 +1,10 @@
 package dev.hindsight.compact.table;
 
 import java.util.Arrays;
+import java.util.stream.Stream;
 
 /**
- * Entries that wait to be folded into a chunk: sorted runs, each much longer than the next, and a
+ * Entries that wait to be folded into a chunk: sorted runs, most much longer than the next, and a
  * few more in the order of their coming. Immutable, but for places of the tail that it does not
  * use.
  */
@@ -12,6 +13,13 @@ record Changes(Entries[] runs, Entries tail, int tailSize, int size) {
 
   private static final int TAIL = 16;
   private static final int GROWTH = 6;
+
+  /**
+   * A load's run of this length stays apart while there are few, since the feed waits for merges.
+   */
+  private static final int LEAST_APART = 256;
+
+  private static final int MOST_RUNS_APART = 6;
 
   /** Hears of entries. */
   interface Visitor {
@@ -28,6 +36,22 @@ record Changes(Entries[] runs, Entries tail, int tailSize, int size) {
     for (int i = 0; i < tailSize; i++) {
       merged.merge(tail, i, i + 1);
     }
+    return new Changes(tailSize == 0 ? runs : mergedWith(merged), new Entries(TAIL), 0, size)
+        .plus(pair, time, source);
+  }
+
+  /** The same for a sorted run, which it keeps. */
+  Changes plus(Entries run) {
+    boolean apart = run.size >= LEAST_APART && runs.length < MOST_RUNS_APART;
+    Entries[] next =
+        apart
+            ? Stream.concat(Stream.of(run), Stream.of(runs)).toArray(Entries[]::new)
+            : mergedWith(run);
+    return new Changes(next, tail, tailSize, size + run.size);
+  }
+
+  private Entries[] mergedWith(Entries run) {
+    Entries merged = run;
     int kept = runs.length;
     while (kept > 0 && runs[kept - 1].size < GROWTH * merged.size) {
       Entries older = runs[--kept];
@@ -36,9 +60,9 @@ record Changes(Entries[] runs, Entries tail, int tailSize, int size) {
       both.merge(merged, 0, merged.size);
       merged = both;
     }
-    Entries[] next = Arrays.copyOf(runs, kept + (tailSize == 0 ? 0 : 1));
-    Arrays.fill(next, kept, next.length, merged);
-    return new Changes(next, new Entries(TAIL), 0, size).plus(pair, time, source);
+    Entries[] next = Arrays.copyOf(runs, kept + 1);
+    next[kept] = merged;
+    return next;
   }
 
   /** Merges those from one pair through another into a sorted list. */

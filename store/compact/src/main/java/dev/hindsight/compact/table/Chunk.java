@@ -323,7 +323,31 @@ public final class Chunk {
       mark(pair, words);
       return;
     }
-    long[] more = new long[words == null ? LEAST_MARK_WORDS : 2 * words.length];
+    markAnew();
+  }
+
+  /** The same for many, which are sorted. All count as loud, since finding each would be slow. */
+  void change(Entries run) {
+    if (changeCount() == 0) {
+      changedNanos = Clock.nanos();
+    }
+    loud = loud.plus(run);
+    long[] words = marks;
+    if (words == null || loud.size() > CHANGES_PER_MARK_WORD * words.length) {
+      markAnew();
+      return;
+    }
+    for (int at = 0; at < run.size; at++) {
+      mark(run.pairs[at], words);
+    }
+  }
+
+  private void markAnew() {
+    int length = LEAST_MARK_WORDS;
+    while (loud.size() > CHANGES_PER_MARK_WORD * length) {
+      length *= 2;
+    }
+    long[] more = new long[length];
     loud.forEach(Long.MIN_VALUE, Long.MAX_VALUE, (each, _, _) -> mark(each, more));
     marks = more;
   }

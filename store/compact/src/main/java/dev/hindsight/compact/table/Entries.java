@@ -41,6 +41,16 @@ final class Entries {
     size = total;
   }
 
+  /** Those from one index to another. Only a part is copied. */
+  Entries slice(int from, int to) {
+    if (to - from == size) {
+      return this;
+    }
+    Entries part = new Entries(to - from);
+    part.merge(this, from, to);
+    return part;
+  }
+
   /** Removes those after a time. */
   void keepThrough(long time) {
     int kept = 0;

@@ -77,6 +77,21 @@ public final class Table {
     chunks[indexOf(pair)].change(pair, time, source, sources);
   }
 
+  /** The same for many, which are sorted. It may keep them. */
+  void change(Entries run) {
+    shared.changesTaken.addAndGet(run.size);
+    for (int from = 0, to; from < run.size; from = to) {
+      int index = indexOf(run.pairs[from]);
+      to = endIn(index, run.pairs, run.size);
+      chunks[index].change(run.slice(from, to));
+    }
+  }
+
+  /** Where a chunk's part of some sorted pairs ends. */
+  int endIn(int index, long[] pairs, int size) {
+    return index + 1 == fences.length ? size : Pairs.lowerBound(pairs, size, fences[index + 1]);
+  }
+
   /** No fewer than the rows and the changes of the chunks from one and before another. */
   long mostRows(int from, int to) {
     return rowsBefore[to] - rowsBefore[from] + shared.changesTaken.get() - changesFolded;

@@ -30,10 +30,19 @@ public final class Tables {
   public static final int FIRST_OF_PREDICATES = 2;
   public static final int USUAL_CHUNK_ROWS = 1 << 18;
 
+  /** The heap that changes should take at most. */
+  public static final long MOST_CHANGE_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
   private static final int HEAP_BYTES_PER_CHUNK = 400;
 
   /** A chunk is not rewritten for fewer rows of a load than one in so many. */
   private static final int ROWS_PER_DEFERRED = 64;
+
+  /** So many rows may wait for their loads' commits even if changes have had their heap. */
+  private static final int LEAST_DEFERRED = 1 << 13;
+
+  /** They are applied while the feed waits, at about 20 ns each. */
+  private static final int MOST_DEFERRED = 1 << 21;
 
   /** A blob of the roots from one epoch, and before another. */
   private record Retired(Blob blob, long from, long to) {}
@@ -56,6 +65,7 @@ public final class Tables {
   private volatile long horizon;
 
   private volatile long changeCount;
+  private volatile long deferredCount;
   private volatile long chunkCount;
   private final AtomicLong rewrittenBytes = new AtomicLong();
 
@@ -143,10 +153,56 @@ public final class Tables {
   /** Makes a load count from the next version on. */
   public synchronized void commit(Load load, long version) {
     load.commit(version);
-    for (Load.Deferred row : load.takeDeferred()) {
-      long time = Times.ofChange(version, !sources.subtracts(row.source()));
-      change(row.number(), row.pair(), time, sources.plain(row.source()));
+    for (Load.Deferred deferred : takeDeferred(load)) {
+      Entries run = deferred.run();
+      ObjectWatcher watcher = watchers.get(deferred.number());
+      for (int at = 0; at < run.size; at++) {
+        boolean inserts = !Times.isDelete(run.times[at]);
+        run.times[at] = Times.ofChange(version, inserts);
+        if (watcher != null && inserts) {
+          watcher.written(Pairs.key(run.pairs[at]));
+        }
+      }
+      root.table(deferred.number()).change(run);
+      changeCount = changeCount + run.size;
     }
+  }
+
+  /** Its rows go as their chunks are folded. It does nothing once the load is applied. */
+  public synchronized void discard(Load load) {
+    load.discard();
+    takeDeferred(load);
+  }
+
+  private synchronized List<Load.Deferred> takeDeferred(Load load) {
+    List<Load.Deferred> taken = load.takeDeferred();
+    deferredCount = deferredCount - taken.stream().mapToLong(each -> each.run().size).sum();
+    return taken;
+  }
+
+  /** Keeps some of a table's rows for a load's commit, unless too many wait. */
+  private boolean defer(Load load, int number, Rows rows, int from, int to) {
+    synchronized (this) {
+      long room = (MOST_CHANGE_BYTES - changeBytes()) / Entries.BYTES_EACH;
+      if (deferredCount + to - from > Math.clamp(room, LEAST_DEFERRED, MOST_DEFERRED)) {
+        return false;
+      }
+      deferredCount = deferredCount + to - from;
+      for (int row = from; row < to; row++) {
+        root.keyFilters.add(number, Pairs.key(rows.pairs[row]));
+      }
+    }
+    Entries run = new Entries(to - from);
+    for (int row = from; row < to; row++) {
+      int source = rows.tags[row];
+      run.set(
+          run.size++,
+          rows.pairs[row],
+          Times.ofChange(0, !sources.subtracts(source)),
+          sources.plain(source));
+    }
+    load.defer(number, run);
+    return true;
   }
 
   public ChunkWriter writer(long fence, long floor, int usualRows) {
@@ -170,12 +226,9 @@ public final class Tables {
       for (int from = 0, to; from < rows.size; from = to) {
         Table table = root.table(number);
         int index = table.indexOf(rows.pairs[from]);
-        to =
-            index + 1 == table.fences.length
-                ? rows.size
-                : Pairs.lowerBound(rows.pairs, rows.size, table.fences[index + 1]);
+        to = table.endIn(index, rows.pairs, rows.size);
         boolean few = (to - from) * (long) ROWS_PER_DEFERRED <= table.chunks[index].rows;
-        if (load == null || !few || !load.defer(number, rows, from, to)) {
+        if (load == null || !few || !defer(load, number, rows, from, to)) {
           rewrite(number, index, -1L, rows, from, to);
         }
       }
@@ -334,6 +387,7 @@ public final class Tables {
 
   public long heapBytes() {
     return changeBytes()
+        + deferredCount * Entries.BYTES_EACH
         + chunkCount * HEAP_BYTES_PER_CHUNK
         + (long) root.count() * KeyFilters.BYTES_PER_TABLE
         + sources.heapBytes();
