@@ -290,7 +290,7 @@ public final class CompactStore implements AutoCloseable {
         false,
         () -> {
           boolean goesOn = System.nanoTime() - start < MAINTENANCE_NANOS;
-          if (goesOn && tables.changeBytes() < 3 * MOST_CHANGE_BYTES / 2) {
+          if (goesOn && tables.changeBytes() < 3 * Tables.MOST_CHANGE_BYTES / 2) {
             rest.run();
           }
           return goesOn;
