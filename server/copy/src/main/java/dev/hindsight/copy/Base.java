@@ -187,11 +187,12 @@ final class Base {
 
   private Workers workers(int threadCount) {
     CompactStore tables = requireNonNull(copy.tables());
+    RewriteThrottle throttle = new RewriteThrottle(tables, room);
     return new Workers(
         threadCount,
         () -> {
           copy.checkOpen();
-          if (tables.withoutRewritten(room::usedBytes) > room.peakBytes()) {
+          if (!throttle.awaitRoom() || throttle.isFull()) {
             throw new NoRoom();
           }
         });
@@ -277,11 +278,11 @@ final class Base {
   }
 
   /** Frees what earlier loads have replaced or cleared, and the bits that told their rows apart. */
-  private void settle() {
+  private void settle(RewriteThrottle throttle) {
     CompactStore tables = requireNonNull(copy.tables());
     long version = tables.appliedVersion();
     Fiber.sleepNanos(Copy.HANDOVER_NANOS);
-    tables.settle(version);
+    tables.settle(version, throttle::awaitRoom);
   }
 
   /**
@@ -303,12 +304,13 @@ final class Base {
    */
   private boolean shrinkOrEnd() {
     CompactStore tables = requireNonNull(copy.tables());
+    RewriteThrottle throttle = new RewriteThrottle(tables, room);
     for (int round = 0; round < 2; round++) {
-      settle();
-      if (tables.bytes() - tables.retiredBytes() <= room.limitBytes()) {
+      settle(throttle);
+      if (tables.withoutReplaced(tables::bytes) <= room.limitBytes()) {
         return true;
       }
-      if (copy.loads.holdRows()) {
+      if (throttle.hasRefused() || copy.loads.holdRows()) {
         return false;
       }
     }

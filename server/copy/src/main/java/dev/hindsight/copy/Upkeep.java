@@ -263,7 +263,7 @@ final class Upkeep implements AutoCloseable {
     }
     Copy copy = serving.copy();
     copy.loads.expire();
-    if (requireNonNull(copy.tables()).withoutRewritten(copy::bytes)
+    if (requireNonNull(copy.tables()).withoutReplaced(copy::bytes)
         > 2 * held.peakBytes() - settings.limitBytes()) {
       serving.base().endAsOutgrown();
     }
@@ -279,7 +279,7 @@ final class Upkeep implements AutoCloseable {
 
   private void maintain(Kept kept) {
     CompactStore tables = requireNonNull(kept.copy().tables());
-    tables.maintain();
+    tables.maintain(new RewriteThrottle(tables, held)::awaitRoom);
     indexes.review(kept.copy());
     kept.base().keepWithinLimit();
     if (!kept.base().isStaging()) {

@@ -455,6 +455,37 @@ class ServingCopiesTest {
     assertEquals(1, holder.copies.status().builds());
   }
 
+  @Test
+  void aSlowReaderNeitherEndsNorDoublesACopyThatIsNearlyFull() {
+    CopyCluster.Holder writer = cluster.holder("writer", CopyCluster.SETTINGS);
+    write(writer, List.of(), List.of(), distinct(0, 20 * LOADED, GRAPHS.getFirst()));
+    write(writer, List.of(), List.of(), distinct(20 * LOADED, LOADED, GRAPHS.get(1)));
+    writer.awaitCovered(P, A | B);
+    long limit = writer.copies.status().bytes() * 10 / 9;
+    AtomicInteger reviews = new AtomicInteger();
+    CopyCluster.Holder holder =
+        cluster.holder(
+            "first",
+            new CopySettings(limit, Set.of()),
+            () -> {
+              reviews.incrementAndGet();
+              return CopyScope.whole(A | B);
+            });
+    holder.awaitCovered(P, A | B);
+    // The marks of two loads put the copy over its limit, so all its chunks are folded.
+    write(holder, List.of(), List.of(), distinct(0, LOADED, GRAPHS.getFirst()));
+    write(holder, List.of(), List.of(), distinct(7 * LOADED, LOADED, GRAPHS.getFirst()));
+    try (ShardView _ = holder.awaitCovered(P, A | B).open(-1L)) {
+      int before = reviews.get();
+      holder.askUntil(() -> reviews.get() > before + 3);
+      long bytes = holder.copies.status().bytes();
+      assertTrue(bytes > 0 && bytes < limit * 3 / 2, bytes + " bytes for a limit of " + limit);
+    }
+    holder.askUntil(() -> holder.copies.status().bytes() <= limit);
+    assertExact(holder.awaitCovered(P, A | B));
+    assertEquals(1, holder.copies.status().builds());
+  }
+
   private List<Quad> distinct(int first, int count, Term graph) {
     return IntStream.range(first, first + count)
         .mapToObj(

@@ -284,6 +284,11 @@ public final class CompactStore implements AutoCloseable {
    * often.
    */
   public void maintain() {
+    maintain(() -> true);
+  }
+
+  /** The same. It asks before each fold, and stops at a no. */
+  public void maintain(BooleanSupplier hasRoom) {
     long start = System.nanoTime();
     Runnable rest = Background.rests();
     maintain(
@@ -293,7 +298,7 @@ public final class CompactStore implements AutoCloseable {
           if (goesOn && tables.changeBytes() < 3 * Tables.MOST_CHANGE_BYTES / 2) {
             rest.run();
           }
-          return goesOn;
+          return goesOn && hasRoom.getAsBoolean();
         });
   }
 
@@ -305,8 +310,13 @@ public final class CompactStore implements AutoCloseable {
 
   /** Folds everything up to an applied version. */
   public void settle(long version) {
+    settle(version, () -> true);
+  }
+
+  /** The same. It asks before each fold, and stops at a no. */
+  public void settle(long version, BooleanSupplier hasRoom) {
     tables.advanceHorizon(version);
-    maintain(true, () -> true);
+    maintain(true, hasRoom);
   }
 
   private void maintain(boolean all, BooleanSupplier goesOn) {
@@ -404,6 +414,19 @@ public final class CompactStore implements AutoCloseable {
   /** The part of that which replaced chunks take until their views are closed. */
   public long retiredBytes() {
     return tables.retiredBytes();
+  }
+
+  /** Frees the replaced chunks whose views have been closed. */
+  public void reclaim() {
+    lifetime.whileOpen(tables::reclaim);
+  }
+
+  /** A count that includes its memory, less the chunks that are replaced or being rewritten. */
+  public long withoutReplaced(LongSupplier count) {
+    // No chunk is replaced or freed between the two counts.
+    synchronized (tables) {
+      return withoutRewritten(count) - tables.retiredBytes();
+    }
   }
 
   /**
