@@ -65,7 +65,7 @@ final class Hosting implements AutoCloseable {
     for (Shard shard : layout.shardsOn(world.network().self())) {
       HostedShard hosted = get(shard.id());
       if (hosted != null && !shard.retired() && !isServing(shard)) {
-        awaited.add("shard %d (%s)".formatted(shard.id(), hosted.status().state()));
+        awaited.add("shard %s (%s)".formatted(layout.nameOf(shard), hosted.status().state()));
       }
     }
     if (awaited.isEmpty()

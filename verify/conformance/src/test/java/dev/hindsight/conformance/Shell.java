@@ -12,8 +12,8 @@ import java.io.PrintStream;
 import java.util.stream.Stream;
 
 /** Runs the {@code hindsight} command in this process, and gives what it printed. */
-record Shell(int status, String out, String error) {
-  static synchronized Shell run(Object... arguments) {
+public record Shell(int status, String out, String error) {
+  public static synchronized Shell run(Object... arguments) {
     PrintStream formerOut = System.out;
     PrintStream formerError = System.err;
     ByteArrayOutputStream out = new ByteArrayOutputStream();

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Chain}s of one cluster. The first is the folder itself, and each gap begins another in
@@ -119,6 +121,27 @@ final class BackupFolder {
       }
     }
     return spans;
+  }
+
+  /** Null if no whole chain has the store. A drop ends a chain, so none loses a store midway. */
+  @Nullable Long lastVersionWith(String store) throws IOException {
+    for (Chain chain : chains()) {
+      if (endsWith(chain, store)) {
+        return chain.head().through();
+      }
+    }
+    return null;
+  }
+
+  private static boolean endsWith(Chain chain, String store) throws IOException {
+    if (chain.base().graphs().containsKey(store)) {
+      return chain.hasHead();
+    }
+    try (SavedVersion last = new SavedVersion(chain, chain.head().through(), Instant.MAX)) {
+      return last.manifest().graphs().containsKey(store);
+    } catch (Damaged _) {
+      return false;
+    }
   }
 
   /** Where the next base goes. An unfinished one may be there. */

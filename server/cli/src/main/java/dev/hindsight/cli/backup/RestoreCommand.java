@@ -65,6 +65,7 @@ public final class RestoreCommand implements Callable<Integer> {
       } else {
         try (SavedVersion saved = chosen(folder);
             Progress progress = new Progress()) {
+          requireStoreIn(saved.manifest(), folder);
           restore(new Restore(client, store, progress), saved);
         }
       }
@@ -92,6 +93,19 @@ public final class RestoreCommand implements Callable<Integer> {
     throw Usage.error(
         "the backup does not span %s; it has %s"
             .formatted(to, String.join(", and ", folder.spans())));
+  }
+
+  /** A store that was dropped is still in the versions before that. */
+  private void requireStoreIn(Backup chosen, BackupFolder folder) throws IOException {
+    if (store == null || chosen.graphs().containsKey(store)) {
+      return;
+    }
+    Long last = folder.lastVersionWith(store);
+    if (last != null) {
+      throw Usage.error(
+          "version %d of the backup has no store %s; the last that has it is %d, so give --to %d"
+              .formatted(chosen.version(), store, last, last));
+    }
   }
 
   private static Instant timeOf(String text) {

@@ -249,6 +249,7 @@ public final class LocalCluster {
       IntConsumer progress)
       throws IOException {
     List<String> waiting = new ArrayList<>(nodes);
+    List<String> ready = new ArrayList<>();
     Polling.await(
         START_LIMIT,
         () -> {
@@ -258,9 +259,12 @@ public final class LocalCluster {
                   (name, report) -> {
                     if (goal.test(name, report)) {
                       waiting.remove(name);
+                      if (report.state().isReady()) {
+                        ready.add(name);
+                      }
                     }
                   });
-          progress.accept(nodes.size() - waiting.size());
+          progress.accept(ready.size());
           return waiting.isEmpty() || started.stream().anyMatch(NodeProcess::hasExited);
         });
     Optional<NodeProcess> dead = started.stream().filter(NodeProcess::hasExited).findFirst();

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.conformance.Shell;
 import dev.hindsight.core.Folders;
 import dev.hindsight.gateway.access.Grant;
 import dev.hindsight.gateway.access.Policy;
@@ -20,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** Backups that grow, and restores to their versions. */
@@ -86,6 +90,21 @@ class GrowingBackupTest extends OnTwoClusters {
     save();
     assertEquals(0, run(primary, "restore", saved, "--store=b", "--to", mistake - 1));
     assertEquals(expected, export(primary));
+  }
+
+  @Test
+  void restoringADroppedStoreNamesTheLastVersionThatHasIt() {
+    save();
+    write(primary, 1).ok();
+    save();
+    first.ledger().amend(new LayoutChange.DropStore("b")).join();
+    save();
+    Shell refusal = Shell.run("restore", saved, "--store=b", "--url", other.url());
+    assertEquals(1, refusal.status());
+    Matcher advice = Pattern.compile("--to (\\d+)").matcher(refusal.error());
+    assertTrue(advice.find(), refusal::toString);
+    assertEquals(0, run(other, "restore", saved, "--store=b", "--to", advice.group(1)));
+    assertEquals(1, export(other).size());
   }
 
   @Test
