@@ -43,7 +43,7 @@ A token's rights left out dropped stores, so its feed would have passed over a d
 
 ## Fault runs
 
-Each shared three cores with its driver.
+Each shared three or four cores with its driver.
 
 | Seed | Cluster | Faults | Replays | Result |
 |---|---|---|---|---|
@@ -51,9 +51,16 @@ Each shared three cores with its driver.
 | 3 | 4 nodes | Pauses, partitions, a split, an old ledger and two rebuilds | 9 equal | Held |
 | 2 | 3 nodes, disks of 1 GB | Emptied, rolled-back, decaying and full disks, power cuts, three splits | 30 equal; **1 gone** | Four shards each counted their parent's files, which pushed the oldest out of the share. A file now counts once. |
 | 2, again | The same | The same | 28 equal; **2 gone** | One write's files were missing on all three replicas. The logs suggest that decay had damaged them unseen before the other disks were emptied: only a read checked them. They are now scrubbed. Two panels also ran past their 10 s, before the first fault. |
-| 2, with the scrub | The same | It stopped at its first power cut, where `umount` found a disk busy | 7 equal | **So this seed has not yet passed, and the scrub is not shown to be the cure.** Two panels were late again, in the first 45 s. |
+| 2, with the scrub | The same | It stopped at its first power cut, where `umount` found a disk busy | 7 equal | Unfinished. Two panels were late again, in the first 45 s. |
+| 2, on e516b3ce | The same, on four cores | All of them | 33 equal | Held. The scrub reported damage 869 times. |
+| 41, with the fix below | The same | The same kinds | 35 equal | Held |
+| 2, with that fix | The same | All of them | 30 equal | Held |
 
 Seed 2 is `faults --seed 2 --duration 7m --settle 0 --nodes 3 --shards 1 --reads 15 --writes 10 --clients graphs --loop-disks --faults empty-disk,rollback,cut-short,decay,power-cut,full-disk,split-shard`.
+
+**The scrub alone was not enough,** though the run with it held. Only memory knew that it had deleted a load's files, and those leave no gap among the commits. A node that was killed before it fetched them never did, until somebody read them. Reading the code found that, and a case in `RetainedChangesTest` failed for it. A log that starts with anything in it now compares its files with its peers'.
+
+The busy disk and the late panels did not come again, and neither was traced. The first may be the checker's: it takes a killed node for gone once it has one thread and no command, and Linux closes its files only after that.
 
 ## Not done
 

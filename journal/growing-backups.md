@@ -49,6 +49,15 @@ The lag is the period of polling, and was not worth shortening. `promote` took 0
 On a quiet machine of 32 cores (fe3c7925), a default cluster with 10 million edges served 15,000 queries a second for 15 s with `backup --follow` and then without, twice. It took 0.479 against 0.443 ms of CPU a query, and 0.502 against 0.481.
 That is 8% and 4% more, so the aim of under 5% is not shown; a run without it just before, still warming up, took 0.557. The backup's own process took 0.02 to 0.03 cores, and it was at most 1.1 s behind. Queries' p99 rose from 5.3 ms to 7.3 and 8.0.
 
+**That measurement was unfair.** To see the lag, it started one JVM after another, and only in the runs with a backup. Those also came first, on a cluster that was still warming up. So we profiled three nodes on four shared cores, at 700 writes and 1,000 queries a second, twice for 30 s:
+
+| | Cores |
+|---|---|
+| The servers' code for the stream, with the ledger's notes | 0.007 and 0.005 |
+| `backup --follow`, the whole process | 0.021 and 0.018 |
+
+Both go with writes, and not with queries. They are 0.4% of the 6.6 cores that 15,000 queries a second took above, so nothing was changed. Pausing the backup for four spans of 4 s within one run, at 2,500 queries a second, showed only the warming: the spans with it took 3% more than the next without, and 1.5% less when each pause is held against both its neighbours. That has yet to be repeated at 15,000.
+
 ## A hung gateway
 
 It held a backup up for two minutes, and a standby's follower for ever, since a load had no limit. A health probe would reach another gateway through a balancer, and a short fixed limit would starve a cluster that is only slow. So the limit begins at 3 s for the feed and 15 s for the standby, and triples for a path each time that it passes. A load gets more by its size, and a body by the time that it has taken.
