@@ -10,8 +10,8 @@ Pages are arranged by task: a tutorial, guides, one runbook for each failure, re
 
 | README, changelog and `docs/` | Before | After |
 |---|---|---|
-| By `wc -w`, which counts markup | 36,800 | 30,200 |
-| Prose, without markup, examples or generated pages | 33,100 | 22,900 |
+| By `wc -w`, which counts markup | 36,800 | 30,800 |
+| Prose, without markup, examples or generated pages | 33,100 | 23,400 |
 | Changelog | 7,400 | 1,600 |
 | README | 1,530 | 480 |
 
