@@ -26,6 +26,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Many cores](many-cores.md) | On a large machine, gateways keep their loops, start with a larger heap and inline as usual. |
 | [What survives a collection](survivors.md) | New terms, a copy's states and shared fan-outs lie in arrays, and folds reuse their buffers. Pauses fell by a third, not to 5 ms. |
 | [48 machines of one core](small-machines.md) | A relay for seven gateways, a smaller heap, and builds that read ahead. |
+| [What is left of their tail](slow-relays.md) | Other choices of relay gain nothing. Folds rest, and a gateway that is cut off refuses soon. |
 | [Goodput on 32 cores](goodput.md) | A gateway with many loops uses ZGC, recounts back off, and the driver gets a loop for 4 cores. The target is missed. |
 | [Where 32 cores' time goes](cpu-by-thread.md) | A plan that begins with few rows does not search an order for its first ones. With 72 keepers, a trickle of writes and a flood on idle cores both get a tick of 18 ms. |
 | [The tail](tail.md) | On one core, the collector pauses seldom in a heap that is touched beforehand, background threads give way, and snapshot rounds overlap. |
