@@ -15,6 +15,7 @@ import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.Committer;
@@ -99,6 +100,47 @@ class LoadAcrossSplitTest {
 
   @Test
   void aSmallWriteThatIsOutOfPatienceGetsATryAfterEachSplit(@TempDir Path folder) {
+    try (LocalCluster cluster = new LocalCluster(folder)) {
+      Queue<Runnable> splits = new ArrayDeque<>();
+      for (int shard : List.of(2, 3, 5)) {
+        splits.add(() -> cluster.amend(new LayoutChange.SplitShard(shard)));
+      }
+      Shard last =
+          cluster
+              .ledger
+              .latest()
+              .layout()
+              .with(new LayoutChange.SplitShard(2))
+              .with(new LayoutChange.SplitShard(3))
+              .shard(5);
+      List<Quad> own =
+          quads(RIGHT, 0, 300).stream().filter(quad -> last.owns(quad.subject().hash())).toList();
+      Fiber.await(upsetInEachRound(cluster, splits, 4_000).commit(insert(own)));
+      assertEquals(0, splits.size());
+      assertEquals(new HashSet<>(own), cluster.content("a"));
+    }
+  }
+
+  @Test
+  void soDoesOneWhoseStoreIsEmptiedAgainAndAgain(@TempDir Path folder) {
+    try (LocalCluster cluster = new LocalCluster(folder)) {
+      Term graph = Term.iri("urn:g");
+      Write rival = insert(quads(graph, 0, 1)).withNewGraphStore("right");
+      cluster.write(rival);
+      Queue<Runnable> rivals = new ArrayDeque<>();
+      for (int round = 0; round < 3; round++) {
+        rivals.add(() -> cluster.write(rival.emptying(2)));
+      }
+
+      Fiber.await(upsetInEachRound(cluster, rivals, 1_600).commit(insert(quads(graph, 1, 2))));
+
+      assertEquals(0, rivals.size());
+      assertEquals(new HashSet<>(quads(graph, 0, 2)), cluster.content("a"));
+    }
+  }
+
+  private static Committer upsetInEachRound(
+      LocalCluster cluster, Queue<Runnable> upsets, long millisEach) {
     AtomicLong lostMillis = new AtomicLong();
     Timers timers =
         new Timers() {
@@ -112,41 +154,24 @@ class LoadAcrossSplitTest {
             return Timers.SYSTEM.after(millis, task);
           }
         };
-    try (LocalCluster cluster = new LocalCluster(folder)) {
-      Queue<Integer> splits = new ArrayDeque<>(List.of(2, 3, 5));
-      // Each round asks this once, after it has read the layout.
-      CopyHolders splitting =
-          new CopyHolders() {
-            @Override
-            public boolean mayCopy(Store store) {
-              if (!splits.isEmpty()) {
-                cluster.amend(new LayoutChange.SplitShard(splits.remove()));
-                lostMillis.addAndGet(4_000);
-              }
-              return true;
+    // Each round asks this once, after it has read the layout.
+    CopyHolders upsetting =
+        new CopyHolders() {
+          @Override
+          public boolean mayCopy(Store store) {
+            if (!upsets.isEmpty()) {
+              upsets.remove().run();
+              lostMillis.addAndGet(millisEach);
             }
+            return true;
+          }
 
-            @Override
-            public CompletableFuture<?> expect(List<ShardBatch> load) {
-              return CompletableFuture.completedFuture(null);
-            }
-          };
-      Shard last =
-          cluster
-              .ledger
-              .latest()
-              .layout()
-              .with(new LayoutChange.SplitShard(2))
-              .with(new LayoutChange.SplitShard(3))
-              .shard(5);
-      List<Quad> own =
-          quads(RIGHT, 0, 300).stream().filter(quad -> last.owns(quad.subject().hash())).toList();
-      Fiber.await(
-          new Committer(cluster.networks.start("other"), cluster.ledger, splitting, timers, 1)
-              .commit(insert(own)));
-      assertEquals(0, splits.size());
-      assertEquals(new HashSet<>(own), cluster.content("a"));
-    }
+          @Override
+          public CompletableFuture<?> expect(List<ShardBatch> load) {
+            return CompletableFuture.completedFuture(null);
+          }
+        };
+    return new Committer(cluster.networks.start("other"), cluster.ledger, upsetting, timers, 1);
   }
 
   @Test

@@ -66,6 +66,7 @@ final class Attempt {
   private final long answerMillis;
   private final long patienceMillis;
   private final long lastDeadlineMillis;
+  private final long lastRaceMillis;
   private long deadlineMillis;
   private long lastOfferMillis;
 
@@ -103,11 +104,19 @@ final class Attempt {
     // An offer needs time for its answer, so a small write gets no second one.
     lastOfferMillis = now + answerMillis - ANSWER_MILLIS;
     lastDeadlineMillis = Math.max(deadlineMillis, lastOfferMillis);
+    lastRaceMillis = now + ANSWER_MILLIS;
   }
 
   /** The time that a load has lost to a change of the layout is no sign of a store that is down. */
   private void renewPatience() {
     deadlineMillis = Math.min(timers.nowMillis() + patienceMillis, lastDeadlineMillis);
+  }
+
+  /** Nor is losing a graph's home to another write, and long waits would only cost it chances. */
+  private void raceAgain() {
+    long renewed = Math.min(timers.nowMillis() + patienceMillis, lastRaceMillis);
+    deadlineMillis = Math.max(deadlineMillis, renewed);
+    rounds = Math.min(rounds, 1);
   }
 
   private boolean isCancelled() {
@@ -340,6 +349,8 @@ final class Attempt {
           renewPatience();
           // A move changes the voters twice in a row, and each change is owed a try.
           rounds = 0;
+        } else if (reason == Outcome.Reason.GRAPH_HOME) {
+          raceAgain();
         }
         if (reason != Outcome.Reason.EXPIRED) {
           refusedIn = round.catalog.history();
