@@ -111,11 +111,11 @@ final class Replay {
         Doubt next = acknowledged.remove();
         apply(next, next.earliest);
       }
+      if (openAt(observation).size() > Subsets.MAX_EFFECTS) {
+        placeByNamedVersions(observation);
+      }
       Digest expected = state.getOrDefault(observation.view(), Digest.NONE);
-      List<Doubt> open =
-          doubtsAbout(observation.view()).stream()
-              .filter(doubt -> doubt.earliest <= observation.version())
-              .toList();
+      List<Doubt> open = openAt(observation);
       Digest surplus = observation.answer().minus(expected);
       verdict.expect(
           observation.promise(),
@@ -135,6 +135,29 @@ final class Replay {
     }
   }
 
+  private List<Doubt> openAt(Observation observation) {
+    return doubtsAbout(observation.view()).stream()
+        .filter(doubt -> doubt.earliest <= observation.version())
+        .toList();
+  }
+
+  /** Holds writes to the versions that their errors named. That only rules explanations out. */
+  private void placeByNamedVersions(Observation observation) {
+    for (Doubt doubt : openAt(observation)) {
+      Long named = doubt.write.namedVersion().orElse(null);
+      if (named != null && named <= observation.version()) {
+        confirm(doubt, observation.version());
+      } else if (named != null) {
+        doubt.earliest = named;
+      }
+    }
+  }
+
+  private void confirm(Doubt doubt, long version) {
+    doubt.effects.keySet().forEach(view -> doubtsAbout(view).remove(doubt));
+    apply(doubt, version);
+  }
+
   /** Looks for sets of doubtful writes that make up the surplus, and keeps what all agree on. */
   private boolean settle(Observation observation, List<Doubt> open, Digest surplus) {
     // Of too many, the oldest are tried: an answer that cannot be explained counts as wrong.
@@ -152,8 +175,7 @@ final class Replay {
     for (int index = 0; index < tried && tried == open.size(); index++) {
       Doubt doubt = open.get(index);
       if ((found.inAll() >> index & 1) == 1) {
-        doubt.effects.keySet().forEach(view -> doubtsAbout(view).remove(doubt));
-        apply(doubt, observation.version());
+        confirm(doubt, observation.version());
       } else if ((found.inAny() >> index & 1) == 0) {
         doubt.earliest = observation.version() + 1;
       }

@@ -28,6 +28,7 @@ import dev.hindsight.faults.model.Entries;
 import dev.hindsight.faults.model.Homes;
 import dev.hindsight.faults.model.Requests;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -165,6 +166,26 @@ class VerdictTest {
     read(View.SCAN, ok(1, 4));
     read(View.SCAN, ok(1, 5), ADD_ONE);
     assertBroken();
+  }
+
+  @Test
+  void moreDoubtfulWritesThanCanBeTriedAreHeldToTheVersionsThatTheirErrorsNamed() {
+    int count = 2 * Subsets.MAX_EFFECTS;
+    Change[] changes = new Change[count];
+    for (int id = 1; id <= count; id++) {
+      changes[id - 1] = new Change.Swap(new Range(id, 1), Range.EMPTY);
+      String unknown = Exchange.OUTCOME_UNKNOWN;
+      String detail = "the write has version %d, but store alpha is unreachable".formatted(id);
+      write(id, changes[id - 1], new Exchange(at(1), at(2), 0, 503, unknown, unknown, detail, 0));
+      receipts.add(String.valueOf(id));
+    }
+    read(View.SCAN, ok(3, count - 5), Arrays.copyOf(changes, count - 5));
+    assertBroken();
+    for (int held : new int[] {count - 6, count - 4}) {
+      reads.clear();
+      read(View.SCAN, ok(3, count - 5), Arrays.copyOf(changes, held));
+      assertBroken(Promise.EXACT);
+    }
   }
 
   @Test
