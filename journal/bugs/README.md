@@ -4,6 +4,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ## Open
 
+- [A view of a cheap aggregate stays, although it is slower than its baseline](view-slower-than-baseline.md)
 - [A backup of one store that lacks another's names under its prefix must be restored after that one](blind-store-backup-restores-in-one-order.md)
 - [A standby stops at a gap in which a prefix went to another store](standby-stops-at-moved-prefix.md)
 - [A write that lists no keys drops cached results that it does not touch](cache-dropped-by-writes-without-keys.md)
@@ -20,6 +21,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ## Fixed
 
+- [The fault checker could not judge answers beside many writes in doubt](too-many-writes-in-doubt.md)
 - [The fault checker did not expect an excused keeper to fence its stores](excused-keeper-fences-heard-stores.md)
 - [A salvage undid claims and writes that were acknowledged beside it](salvage-undoes-what-came-meanwhile.md)
 - [A nearly full copy is dropped for small loads of new terms](full-copy-dropped-for-new-terms.md)

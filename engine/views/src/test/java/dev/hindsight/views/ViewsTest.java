@@ -34,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Every answer here is compared with a plain run's. The tests add that a view gave it, with no new
@@ -304,6 +305,27 @@ final class ViewsTest {
     }
     assertEquals(1, federation.metric("views_dropped_total"));
     assertFalse(federation.ask(COUNT).fromView());
+  }
+
+  /** This view begins with as much credit as earlier savings can give one. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aViewThatTakesLongerToBringUpToDateThanItsQueryToRunIsSoonLeftOut() {
+    String text = "SELECT (COUNT(*) AS ?n) { ?r :drug :d ; :value ?v }";
+    insert(quad(0, "r", "drug", iri("d")), quad(0, "r", "value", Term.integer(0)));
+    keep(text);
+    int rounds = 40;
+    int fromView = 0;
+    for (int round = 0; round < rounds; round++) {
+      Term value = Term.integer(round);
+      insert(
+          IntStream.range(0, 200)
+              .mapToObj(i -> quad(0, "other" + i, "value", value))
+              .toArray(Quad[]::new));
+      fromView += federation.ask(text).fromView() ? 1 : 0;
+      federation.views.tick();
+    }
+    assertTrue(fromView < rounds / 2, fromView + " answers came from the view");
   }
 
   @Test
