@@ -129,7 +129,7 @@ final class Intake {
             }
           }
         });
-    tables.merge(Tables.OF_GRAPHS, graphSubjects, load);
+    tables.merge(Tables.OF_GRAPHS, graphSubjects, load, workers.checkCancelled());
   }
 
   /**
@@ -263,7 +263,7 @@ final class Intake {
       }
       batch.add(pair, source);
       if (batch.size() >= 2 * tables.chunkRows || heads.least() == Tournament.OUT) {
-        tables.merge(job.number, batch, load);
+        tables.merge(job.number, batch, load, workers.checkCancelled());
         batch.clear();
       }
     }
@@ -347,7 +347,7 @@ final class Intake {
     }
     if (graphSubjects.size()
         >= Math.max(2L * tables.chunkRows, subjectsListed / LISTED_PER_WAITING)) {
-      tables.merge(Tables.OF_GRAPHS, graphSubjects, load);
+      tables.merge(Tables.OF_GRAPHS, graphSubjects, load, workers.checkCancelled());
       graphSubjects.clear();
       subjectsListed = tables.current().table(Tables.OF_GRAPHS).rows();
     }

@@ -140,6 +140,23 @@ class PartialRewriteTest {
     }
   }
 
+  /** An open view keeps every chunk that a load replaces. */
+  @Test
+  void aLoadThatTouchesAllChunksCanBeHeldBackBetweenThem() throws IOException {
+    Set<Quad> spread = new HashSet<>();
+    IntStream.range(0, 500).forEach(i -> spread.addAll(quads(P, 0, 10 * i, 10 * i + 1)));
+    try (CompactStore store = build();
+        Segments patch = new Segments(folder).add(0, spread, true);
+        ShardView _ = store.view(0, -1L)) {
+      Set<Long> retired = new HashSet<>();
+
+      store.discard(
+          store.stage(patch.parts, new Workers(1, () -> retired.add(store.retiredBytes()))));
+
+      assertTrue(retired.size() >= 10, "of about 20 chunks, it asked after " + retired);
+    }
+  }
+
   @Test
   void aPredicateIsDroppedOfSomeStores() throws IOException {
     try (CompactStore store = build()) {

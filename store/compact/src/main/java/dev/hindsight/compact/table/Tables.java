@@ -217,8 +217,10 @@ public final class Tables {
   /**
    * Merges rows into a table, whose sources are plain only if nothing is applied yet. It sorts
    * them.
+   *
+   * @param betweenChunks may wait for room, or throw, since a few rows can replace many chunks
    */
-  public void merge(int number, Rows rows, @Nullable Load load) {
+  public void merge(int number, Rows rows, @Nullable Load load, Runnable betweenChunks) {
     rows.sort();
     ReentrantLock lock = root.table(number).rewriting;
     lock.lock();
@@ -229,6 +231,9 @@ public final class Tables {
         to = table.endIn(index, rows.pairs, rows.size);
         boolean few = (to - from) * (long) ROWS_PER_DEFERRED <= table.chunks[index].rows;
         if (load == null || !few || !defer(load, number, rows, from, to)) {
+          if (from > 0) {
+            betweenChunks.run();
+          }
           rewrite(number, index, -1L, rows, from, to);
         }
       }
