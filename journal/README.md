@@ -132,6 +132,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [A second look at copies](copies-second-look.md) | The parts of a shared scan go only by their version, and filters spare a variable predicate most tables. |
 | [Quick tests](quick-tests.md) | All modules' tests run from one queue, and one list gives them their tiers. |
 | [Fault checker](fault-checker.md) | It replays what clients saw, from copies and from the stores, with all rights and with some. |
+| [The last independent check](final-check.md) | No wrong answer and no lost write. A view broke P4, and a load beside a slow reader overfilled a copy. |
 | [The manual](manual.md) | It is arranged by task, its reference is generated, and its runbooks were run. |
 | [The manual against the requirements](manual-against-requirements.md) | Which exceptions went with their bugs, and why the others stay. |
 | [Names](names.md) | Six words get one meaning each, and updates are evaluated outside the gateway. |
