@@ -61,3 +61,7 @@ One run of 330 s at 10,500 a second. No answer was wrong or stale, and no acknow
 | A zone cut off for 22 s, but not from its clients | The best driver in the other zones had 44 to 70 | **All of that zone's timed out after 3 s** |
 
 The last was a bug. Each query there waited for a round to try three relays, and then the members. Now, once a round has failed so, a query waits 200 ms, until one succeeds. Those of the first few seconds still wait.
+
+## A new cluster
+
+**The question.** Does a cut-off zone now refuse in time, where rounds go through relays? And what is the p99 of the release's own build, on other hosts and a seed that was not tuned on?
