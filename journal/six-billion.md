@@ -43,3 +43,28 @@ The disks had 23 GB each, and the data took 12. Kept states, merges and the segm
 ## Gateways on machines of their own
 
 **The question.** With no replica beside it and a heap of 3 GB, a gateway has room for about 70% of the copy, not half. Does that bring the queries that need a store well under a hundredth, and so the p99 under 40 ms?
+
+**The answer.** Yes. On 392 cores, 15,000 a second ran for ten minutes at a **p99 of 37.6 ms**, with nothing refused, failed or wrong. 0.2% of the queries needed a store, and 36% a forward.
+
+This is one run, with a new seed (37). 32 gateways had eight cores and 32 GB, `-Xmx3g` and four loops. 60 store machines, five members and three relays had two cores and 8 GB.
+`--gateways 32` would have put replicas on the gateways too, so from 100 machines it now keeps them apart. The layout, the heap, the loops and [fewer survivors](survivors.md) changed together, and were not timed apart.
+
+| Step | Took |
+|---|---|
+| Loading 6.42 billion triples | 14.5 minutes |
+| Ten groups' builds, of 21 to 22 GiB against a limit of 24.5, and passing them on | 14 minutes at most |
+| Meanwhile, 780 queries a second for 50 s, from cold stores | A p50 of 140 ms, and 0.3% timed out at 3 s |
+
+| Rate | Seconds | p50 | p99 | p99.9 | Failed |
+|---|---|---|---|---|---|
+| 15,000, after two minutes at up to 30,000 | 600 | 13.6 | 37.6 | 69 | 0 |
+| 50,000 | 17 | 18 | 57 | 87 | 0 |
+| 75,000 | 17 | 22 | 287 | 354 | 0 |
+| 100,000 | 17 | 27 | 573 | 799 | 0 |
+| 100,000 again | 17 | 573 | | | 14% timed out |
+| `copies=off`, 600 clients: 4,900 | 17 | 76 to 103 | 508 to 578 | | 28 of 83,000 |
+
+**The high rates were worse than on 280 cores.** In the last step at 100,000, three drivers had a p99 of 50 to 132, and the other three fell seconds behind. Gateways were two thirds idle and refused nothing.
+Each driver had 566 connections and three threads. Those connections carry its share only while a query takes under about 28 ms, so I suspect them, but did not trace it. More gateways would not have helped, and were not added.
+
+All three gateways of one group built its copy, where one should have. Each had built an empty copy before the load had ended or the groups were chosen; I did not find whether that is why.
