@@ -27,6 +27,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [What survives a collection](survivors.md) | New terms, a copy's states and shared fan-outs lie in arrays, and folds reuse their buffers. Pauses fell by a third, not to 5 ms. |
 | [48 machines of one core](small-machines.md) | A relay for seven gateways, a smaller heap, and builds that read ahead. |
 | [What is left of their tail](slow-relays.md) | Other choices of relay gain nothing. Folds rest, and a gateway that is cut off refuses soon. |
+| [Six billion edges](six-billion.md) | Gateways on machines of their own hold larger groups, so few queries need a store. |
 | [Goodput on 32 cores](goodput.md) | A gateway with many loops uses ZGC, recounts back off, and the driver gets a loop for 4 cores. The target is missed. |
 | [Where 32 cores' time goes](cpu-by-thread.md) | A plan that begins with few rows does not search an order for its first ones. With 72 keepers, a trickle of writes and a flood on idle cores both get a tick of 18 ms. |
 | [The tail](tail.md) | On one core, the collector pauses seldom in a heap that is touched beforehand, background threads give way, and snapshot rounds overlap. |
@@ -138,7 +139,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Names](names.md) | Six words get one meaning each, and updates are evaluated outside the gateway. |
 | [The reference point](first-complete.md) | Later versions are measured against d3c08b7. |
 
-Measurements of earlier commits: [six billion edges](six-billion.md), [240 machines of one core](240-machines.md), [a thousand machines](thousand.md), [scale runs](scale-runs.md), [earlier runs](earlier-runs.md), [what the fixes cost](cost-of-fixes.md).
+Measurements of earlier commits: [240 machines of one core](240-machines.md), [a thousand machines](thousand.md), [scale runs](scale-runs.md), [earlier runs](earlier-runs.md), [what the fixes cost](cost-of-fixes.md).
 
 ## Superseded
 

@@ -66,5 +66,3 @@ This is one run, with a new seed (37). 32 gateways had eight cores and 32 GB, `-
 
 **The high rates were worse than on 280 cores.** In the last step at 100,000, three drivers had a p99 of 50 to 132, and the other three fell seconds behind. Gateways were two thirds idle and refused nothing.
 Each driver had 566 connections and three threads. Those connections carry its share only while a query takes under about 28 ms, so I suspect them, but did not trace it. More gateways would not have helped, and were not added.
-
-All three gateways of one group built its copy, where one should have. Each had built an empty copy before the load had ended or the groups were chosen; I did not find whether that is why.
