@@ -35,3 +35,6 @@ That has a price: more queries went to the stores (57% against 39%), and the cop
 It does not see which stores the entry names, but `ForcedStartScenesTest` does.
 
 **Read with no fault found:** 1db8fdb5, 073a3a10, 5968b9f6, ce975909, d6dd4960, e6fa4234, and the order of locks in 75b5604c. `PatchConcurrencyTest` is new, and catches both faults that were planted in 073a3a10.
+
+**After the last fix,** roles and packed ran again on e5de50a0, with seeds 46001 and 46004, and passed: 128,463 answers were exact. The slow view is still open; those runs did not meet it.
+A second independent test checked the change to the checker. It caught 20 of 23 planted wrong answers, and the other three only move one doubtful write's version, which the old rule allowed too.

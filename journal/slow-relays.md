@@ -3,9 +3,9 @@
 **The question.** On [48 one-core machines](small-machines.md) the p99 was 42.5 ms, and a snapshot's own was 21. Hosts stop a relay for about 20 ms at a time.
 Does it help to send each round to a relay that owes this gateway no answer, to hedge earlier, or to give relays fewer rounds? One machine has neither those stops nor the cost of a packet there.
 
-**The answer.** No. The tail now comes from the few gateways whose own host takes 10 to 27% of their core. Two more runs of ten minutes at 15,000 a second had a **p99 of 45.3 and 45.8 ms, so the target of 40 is still missed.**
+**The answer.** No. The tail now comes from the few gateways whose own host takes 10 to 27% of their core. Three more runs of ten minutes at 15,000 a second had a **p99 of 45.3, 45.8 and 57.9 ms, so the target of 40 is still missed.**
 
-All figures are from one cluster, with 300 million edges, seed 31, TLS and 5% writes. Each of six drivers kept to a sixth of the gateways, and sent to them in turn. Times are in ms.
+But for the last section, all figures are from one cluster, with 300 million edges, seed 31, TLS and 5% writes. Each of six drivers kept to a sixth of the gateways, and sent to them in turn. Times are in ms.
 
 ## Choosing relays
 
@@ -65,3 +65,8 @@ The last was a bug. Each query there waited for a round to try three relays, and
 ## A new cluster
 
 **The question.** Does a cut-off zone now refuse in time, where rounds go through relays? And what is the p99 of the release's own build, on other hosts and a seed that was not tuned on?
+
+**The answer.** It refuses, though not at once. Five queries, sent from 8 s after the cut, got 503 in 0.26 to 0.32 s, connecting included. The zone's drivers had caught up with their backlog after nine seconds, and no query of the other zones failed.
+
+**The p99 was the worst of all four runs: 57.9 ms** over ten minutes at 15,000, with seed 43. The drivers had 34, 35, 41, 43, 63 and 105.
+The last had a gateway on a processor of half the speed, which was 16% idle where most are 50%, and two whose hosts took over 10%. With equal shares for unequal machines, the slowest sets the tail. The next run should put a balancer in front.
