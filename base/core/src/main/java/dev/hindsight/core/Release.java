@@ -10,7 +10,11 @@ import java.util.Objects;
  */
 public record Release(String name, int lowestLevel, int highestLevel) {
   public static final int FIRST_LEVEL = 1;
-  private static final int LATEST_LEVEL = 1;
+
+  /** The level that release 0.5.0 adds. */
+  public static final int SECOND_LEVEL = 2;
+
+  private static final int LATEST_LEVEL = 2;
 
   public static final Release OWN =
       new Release(

@@ -13,13 +13,13 @@ import java.util.List;
 import javax.tools.ToolProvider;
 
 /**
- * A build with a second level, made by compiling a few patched sources onto the front of the class
+ * A build with one more level, made by compiling a few patched sources onto the front of the class
  * path. At that level commands travel under a tag that this build does not know, the ledger refuses
  * to split a shard, and keepers' notes have a new format.
  */
 record NextRelease(Path classes) {
-  static final String RULE = "level 2 splits no shard";
-  static final String MESSAGE_SEEN = "a command of level 2 has come";
+  static final String RULE = "level 3 splits no shard";
+  static final String MESSAGE_SEEN = "a command of level 3 has come";
 
   /** Texts and their replacements, in turn. */
   private record Patch(String module, String type, List<String> edits) {
@@ -36,7 +36,7 @@ record NextRelease(Path classes) {
 
   private static final List<Patch> PATCHES =
       List.of(
-          new Patch("base/core", "core/Release", List.of("LATEST_LEVEL = 1", "LATEST_LEVEL = 2")),
+          new Patch("base/core", "core/Release", List.of("LATEST_LEVEL = 2", "LATEST_LEVEL = 3")),
           new Patch(
               "store/ledger",
               "ledger/client/RemoteLedger",
@@ -45,7 +45,7 @@ record NextRelease(Path classes) {
                       "private volatile boolean closed; Network wire;",
                   "quickestFirst = new", "wire = network; quickestFirst = new",
                   "Codec.command(new Encoder(),",
-                      "Codec.command(wire.level() >= 2 ? new Encoder().number(120) : new Encoder(),")),
+                      "Codec.command(wire.level() >= 3 ? new Encoder().number(120) : new Encoder(),")),
           new Patch(
               "store/ledger",
               "ledger/state/Codec",
@@ -69,7 +69,7 @@ record NextRelease(Path classes) {
                   "Outcome amend(WriteId id, Change change) {",
                   """
           Outcome amend(WriteId id, Change change) {
-            if (books.catalog.level() >= 2 && change instanceof LayoutChange.SplitShard) {
+            if (books.catalog.level() >= 3 && change instanceof LayoutChange.SplitShard) {
               return Refused.invalid("%s");
             }
           """
@@ -96,7 +96,7 @@ record NextRelease(Path classes) {
                   "NOTES.read(folder",
                   "either(folder",
                   "NOTES.write(",
-                  "(wire.level() >= 2 ? NEXT : NOTES).write(")));
+                  "(wire.level() >= 3 ? NEXT : NOTES).write(")));
 
   static NextRelease buildIn(Path folder) throws IOException {
     List<String> arguments =

@@ -73,7 +73,7 @@ class RollingUpgradeTest {
   }
 
   private void mixReleases() throws IOException {
-    assertHas("at level 1, the highest", next.succeeds(cluster, "upgrade", "--finish"));
+    assertHas("at level 2, the highest", next.succeeds(cluster, "upgrade", "--finish"));
     for (String node : NODES) {
       stop(node);
       TestFolders.copy(folderOf(node), copies.resolve(node));
@@ -81,8 +81,8 @@ class RollingUpgradeTest {
       serveFrom(node);
     }
     String shown = next.succeeds(cluster, "upgrade");
-    assertEquals(3, shown.lines().filter(line -> line.contains("levels 1 to 2")).count(), shown);
-    assertHas("at level 1. --finish raises it to 2", shown);
+    assertEquals(3, shown.lines().filter(line -> line.contains("levels 1 to 3")).count(), shown);
+    assertHas("at level 2. --finish raises it to 3", shown);
     cluster.command("split", "a");
 
     stop("node-3");
@@ -96,7 +96,7 @@ class RollingUpgradeTest {
     stop("node-3");
     assertHas("node-3 does not answer", next.run(cluster, "upgrade", "--finish").error());
     assertHas(
-        "now at level 2", next.succeeds(cluster, "upgrade", "--finish", "--without", "node-3"));
+        "now at level 3", next.succeeds(cluster, "upgrade", "--finish", "--without", "node-3"));
     assertOldReleaseIsRefused("node-3");
     Shell.failsWith("operator is refused", "cluster", "status", "--dir", cluster.local().folder());
 
@@ -110,7 +110,7 @@ class RollingUpgradeTest {
     NODES.forEach(node -> cluster.local().process(node).kill());
     assertOldReleaseIsRefused("node-3");
     next.succeeds(cluster, "up");
-    assertHas("at level 2", next.succeeds(cluster, "upgrade"));
+    assertHas("at level 3", next.succeeds(cluster, "upgrade"));
     assertEquals(written.get(), count(gatewayOf("node-1"), "?p"));
     Path notes = folderOf("node-1").resolve("replica/keeper/notes");
     assertEquals(
@@ -130,13 +130,13 @@ class RollingUpgradeTest {
       next.succeeds(cluster, "start", node);
     }
     assertHas("token", next.succeeds(cluster, "ledger-rebuild", "--without", "node-1"));
-    assertHas("at level 2", next.succeeds(cluster, "upgrade"));
+    assertHas("at level 3", next.succeeds(cluster, "upgrade"));
   }
 
   private void assertOldReleaseIsRefused(String node) throws IOException {
     Map<Path, String> before = contentOf(folderOf(node));
     Shell.failsWith(
-        node + " is refused: the cluster is at level 2",
+        node + " is refused: the cluster is at level 3",
         "cluster",
         "start",
         node,
