@@ -1,11 +1,8 @@
 package dev.hindsight.core;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.function.Consumer;
 
 /**
@@ -17,15 +14,7 @@ public record SealedFile(String marker, int format) {
     Encoder out = new Encoder().string(marker).number(format);
     content.accept(out);
     out.fixed(checksum(out.array(), out.size()));
-    Path part = file.resolveSibling(file.getFileName() + ".tmp");
-    try {
-      Files.write(part, out.toBytes());
-      Folders.sync(part);
-      Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
-    } finally {
-      Files.deleteIfExists(part);
-    }
-    Folders.sync(requireNonNull(file.getParent()));
+    DurableFiles.write(file, out.toBytes());
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.hindsight.replica;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.hindsight.core.DurableFiles;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
@@ -16,7 +17,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +76,7 @@ final class BulkChanges {
   }
 
   /**
-   * Keeps the files of the next commit. They are durable after {@link #sync}.
+   * Keeps the files of the next commit, durably.
    *
    * @param cleared the store, if the commit clears many of its quads
    */
@@ -98,21 +98,11 @@ final class BulkChanges {
 
   private synchronized void place(long version, Path draft) throws IOException {
     Folders.delete(pathOf(version));
-    Files.move(draft, pathOf(version), StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.publish(draft, pathOf(version));
     measure(version);
   }
 
-  /** The segments themselves were synced before they were linked. */
-  synchronized void sync(long version) throws IOException {
-    for (Path path :
-        List.of(pathOf(version).resolve(FrozenSegments.MANIFEST), pathOf(version), folder)) {
-      if (Files.exists(path)) {
-        Folders.sync(path);
-      }
-    }
-  }
-
-  /** Takes over a synced copy of a peer's folder, if it is sound. */
+  /** Takes over a copy of a peer's folder, if it is sound. */
   void adopt(long version, Path copy) throws IOException {
     for (Path file : Folders.list(copy)) {
       FrozenSegments.check(file);

@@ -191,9 +191,6 @@ final class ChangeLog implements AutoCloseable {
       List<LoggedChange> due = List.copyOf(unsaved.values());
       try {
         for (int from = 0, to = 1; from < due.size(); to++) {
-          if (due.get(to - 1).hasFiles()) {
-            bulk.sync(due.get(to - 1).version());
-          }
           if (to == due.size() || due.get(to).previous() != due.get(to - 1).version()) {
             parts.append(due.subList(from, to));
             due.subList(from, to).forEach(this::forget);
@@ -332,7 +329,6 @@ final class ChangeLog implements AutoCloseable {
     } else {
       parts.adopt(span, copy);
     }
-    Folders.sync(folder);
   }
 
   /** Puts the commits up to a version in files that a peer can copy. */

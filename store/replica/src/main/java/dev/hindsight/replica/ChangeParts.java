@@ -3,6 +3,7 @@ package dev.hindsight.replica;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.DurableFiles;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
@@ -16,7 +17,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -147,7 +147,7 @@ final class ChangeParts implements AutoCloseable {
   synchronized void seal() throws IOException {
     close();
     if (open != null && Files.exists(folder.resolve(OPEN))) {
-      Files.move(folder.resolve(OPEN), folder.resolve(open.name()), StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.move(folder.resolve(OPEN), folder.resolve(open.name()));
       enter(open);
     }
     open = null;
@@ -236,7 +236,7 @@ final class ChangeParts implements AutoCloseable {
       throw new HindsightException(ErrorCode.CORRUPT, "a peer's " + span.name() + " is damaged");
     }
     synchronized (this) {
-      Files.move(copy, folder.resolve(span.name()), StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.move(copy, folder.resolve(span.name()));
       enter(span);
     }
   }

@@ -3,6 +3,7 @@ package dev.hindsight.replica;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.DurableFiles;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
@@ -13,7 +14,6 @@ import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -83,8 +83,7 @@ final class DataFolders implements AutoCloseable {
 
   private void beginFilling() throws IOException {
     filling = true;
-    Files.write(folder.resolve(FILLING), new byte[0]);
-    Folders.sync(folder);
+    DurableFiles.write(folder.resolve(FILLING), new byte[0]);
   }
 
   /**
@@ -96,8 +95,7 @@ final class DataFolders implements AutoCloseable {
   }
 
   void endFilling() throws IOException {
-    Files.deleteIfExists(folder.resolve(FILLING));
-    Folders.sync(folder);
+    DurableFiles.delete(folder.resolve(FILLING));
     filling = false;
   }
 
@@ -223,9 +221,8 @@ final class DataFolders implements AutoCloseable {
 
   private synchronized void adopt(Path incoming) throws IOException {
     Data replaced = current;
-    Files.move(incoming, pathOf(replaced.number + 1), StandardCopyOption.ATOMIC_MOVE);
     try {
-      Folders.sync(folder);
+      DurableFiles.move(incoming, pathOf(replaced.number + 1));
       current = open(replaced.number + 1);
       hasLeftovers = true;
       replaced.store.close();

@@ -1,6 +1,7 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.DurableFiles;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
@@ -16,7 +17,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -91,8 +91,6 @@ final class KeptStates {
   /** By its last version, how often a peer has answered that it cannot send a state. */
   private final Map<Long, Integer> refusals = new HashMap<>();
 
-  private boolean unsynced;
-
   /** When the states last fitted on the disk, and last left no severe shortage. */
   private long fittedNanos;
 
@@ -128,10 +126,9 @@ final class KeptStates {
     try {
       if (Files.notExists(kept)) {
         Folders.delete(draft);
-        Files.createDirectories(draft);
-        link(store, draft);
-        Files.move(draft, kept, StandardCopyOption.ATOMIC_MOVE);
-        unsynced = true;
+        Folders.create(folder);
+        link(store, Files.createDirectory(draft));
+        DurableFiles.publish(draft, kept);
       }
     } catch (IOException | UncheckedIOException | HindsightException failure) {
       LOG.warn("The state before version {} is not kept: {}", commit, failure.getMessage());
@@ -192,11 +189,8 @@ final class KeptStates {
       Files.createDirectory(draft);
       for (Map.Entry<String, Integer> file : state.files.entrySet()) {
         files.fetch(draft.resolve(file.getKey()), file.getValue());
-        Folders.sync(draft.resolve(file.getKey()));
       }
-      Folders.sync(draft);
-      Files.move(draft, kept, StandardCopyOption.ATOMIC_MOVE);
-      Folders.sync(folder);
+      DurableFiles.publish(draft, kept);
       synchronized (this) {
         ages.set(kept, state.age);
       }
@@ -245,7 +239,7 @@ final class KeptStates {
         : states.stream().map(State::toString).collect(Collectors.joining(", "));
   }
 
-  /** Makes new ones durable, which would hold up their commits, and deletes those past a limit. */
+  /** Deletes the states that are past a limit. */
   void maintain() throws IOException {
     File disk = folder.toFile();
     maintain(disk::getUsableSpace, disk.getTotalSpace());
@@ -267,13 +261,8 @@ final class KeptStates {
         OWN_BYTES.remove(folder);
         Folders.delete(path);
         ages.forget(path);
-      } else if (unsynced && Files.exists(path.resolve(MANIFEST))) {
-        for (Path part : List.of(path.resolve(MANIFEST), path, folder, folder.resolve(".."))) {
-          Folders.sync(part);
-        }
       }
     }
-    unsynced = false;
   }
 
   /**

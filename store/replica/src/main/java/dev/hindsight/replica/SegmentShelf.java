@@ -2,6 +2,7 @@ package dev.hindsight.replica;
 
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.DurableFiles;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
@@ -13,7 +14,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -256,9 +256,7 @@ final class SegmentShelf {
       Files.deleteIfExists(part);
       throw new HindsightException(ErrorCode.NOT_READY, "a segment arrived damaged or in part");
     }
-    Folders.sync(part);
-    Files.move(part, path(file), StandardCopyOption.ATOMIC_MOVE);
-    Folders.sync(folderOf(file.load()));
+    DurableFiles.publish(part, path(file));
     checked.add(file);
   }
 

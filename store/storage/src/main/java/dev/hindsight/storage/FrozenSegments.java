@@ -3,7 +3,7 @@ package dev.hindsight.storage;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Clock;
-import dev.hindsight.core.Folders;
+import dev.hindsight.core.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,8 +67,8 @@ public final class FrozenSegments {
     Manifest old = Manifest.read(folder.resolve(MANIFEST));
     List<Manifest.Entry> entries = new ArrayList<>();
     for (Path file : built) {
-      Path moved = Files.move(file, Segment.newPath(folder));
-      Folders.sync(moved);
+      Path moved = Segment.newPath(folder);
+      DurableFiles.publish(file, moved);
       entries.add(
           new Manifest.Entry(
               String.valueOf(moved.getFileName()), StoredFile.check(moved, Segment.MARKER), false));

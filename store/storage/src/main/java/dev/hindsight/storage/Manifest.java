@@ -1,12 +1,11 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.DurableFiles;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 
 /** The file that makes segments count: a version, and the segments that are the state at it. */
@@ -74,9 +73,8 @@ record Manifest(long version, List<Entry> segments) {
     } catch (IOException failure) {
       throw new NotWritten(failure);
     }
-    Folders.sync(draft);
+    // The names of the segments must be durable before a manifest has them.
     Folders.sync(directory);
-    Files.move(draft, directory.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
-    Folders.sync(directory);
+    DurableFiles.publish(draft, directory.resolve(NAME));
   }
 }

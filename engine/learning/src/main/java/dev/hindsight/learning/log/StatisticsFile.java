@@ -2,12 +2,13 @@ package dev.hindsight.learning.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Checksums;
+import dev.hindsight.core.DurableFiles;
+import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -17,7 +18,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.function.Consumer;
@@ -67,7 +67,7 @@ final class StatisticsFile implements AutoCloseable {
   /** Replaces the file, at once and durably, by one with these records. Appends then go to it. */
   void rewrite(Iterator<byte[]> records) throws IOException {
     close();
-    Path folder = Files.createDirectories(requireNonNull(path.toAbsolutePath().getParent()));
+    Path folder = Folders.create(requireNonNull(path.toAbsolutePath().getParent()));
     Path next = folder.resolve(path.getFileName() + ".next");
     channel = FileChannel.open(next, CREATE, WRITE, TRUNCATE_EXISTING);
     size = 0;
@@ -75,11 +75,7 @@ final class StatisticsFile implements AutoCloseable {
     while (records.hasNext()) {
       append(records.next());
     }
-    sync();
-    Files.move(next, path, StandardCopyOption.ATOMIC_MOVE);
-    try (FileChannel entries = FileChannel.open(folder, READ)) {
-      entries.force(true);
-    }
+    DurableFiles.publish(next, path);
   }
 
   void append(byte[] record) throws IOException {

@@ -2,12 +2,11 @@ package dev.hindsight.node.config;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.DurableFiles;
 import dev.hindsight.core.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 
 /** Small text files. */
 public final class TextFiles {
@@ -28,10 +27,7 @@ public final class TextFiles {
 
   /** Replaces a file all at once, with one that only its owner can read. */
   public static void writePrivate(Path file, String text) throws IOException {
-    Path folder = Files.createDirectories(requireNonNull(file.toAbsolutePath().getParent()));
-    Path draft = Files.createTempFile(folder, ".draft", "");
-    Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    Folders.sync(folder);
+    Path folder = Folders.create(requireNonNull(file.toAbsolutePath().getParent()));
+    DurableFiles.publish(Files.writeString(Files.createTempFile(folder, ".draft", ""), text), file);
   }
 }

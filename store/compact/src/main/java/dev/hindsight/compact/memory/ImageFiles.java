@@ -2,6 +2,7 @@ package dev.hindsight.compact.memory;
 
 import dev.hindsight.core.Checksums;
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.DurableFiles;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Folders;
 import java.io.BufferedInputStream;
@@ -14,7 +15,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -67,11 +67,9 @@ public final class ImageFiles {
       out.flush();
       out.writeInt((int) checked.getChecksum().getValue());
       out.flush();
-      channel.force(false);
     }
-    Folders.sync(folder);
-    files.add(Files.move(draft, folder.resolve(IMAGE), StandardCopyOption.ATOMIC_MOVE));
-    Folders.sync(folder);
+    DurableFiles.publish(draft, folder.resolve(IMAGE));
+    files.add(folder.resolve(IMAGE));
     Set<Path> kept = new HashSet<>(files);
     for (Path file : Folders.list(folder)) {
       if (file.toString().endsWith(BLOB_SUFFIX) && !kept.contains(file)) {
@@ -91,9 +89,8 @@ public final class ImageFiles {
         for (ByteBuffer[] rest = {blob.buffer(), checksum}; checksum.hasRemaining(); ) {
           own.write(rest);
         }
-        own.force(false);
       }
-      Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.publish(part, file);
     }
     return file;
   }

@@ -3,6 +3,7 @@ package dev.hindsight.ledger.raft;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.DurableFiles;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
@@ -170,16 +171,13 @@ final class MemberFolder implements AutoCloseable {
     // Without this file Ratis formats the folder, which deletes the snapshot.
     Path current = Folders.create(scratch.resolve("current"));
     RaftFiles.writeTerm(current.resolve("raft-meta"), SEED.getTerm());
-    Folders.sync(current);
     Folders.create(raft);
-    Files.move(scratch, folderOf(era), StandardCopyOption.ATOMIC_MOVE);
-    Folders.sync(raft);
+    DurableFiles.publish(scratch, folderOf(era));
   }
 
   private void discard(Path folder) throws IOException {
     Folders.delete(scratch);
-    Files.move(folder, scratch, StandardCopyOption.ATOMIC_MOVE);
-    Folders.sync(requireNonNull(folder.getParent()));
+    DurableFiles.move(folder, scratch);
     Folders.delete(scratch);
   }
 
@@ -304,8 +302,7 @@ final class MemberFolder implements AutoCloseable {
       Path copy = raft.resolveSibling("log.tmp");
       if (Files.isRegularFile(log) && room.bytes(raft) >= Files.size(log) + LEAST_ROOM_BYTES) {
         Files.copy(log, copy, StandardCopyOption.REPLACE_EXISTING);
-        Folders.sync(copy);
-        Files.move(copy, log, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.publish(copy, log);
       }
     }
   }
@@ -315,8 +312,7 @@ final class MemberFolder implements AutoCloseable {
     if (Files.exists(damaged)) {
       discard(Files.createDirectories(raft));
     } else {
-      Files.move(Files.createDirectories(raft), damaged);
-      Folders.sync(requireNonNull(raft.getParent()));
+      DurableFiles.move(Files.createDirectories(raft), damaged);
     }
   }
 

@@ -1,15 +1,16 @@
 package dev.hindsight.ledger.raft;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.DurableFiles;
 import dev.hindsight.core.Folders;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -92,7 +93,7 @@ final class RaftFiles {
       }
       String open =
           CLOSED_LOG.matcher(file.getFileName().toString()).replaceAll("log_inprogress_$1");
-      Files.move(file, file.resolveSibling(open), StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.move(file, file.resolveSibling(open));
     }
   }
 
@@ -175,8 +176,7 @@ final class RaftFiles {
   }
 
   static void writeTerm(Path file, long term) throws IOException {
-    Files.writeString(file, "term=" + term + "\nvotedFor=\n");
-    Folders.sync(file);
+    DurableFiles.write(file, ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
   }
 
   /** Ratis would first read their digests, and delete nothing if one of those is damaged. */
