@@ -11,6 +11,7 @@ import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Service;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -89,12 +90,30 @@ final class AddressWatch implements AutoCloseable {
   }
 
   private void learn(Layout layout) {
-    String own = layout.addresses().getOrDefault(self.name(), self.address());
-    if (!own.equals(self.address())) {
-      displaced.completeExceptionally(
-          new HindsightException(ErrorCode.CONFLICT, self.name() + " has been replaced by " + own));
-    }
+    displacement(layout, self).ifPresent(displaced::completeExceptionally);
     locate(layout.addresses(), self, network);
+  }
+
+  private static Optional<HindsightException> displacement(Layout layout, NodeConfig self) {
+    return Optional.ofNullable(layout.addresses().get(self.name()))
+        .filter(own -> !own.equals(self.address()))
+        .map(
+            own ->
+                new HindsightException(
+                    ErrorCode.CONFLICT, self.name() + " has been replaced by " + own));
+  }
+
+  /**
+   * Old machines that are turned on again may find each other and no running ledger. They must not
+   * seal the one that has replaced them.
+   */
+  static void beforeColdStart(List<Layout> layouts, NodeConfig self, NettyNetwork network) {
+    layouts.forEach(layout -> locate(layout.addresses(), self, network));
+    displacement(layouts.getLast(), self)
+        .ifPresent(
+            cause -> {
+              throw new HindsightException(cause.code(), "its end, since " + cause.getMessage());
+            });
   }
 
   /** Gives the network nodes' addresses, but for those that the node has of its own. */

@@ -223,7 +223,7 @@ public final class Node {
                 config.namesWith(Role.LEDGER),
                 replicaNodes,
                 config.firstLayout(),
-                layout -> AddressWatch.locate(layout.addresses(), self, network)));
+                layouts -> AddressWatch.beforeColdStart(layouts, self, network)));
     meet =
         (node, address) -> {
           if (!member.isServing() && replicaNodes.addIfAbsent(node)) {

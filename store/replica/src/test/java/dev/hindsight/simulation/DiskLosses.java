@@ -3,6 +3,7 @@ package dev.hindsight.simulation;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.ledger.keeper.Standing;
+import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.replica.SimulatedNode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -120,6 +121,20 @@ final class DiskLosses {
     simulator.note("put back the ledger");
     cluster.chronicle.count("lost ledger");
     cluster.putBack(anyBackup());
+  }
+
+  /** The old process runs on, and some machines go on taking it for the member. */
+  void replaceMember() {
+    if (!replaced
+        && cluster.statuses().stream().filter(MemberStatus::serves).count()
+            == cluster.members.size()) {
+      String member = simulator.pick(cluster.members);
+      simulator.note("replace member " + member + ", while the old one runs on");
+      cluster.chronicle.count("replaced member");
+      cluster.replaceMember(
+          member,
+          SimulatedCluster.GATEWAYS.stream().filter(_ -> simulator.random.nextBoolean()).toList());
+    }
   }
 
   void replaceMembers() {

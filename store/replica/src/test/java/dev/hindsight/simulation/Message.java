@@ -16,7 +16,8 @@ public record Message(String from, String to, Object body, boolean isReply) {
   static Object bodyOf(Service service, byte[] request) {
     Decoder in = new Decoder(request);
     if (service != Service.REPLICA) {
-      return LedgerRequest.of(in);
+      LedgerRequest kind = LedgerRequest.of(in);
+      return kind == LedgerRequest.GUARDED ? bodyOf(service, in.bytes()) : kind;
     }
     in.natural();
     return ReplicaRequest.decode(in);

@@ -7,6 +7,7 @@ import dev.hindsight.ledger.leader.Machine;
 import dev.hindsight.ledger.log.Proposal;
 import dev.hindsight.ledger.member.Consensus;
 import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.MemberIdentity;
 import dev.hindsight.simulation.SimulatedRaft.Slot;
 import dev.hindsight.simulation.SimulatedRaft.Snapshot;
 import java.util.List;
@@ -154,6 +155,7 @@ final class RaftGroup implements Consensus.Group {
 
   private CompletableFuture<Answer> ask(
       String other, LedgerRequest kind, Function<RaftGroup, Answer> question) {
+    MemberIdentity sent = machine.guard().own();
     return member
         .host
         .call(
@@ -162,10 +164,20 @@ final class RaftGroup implements Consensus.Group {
             ANSWER_MILLIS,
             target -> {
               RaftGroup peer = member.world.members().get(target).group;
+              if (peer == null || peer.isOver() || peer.disk.era != disk.era) {
+                return CompletableFuture.<Map.Entry<Answer, MemberIdentity>>completedFuture(null);
+              }
+              peer.machine.guard().admit(sent);
               return CompletableFuture.completedFuture(
-                  peer == null || peer.isOver() || peer.disk.era != disk.era
-                      ? null
-                      : question.apply(peer));
+                  Map.entry(question.apply(peer), peer.machine.guard().own()));
+            })
+        .thenApply(
+            reply -> {
+              if (reply == null) {
+                return null;
+              }
+              machine.guard().admitReply(sent, reply.getValue());
+              return reply.getKey();
             })
         .handle(
             (answer, _) -> {

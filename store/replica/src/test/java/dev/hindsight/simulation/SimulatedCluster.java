@@ -55,8 +55,8 @@ final class SimulatedCluster {
   private final SimulatedRaft.World rafts;
   private List<String> configured;
 
-  /** Ends the names of the machines on which the members run. */
-  private String generation = "";
+  /** By member, its machine, unless that is still its first. */
+  private final Map<String, String> moved = new HashMap<>();
 
   SimulatedCluster(Simulator simulator, Plan plan) {
     this.simulator = simulator;
@@ -99,11 +99,7 @@ final class SimulatedCluster {
   }
 
   Simulator.Host host(String name) {
-    return simulator.host(machineOf(name, generation));
-  }
-
-  private String machineOf(String name, String ofMembers) {
-    return members.contains(name) ? name + ofMembers : name;
+    return simulator.host(moved.getOrDefault(name, name));
   }
 
   /** The one that was executed last. */
@@ -156,8 +152,8 @@ final class SimulatedCluster {
   }
 
   private void locateMembers(Simulator.Host host) {
-    String known = generation;
-    host.addresses = name -> machineOf(name, known);
+    Map<String, String> known = Map.copyOf(moved);
+    host.addresses = name -> known.getOrDefault(name, name);
   }
 
   private void startNode(String name, SimulatedNode.Disk disk) {
@@ -166,7 +162,7 @@ final class SimulatedCluster {
   }
 
   private void startMember(String name, SimulatedRaft.Disk disk) {
-    Simulator.Host host = simulator.boot(machineOf(name, generation), name);
+    Simulator.Host host = simulator.boot(moved.getOrDefault(name, name), name);
     locateMembers(host);
     SimulatedRaft raft = new SimulatedRaft(rafts, host, members, disk.copy());
     long clockError = simulator.random.nextLong(-100_000, 100_000);
@@ -233,8 +229,21 @@ final class SimulatedCluster {
    */
   void replaceMembers(Map<String, SimulatedRaft.Disk> disks, Collection<String> unaware) {
     costs.oldMembersRunOn();
-    replaced.addAll(seats.values());
-    generation += "'";
+    move(disks, unaware);
+  }
+
+  /** The same for one member, on an empty disk. */
+  void replaceMember(String member, Collection<String> unaware) {
+    noteCaughtUpMembers();
+    costs.memberLostData(member);
+    move(Map.of(member, new SimulatedRaft.Disk()), unaware);
+  }
+
+  private void move(Map<String, SimulatedRaft.Disk> disks, Collection<String> unaware) {
+    for (String member : disks.keySet()) {
+      replaced.add(seats.get(member));
+      moved.put(member, moved.getOrDefault(member, member) + "'");
+    }
     disks.forEach(this::startMember);
     machines().stream()
         .filter(name -> !unaware.contains(name))

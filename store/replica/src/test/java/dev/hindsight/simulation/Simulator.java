@@ -2,6 +2,7 @@ package dev.hindsight.simulation;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -74,6 +75,11 @@ public final class Simulator {
     @Override
     public String self() {
       return name;
+    }
+
+    @Override
+    public int level() {
+      return Release.OWN.highestLevel();
     }
 
     @Override

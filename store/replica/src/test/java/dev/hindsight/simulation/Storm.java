@@ -87,6 +87,8 @@ final class Storm {
     }
     if (oneIn(6)) {
       faults.add(losses::replaceMembers);
+    } else if (seed % 3 == 0) {
+      faults.add(losses::replaceMember);
     }
   }
 

@@ -1,11 +1,13 @@
 package dev.hindsight.ledger.client;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.History;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.protocol.Introduction;
 import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.MemberIdentity;
 import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Offset;
 import dev.hindsight.ledger.protocol.Scheduler;
@@ -45,8 +47,13 @@ final class FeedFollower {
 
   record Parent(String node, boolean isRelay) {}
 
-  /** A member's or a relay's answer to a round. */
-  record Answer(long paceNanos, Introduction sender, long known) {}
+  /**
+   * A member's or a relay's answer to a round.
+   *
+   * @param era the one that the sender is in
+   */
+  record Answer(
+      long paceNanos, Introduction sender, long known, long era, MemberIdentity identity) {}
 
   /** Hears on the follower's thread. */
   interface Observer {
@@ -142,16 +149,23 @@ final class FeedFollower {
   /** Reads the answer to it, and applies its tail. */
   Answer answer(Parent from, Offset asked, byte[] reply) {
     Decoder in = new Decoder(reply);
-    return take(from, asked, in.number(), in);
+    return take(from, asked, in.number(), in, true);
   }
 
-  private Answer take(Parent from, Offset asked, long paceNanos, Decoder in) {
+  /** Applies the answer to a request for blocks. */
+  Answer blocks(Parent from, Offset asked, byte[] reply) {
+    return take(from, asked, 0, new Decoder(reply), false);
+  }
+
+  private Answer take(Parent from, Offset asked, long paceNanos, Decoder in, boolean isRound) {
     Introduction sender = Introduction.read(in);
     if (!followed.accepts(sender)) {
       throw new HindsightException(
           ErrorCode.NOT_READY, from.node + " lacks commits that this node has seen");
     }
     News news = News.decode(in);
+    MemberIdentity identity =
+        isRound && in.hasMore() ? MemberIdentity.decode(in) : MemberIdentity.first(from.node);
     if (from.isRelay) {
       confirm(news.known());
     }
@@ -163,7 +177,9 @@ final class FeedFollower {
       followed.jumpTo(Catalog.decode(in));
     }
     followed.follow(asked, news);
-    return new Answer(paceNanos, sender, news.known());
+    History history = sender.history();
+    return new Answer(
+        paceNanos, sender, news.known(), history == null ? asked.era() : history.era(), identity);
   }
 
   /** Takes a node that has just served a round as the parent. */
@@ -256,7 +272,7 @@ final class FeedFollower {
                 .bool(urgent)
                 .toBytes(),
             CALL_TIMEOUT_MILLIS)
-        .thenApply(reply -> take(node, request.offset, 0, new Decoder(reply)))
+        .thenApply(reply -> blocks(node, request.offset, reply))
         .whenComplete((answer, _) -> home.after(0, () -> returned(request, answer)));
   }
 

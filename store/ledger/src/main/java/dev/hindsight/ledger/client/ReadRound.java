@@ -7,7 +7,6 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.client.FeedFollower.Answer;
 import dev.hindsight.ledger.client.FeedFollower.Parent;
-import dev.hindsight.ledger.protocol.Introduction;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.News;
@@ -35,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The other members are asked only when one of the first fails or is slow. A majority that knows
  * less than an earlier round returned has lost its data, and is neither believed nor told. Nor is a
- * member of another history, however far that has got.
+ * member of another history, however far that has got. A majority must be of one era, and include
+ * no process that another member knows to have been replaced.
  */
 final class ReadRound {
   record Result(Catalog catalog, long paceNanos) {}
@@ -52,7 +52,7 @@ final class ReadRound {
   /** What the round knows of one member. */
   private static final class Witness {
     final Parent parent;
-    @Nullable Introduction sender;
+    @Nullable Answer last;
     long known = -1;
     int questions;
     boolean awaited;
@@ -159,7 +159,22 @@ final class ReadRound {
   private boolean confirms(Witness witness) {
     return chosen != null
         && witness.known >= chosen.version()
-        && requireNonNull(witness.sender).agreesWith(chosen);
+        && requireNonNull(witness.last).sender().agreesWith(chosen)
+        && !isReplaced(witness);
+  }
+
+  private static boolean shareAnEra(Witness one, Witness other) {
+    return one.last != null && other.last != null && one.last.era() == other.last.era();
+  }
+
+  private boolean isReplaced(Witness witness) {
+    return count(
+            other ->
+                shareAnEra(witness, other)
+                    && requireNonNull(witness.last)
+                        .identity()
+                        .isOutdatedBy(requireNonNull(other.last).identity()))
+        > 0;
   }
 
   private void ask(Witness witness, boolean wantsTail) {
@@ -205,8 +220,8 @@ final class ReadRound {
 
   private void answered(Witness witness, Answer answer) {
     paceNanos = Math.max(paceNanos, answer.paceNanos());
-    witness.sender = answer.sender();
-    witness.known = Math.max(witness.known, answer.known());
+    witness.last = answer;
+    witness.known = answer.known();
     if (chosen == null) {
       aim();
     }
@@ -220,7 +235,11 @@ final class ReadRound {
   private void aim() {
     for (Witness witness : witnesses) {
       long version = witness.known;
-      if (count(each -> each.known >= 0 && each.known <= version) >= members.majority()) {
+      if (isReplaced(witness)) {
+        lastFailure = witness.parent.node() + " has been replaced by another process";
+      } else if (count(
+              each -> shareAnEra(witness, each) && each.known <= version && !isReplaced(each))
+          >= members.majority()) {
         if (version >= returnedBefore) {
           target = Math.min(target, version);
         } else {

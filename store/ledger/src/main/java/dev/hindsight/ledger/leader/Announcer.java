@@ -4,6 +4,8 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LogOwner;
+import dev.hindsight.ledger.protocol.MemberGuard;
+import dev.hindsight.ledger.protocol.MemberIdentity;
 import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Setup;
 import java.util.concurrent.CompletableFuture;
@@ -27,14 +29,24 @@ public final class Announcer {
             .after(afterVersion)
             .encode(LedgerRequest.LEARN.begin().number(machine.view().outline().last().era()));
     machine.catalog().layout().stores().forEach(store -> request.number(machine.held(store.id())));
-    return setup.atHome(
-        LogOwner.agree(
-            setup.network(),
-            setup.others().stream().map(LogOwner::member),
-            request,
-            ANSWER_MILLIS,
-            setup.majority() - 1,
-            _ -> true));
+    byte[] bytes = request.toBytes();
+    MemberGuard guard = machine.guard();
+    MemberIdentity before = guard.own();
+    return setup
+        .atHome(
+            LogOwner.agree(
+                setup.others().stream()
+                    .map(
+                        other ->
+                            guard
+                                .call(setup.network(), other, bytes, ANSWER_MILLIS)
+                                .thenApply(_ -> true)),
+                setup.majority() - 1))
+        .thenCompose(
+            known ->
+                known || guard.own().equals(before)
+                    ? CompletableFuture.completedFuture(known)
+                    : announce(setup, machine, afterVersion));
   }
 
   /** The other end. It reads what follows the era. */

@@ -14,6 +14,7 @@ import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.log.Proposal;
 import dev.hindsight.ledger.protocol.Feed;
 import dev.hindsight.ledger.protocol.LogPage;
+import dev.hindsight.ledger.protocol.MemberGuard;
 import dev.hindsight.ledger.state.KeptLog;
 import dev.hindsight.ledger.state.LedgerState;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ public final class Machine {
   private final ConcurrentSkipListMap<Long, Long> versions = new ConcurrentSkipListMap<>();
 
   private final long mostRecentBytes;
+  private final MemberGuard guard;
 
   /** Held while the log changes. Whoever changes it also holds the machine's own monitor. */
   private final Object readers = new Object();
@@ -57,8 +59,14 @@ public final class Machine {
   private volatile BiConsumer<Entry, List<Execution>> onCommit = (_, _) -> {};
 
   /** See {@link #RECENT_BYTES}. */
-  public Machine(long mostRecentBytes) {
+  public Machine(long mostRecentBytes, MemberGuard guard) {
     this.mostRecentBytes = mostRecentBytes;
+    this.guard = guard;
+  }
+
+  /** Says which processes are the era's members. */
+  public MemberGuard guard() {
+    return guard;
   }
 
   public View view() {

@@ -4,6 +4,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.ledger.keeper.Notes;
 import dev.hindsight.ledger.keeper.Report;
 import dev.hindsight.ledger.keeper.Survey;
@@ -15,6 +16,8 @@ import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.protocol.LogPage;
+import dev.hindsight.ledger.protocol.MemberGuard;
+import dev.hindsight.ledger.protocol.MemberIdentity;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.ledger.protocol.Setup;
 import dev.hindsight.ledger.protocol.StartOrder;
@@ -47,6 +50,8 @@ public final class Member implements Network.Handler {
   static final String AWAITS_DISK = "waiting for room on its disk, or for the disk to work again";
 
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+  private static final Starter.Wait ENROLLING =
+      new Starter.Wait("waiting for the other members to reach it under its name", false);
   private static final long STEP_MICROS = 50_000;
   private static final long RESTART_MICROS = 1_000_000;
   private static final long STATUS_MILLIS = 1_000;
@@ -64,6 +69,9 @@ public final class Member implements Network.Handler {
     long sealedTo;
 
     long sealedUntilMicros = Long.MIN_VALUE;
+
+    /** While it is asking to join an era. */
+    volatile @Nullable Enrolment enrolment;
   }
 
   /** Compared by identity. */
@@ -84,6 +92,7 @@ public final class Member implements Network.Handler {
   /** The last opening or closing of a group. */
   private CompletableFuture<?> opening = CompletableFuture.completedFuture(null);
 
+  private CompletableFuture<?> enrolling = CompletableFuture.completedFuture(null);
   private boolean polling;
   private boolean closed;
   private String logged = "";
@@ -146,11 +155,12 @@ public final class Member implements Network.Handler {
               List.of(),
               "starting",
               false);
-      case Outside _ -> {
-        Starter.Wait wait = starter.awaited();
+      case Outside outside -> {
+        Enrolment enrolment = outside.enrolment;
+        Starter.Wait wait = enrolment == null ? starter.awaited() : ENROLLING;
         yield new MemberStatus(
             setup.self(),
-            0,
+            enrolment == null ? 0 : enrolment.life,
             0,
             false,
             false,
@@ -219,7 +229,8 @@ public final class Member implements Network.Handler {
     setup.home().after(STEP_MICROS, this::step);
     images.expire();
     if (state instanceof Inside(Tenure tenure)) {
-      if (tenure.group.condition() == Consensus.Condition.STOPPED) {
+      if (tenure.group.condition() == Consensus.Condition.STOPPED
+          || tenure.machine.guard().isReplaced()) {
         leave();
       } else {
         tenure.tend();
@@ -243,7 +254,7 @@ public final class Member implements Network.Handler {
 
   /** Answers count only if they were given after it last left a group. */
   private void poll() {
-    if (polling) {
+    if (polling || !enrolling.isDone()) {
       return;
     }
     polling = true;
@@ -276,23 +287,48 @@ public final class Member implements Network.Handler {
           leave();
         }
       }
-      case Outside outside when running == 0 ->
-          starter.consider(status(), others, setup.home().nowMicros() < outside.sealedUntilMicros);
+      case Outside outside when running == 0 -> {
+        outside.enrolment = null;
+        starter.consider(status(), others, isSealed(outside));
+      }
       case Outside outside -> {
-        if (consensus.isWritable() && setup.home().nowMicros() >= outside.sealedUntilMicros) {
-          long highestTerm =
-              others.stream()
-                  .filter(other -> other.era() == running)
-                  .mapToLong(MemberStatus::term)
-                  .max()
-                  .orElseThrow();
-          enter(
-              new Entering(running, false),
-              machine -> consensus.join(running, highestTerm, machine));
+        if (consensus.isWritable() && !isSealed(outside)) {
+          enrol(outside, running, others.stream().filter(other -> other.era() == running).toList());
         }
       }
       case Entering _ -> {}
     }
+  }
+
+  private boolean isSealed(Outside outside) {
+    return setup.home().nowMicros() < outside.sealedUntilMicros;
+  }
+
+  private void enrol(Outside outside, long era, List<MemberStatus> inside) {
+    if (setup.network().level() < Release.SECOND_LEVEL) {
+      long highestTerm = inside.stream().mapToLong(MemberStatus::term).max().orElseThrow();
+      join(era, highestTerm, MemberIdentity.first(setup.self()));
+      return;
+    }
+    Enrolment begun = outside.enrolment;
+    Enrolment enrolment = begun != null && begun.era == era ? begun : new Enrolment(setup, era);
+    outside.enrolment = enrolment;
+    enrolling =
+        enrolment
+            .ask(inside.stream().map(MemberStatus::name).toList())
+            .thenAccept(
+                highestTerm -> {
+                  if (highestTerm.isPresent()
+                      && state == outside
+                      && !closed
+                      && !isSealed(outside)) {
+                    join(era, highestTerm.getAsLong(), enrolment.own());
+                  }
+                });
+  }
+
+  private void join(long era, long highestTerm, MemberIdentity own) {
+    enter(new Entering(era, false), own, machine -> consensus.join(era, highestTerm, machine));
   }
 
   private CompletableFuture<byte[]> found(long era, String source, long index) {
@@ -303,6 +339,7 @@ public final class Member implements Network.Handler {
     List<byte[]> image = new ArrayList<>();
     return enter(
         entering,
+        MemberIdentity.first(setup.self()),
         machine ->
             setup
                 .atHome(
@@ -323,10 +360,12 @@ public final class Member implements Network.Handler {
   }
 
   private CompletableFuture<byte[]> enter(
-      Entering entering, Function<Machine, CompletableFuture<Consensus.Group>> opener) {
+      Entering entering,
+      MemberIdentity own,
+      Function<Machine, CompletableFuture<Consensus.Group>> opener) {
     state = entering;
     promise = Math.max(promise, entering.era);
-    Machine machine = new Machine(recentBytes);
+    Machine machine = new Machine(recentBytes, new MemberGuard(entering.era, own));
     CompletableFuture<byte[]> entered =
         setup
             .atHome(opener.apply(machine))

@@ -8,6 +8,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.leader.Announcer;
 import dev.hindsight.ledger.leader.Machine;
@@ -101,8 +102,12 @@ final class ReadService {
       feed.learn(News.decode(in));
     }
     Pacer pacer = Pacer.isRelay(offset.reader()) ? relayPacer : directPacer;
-    return CompletableFuture.completedFuture(
-        parent.version(offset, wantsTail, new Encoder().number(pacer.paceNanos(offset.reader()))));
+    Encoder reply = new Encoder().number(pacer.paceNanos(offset.reader()));
+    parent.version(offset, wantsTail, reply);
+    if (setup.network().level() >= Release.SECOND_LEVEL) {
+      machine.guard().own().encode(reply);
+    }
+    return CompletableFuture.completedFuture(reply.toBytes());
   }
 
   CompletableFuture<byte[]> blocks(Decoder in) {

@@ -92,10 +92,20 @@ final class Tenure {
         yield asLeader(
             leading -> leading.barrier().thenApply(index -> new Encoder().number(index).toBytes()));
       }
+      case GUARDED -> machine.guard().answer(in, this::handleGuarded);
+      case ENROL -> {
+        requireEra(in.number());
+        yield Enrolment.answer(setup, this, in);
+      }
       case PASS_ON -> passOn(Arrays.copyOfRange(request, 1, request.length));
       case CAN_SYNC -> CompletableFuture.completedFuture(new Encoder().bool(canSync()).toBytes());
       default -> group.handle(kind, in);
     };
+  }
+
+  private CompletableFuture<byte[]> handleGuarded(byte[] request) {
+    Decoder in = new Decoder(request);
+    return handle(LedgerRequest.of(in), in, request);
   }
 
   private void requireEra(long other) {
@@ -151,7 +161,7 @@ final class Tenure {
   }
 
   boolean votes() {
-    return trusted && group.condition().compareTo(Consensus.Condition.FAILED) < 0;
+    return trusted && !closed && group.condition().compareTo(Consensus.Condition.FAILED) < 0;
   }
 
   boolean isTrusted() {

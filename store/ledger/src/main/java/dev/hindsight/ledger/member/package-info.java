@@ -9,7 +9,8 @@
  * <h2>Starts</h2>
  *
  * <ul>
- *   <li>A majority without it is running: It joins their era and catches up, from any folder.
+ *   <li>A majority without it is running: It enrols with them, which shuts out any earlier process
+ *       of its name. Then it joins their era and catches up, from any folder.
  *   <li>No majority is running: Once all of three members answer, or four of five, one of them runs
  *       a {@link dev.hindsight.ledger.start.ColdStart}, and they found a new era.
  *   <li>Its disk is full or failing: It stops voting, goes on answering readers, and starts again

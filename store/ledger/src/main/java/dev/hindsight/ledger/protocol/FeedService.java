@@ -99,7 +99,7 @@ public final class FeedService {
   }
 
   /** Ends the answer to a {@link LedgerRequest#READ}: an introduction, and the news. */
-  public byte[] version(Offset offset, boolean wantsTail, Encoder reply) {
+  public Encoder version(Offset offset, boolean wantsTail, Encoder reply) {
     Catalog catalog = source.catalog();
     long through = source.through(catalog);
     boolean kin = Introduction.write(catalog, offset.era(), reply);
@@ -122,7 +122,7 @@ public final class FeedService {
       }
       answers.forEach(Runnable::run);
     }
-    return news.encode(reply).toBytes();
+    return news.encode(reply);
   }
 
   /** Answers a {@link LedgerRequest#FEED}. */

@@ -7,7 +7,7 @@ import dev.hindsight.core.Encoder;
 public enum LedgerRequest {
   /**
    * An {@link Offset}, whether the feed's tail is wanted, and {@link News} to write back. Gives a
-   * pace, an {@link Introduction} and news.
+   * pace, an {@link Introduction} and news. From level 2, a member adds its {@link MemberIdentity}.
    */
   READ,
   /** The leader's era, its {@link News}, and the version that each store holds. */
@@ -60,7 +60,15 @@ public enum LedgerRequest {
   FEED,
 
   /** A history and a range of versions. Gives the {@code CommitNotes} of the first of them. */
-  NOTES;
+  NOTES,
+  /**
+   * From level 2: a request between members, their era, and the sender's {@link MemberIdentity}.
+   */
+  GUARDED,
+  /**
+   * From level 2: an era, and the life and {@link MemberIdentity} of a process that would join it.
+   */
+  ENROL;
 
   private static final LedgerRequest[] ALL = values();
 

@@ -59,18 +59,25 @@ public record LogOwner(String node, Service service) {
       long millis,
       int enough,
       Predicate<Decoder> test) {
+    return agree(owners.map(owner -> owner.call(network, request, millis, test::test)), enough);
+  }
+
+  /** The same for calls that are made otherwise. */
+  public static CompletableFuture<Boolean> agree(
+      Stream<CompletableFuture<Boolean>> answers, int enough) {
     CompletableFuture<Boolean> agreed = new CompletableFuture<>();
     AtomicInteger missing = new AtomicInteger(enough);
     if (enough == 0) {
       agreed.complete(true);
     }
-    askAll(
-            network,
-            owners,
-            request,
-            millis,
-            answer -> test.test(answer) && missing.decrementAndGet() == 0 && agreed.complete(true))
-        .thenRun(() -> agreed.complete(false));
+    CompletableFuture.allOf(
+            answers
+                .map(
+                    answer ->
+                        answer.thenApply(
+                            yes -> yes && missing.decrementAndGet() == 0 && agreed.complete(true)))
+                .toArray(CompletableFuture<?>[]::new))
+        .whenComplete((_, _) -> agreed.complete(false));
     return agreed;
   }
 }

@@ -18,7 +18,8 @@ import java.util.random.RandomGenerator;
  * @param replicaNodes those of the configuration, and any that the node adds to the list as it
  *     meets them. A layout that has been lost may have used any
  * @param firstLayout used only by a cluster that has never run
- * @param locator hears of layouts at a cold start, so that the network can reach their nodes
+ * @param locator hears of the layouts at a cold start, oldest first, so that the network can reach
+ *     their nodes. It throws if the last has put another machine in this one's place
  * @param home the member's thread, which never blocks
  * @param aside for long computations
  * @param timeOfDay in milliseconds
@@ -29,7 +30,7 @@ public record Setup(
     List<String> members,
     List<String> replicaNodes,
     Layout firstLayout,
-    Consumer<Layout> locator,
+    Consumer<List<Layout>> locator,
     Scheduler home,
     Executor aside,
     LongSupplier timeOfDay,

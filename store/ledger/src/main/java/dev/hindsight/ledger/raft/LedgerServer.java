@@ -53,7 +53,7 @@ public final class LedgerServer implements AutoCloseable {
       List<String> members,
       List<String> replicaNodes,
       Layout firstLayout,
-      Consumer<Layout> locator) {
+      Consumer<List<Layout>> locator) {
     Setup setup =
         new Setup(
             network,

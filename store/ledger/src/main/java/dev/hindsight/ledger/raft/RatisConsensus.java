@@ -90,7 +90,7 @@ final class RatisConsensus implements Consensus, AutoCloseable {
   private Group open(long era, StartGate gate, Machine machine) throws IOException {
     group =
         new EraGroup(
-            new Peers(members, era),
+            new Peers(members, era, machine.guard()),
             folder,
             gate,
             machine,

@@ -134,7 +134,8 @@ public final class Relay {
         .takeUnlessBehind()
         .thenApply(
             catalog -> {
-              byte[] reply = parent.version(offset, wantsTail, new Encoder().number(paceNanos));
+              byte[] reply =
+                  parent.version(offset, wantsTail, new Encoder().number(paceNanos)).toBytes();
               if (pushedFor.getAndSet(catalog.version()) != catalog.version()) {
                 parent.advance();
               }

@@ -148,7 +148,9 @@ public final class ColdStart {
         .thenApply(
             best -> {
               fetched = best;
-              best.stages.forEach(stage -> setup.locator().accept(stage.catalog().layout()));
+              setup
+                  .locator()
+                  .accept(best.stages.stream().map(stage -> stage.catalog().layout()).toList());
               return new Hearing(
                   heard, setup.replicaNodes(), best.log.outline(), best.stages, order);
             });

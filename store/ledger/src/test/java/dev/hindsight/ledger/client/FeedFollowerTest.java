@@ -106,7 +106,9 @@ class FeedFollowerTest {
               CompletableFuture<byte[]> reply =
                   isRound
                       ? CompletableFuture.completedFuture(
-                          parent.version(Offset.decode(in), in.bool(), new Encoder().number(0)))
+                          parent
+                              .version(Offset.decode(in), in.bool(), new Encoder().number(0))
+                              .toBytes())
                       : parent.blocks(in);
               return reply.thenCompose(
                   bytes -> {
@@ -264,10 +266,7 @@ class FeedFollowerTest {
 
     Decoder request = new Decoder(asked.encode(new Encoder()).bool(true).bool(true).toBytes());
     byte[] whole = parents.get("l0").blocks(request).join();
-    follower.answer(
-        new FeedFollower.Parent("l0", false),
-        asked,
-        new Encoder().number(0).raw(whole, 0, whole.length).toBytes());
+    follower.blocks(new FeedFollower.Parent("l0", false), asked, whole);
 
     assertEquals(5, followed.version());
   }

@@ -147,7 +147,7 @@ final class LedgerRecoveryTest {
 
       try (MemberFolder folder = new MemberFolder(ledger.folder("l0"), MemberFolder.Room.OF_DISK)) {
         assertEquals(9, folder.read().orElseThrow().state().catalog().settings().size());
-        Machine machine = new Machine(Machine.RECENT_BYTES);
+        Machine machine = TestLedger.newMachine();
         openAlone(ledger, "mended", folder, era, machine).stop();
         assertEquals(9, machine.catalog().settings().size());
       }
@@ -172,7 +172,8 @@ final class LedgerRecoveryTest {
       TestLedger ledger, String name, MemberFolder folder, long era, Machine machine)
       throws IOException {
     return new EraGroup(
-        new Peers(new MemberCalls(ledger.networks.start(name), List.of(name)), era),
+        new Peers(
+            new MemberCalls(ledger.networks.start(name), List.of(name)), era, machine.guard()),
         folder,
         new StartGate(0),
         machine,
@@ -228,7 +229,7 @@ final class LedgerRecoveryTest {
       try (MemberFolder folder = new MemberFolder(ledger.folder("l0"), MemberFolder.Room.OF_DISK)) {
         assertThrows(
             IOException.class,
-            () -> openAlone(ledger, "gapped", folder, era, new Machine(Machine.RECENT_BYTES)));
+            () -> openAlone(ledger, "gapped", folder, era, TestLedger.newMachine()));
       }
 
       TestLedger.await(

@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.ledger.protocol.MemberCalls;
+import dev.hindsight.ledger.protocol.MemberGuard;
+import dev.hindsight.ledger.protocol.MemberIdentity;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.Service;
 import java.io.IOException;
@@ -119,7 +121,11 @@ final class RaftSenderTest {
 
   private RaftSender sender(LocalNetworks networks) {
     return new RaftSender(
-        new Peers(new MemberCalls(networks.start("l0"), List.of("l0", "l1")), 1), gate);
+        new Peers(
+            new MemberCalls(networks.start("l0"), List.of("l0", "l1")),
+            1,
+            new MemberGuard(1, MemberIdentity.first("l0"))),
+        gate);
   }
 
   private static <T> T fake(Class<T> type, InvocationHandler handler) {

@@ -8,7 +8,6 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.leader.Machine;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
@@ -47,7 +46,7 @@ final class RatisLapsesTest {
   void open(@TempDir Path root) throws IOException {
     folder = new MemberFolder(root, MemberFolder.Room.OF_DISK);
     folder.prepare(1);
-    machine = new RaftMachine(folder, new Machine(Machine.RECENT_BYTES), gate::fail);
+    machine = new RaftMachine(folder, TestLedger.newMachine(), gate::fail);
     machine.getLifeCycle().startAndTransition(() -> {});
   }
 

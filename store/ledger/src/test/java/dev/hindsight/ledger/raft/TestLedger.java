@@ -12,7 +12,10 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.client.RemoteLedger;
+import dev.hindsight.ledger.leader.Machine;
 import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.MemberGuard;
+import dev.hindsight.ledger.protocol.MemberIdentity;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.ledger.protocol.Setup;
@@ -127,6 +130,16 @@ public final class TestLedger implements AutoCloseable {
             }));
   }
 
+  static Machine newMachine() {
+    return new Machine(Machine.RECENT_BYTES, new MemberGuard(1, MemberIdentity.first("l0")));
+  }
+
+  private static LedgerRequest kindOf(byte[] request) {
+    Decoder in = new Decoder(request);
+    LedgerRequest kind = LedgerRequest.of(in);
+    return kind == LedgerRequest.GUARDED ? kindOf(in.bytes()) : kind;
+  }
+
   private Network filtered(Network network) {
     return new Network() {
       @Override
@@ -137,11 +150,21 @@ public final class TestLedger implements AutoCloseable {
       @Override
       public CompletableFuture<byte[]> call(
           String to, Service service, byte[] request, long timeoutMillis) {
-        return passes.test(to, LedgerRequest.of(new Decoder(request)))
+        return passes.test(to, kindOf(request))
                 && (to.equals(self()) || !estranged.containsAll(List.of(self(), to)))
             ? network.call(to, service, request, timeoutMillis)
             : CompletableFuture.failedFuture(
                 new HindsightException(ErrorCode.NODE_UNREACHABLE, to));
+      }
+
+      @Override
+      public int level() {
+        return network.level();
+      }
+
+      @Override
+      public void learnLevel(int logged) {
+        network.learnLevel(logged);
       }
 
       @Override

@@ -1,0 +1,83 @@
+package dev.hindsight.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Members are started anew on other machines, while their old processes are only cut off. */
+class ReplacedMemberScenesTest extends Scene {
+  /** The gateway is never told of the new machine. */
+  private void replace(String member) {
+    cluster.replaceMember(member, List.of(GATEWAY));
+    assertServes();
+  }
+
+  private boolean takesASnapshot() {
+    return cluster.await(cluster.clients.snapshot(GATEWAY)).isPresent();
+  }
+
+  @Test
+  void theOldProcessMakesNoMajorityForAReader() {
+    begin("a b c");
+    cutOff("1G");
+    replace("1");
+    cutOff("13G");
+    simulator.lose = simulator.lose.or(message -> message.crosses(List.of("1")));
+    simulator.run(8_000);
+    write(OPERATOR, "A");
+    simulator.lose =
+        message ->
+            message.crosses(Plan.letters("13G"))
+                || (message.crosses(List.of("1")) && !message.touches(List.of(GATEWAY)));
+
+    assertFalse(takesASnapshot());
+  }
+
+  @Test
+  void norForALeader() {
+    begin("a b c");
+    simulator.run(100_000);
+    cutOff("1G");
+    replace("1");
+    cutOff("13G");
+    cluster.host("3").addresses = name -> name;
+    simulator.run(8_000);
+    write(OPERATOR, "A");
+    simulator.lose =
+        message -> message.crosses(Plan.letters("13G")) && !message.touches(cluster.plan.nodes());
+    simulator.run(8_000);
+
+    assertFalse(cluster.raft("3").group.leads());
+    assertFalse(answered(send(GATEWAY, "B")).isAcknowledged());
+  }
+
+  @Test
+  void twoThatWereReplacedInTurnMakeNoMajorityWithEachOther() {
+    begin("a b c");
+    Clients.Token token = issueToken(false);
+    simulator.run(1_000);
+    cutOff("1G");
+    replace("1");
+    cutOff("12G");
+    replace("2");
+    write(OPERATOR, "A");
+    revoke(token);
+
+    assertFalse(takesASnapshot());
+  }
+
+  @Test
+  void theOldProcessDoesNotDisturbItsSuccessorOnceItIsReachable() {
+    begin("a b c");
+    cutOff("1");
+    replace("1");
+    long life = cluster.statuses().getFirst().life();
+    simulator.mendNetwork();
+    simulator.run(20_000);
+
+    assertTrue(life == cluster.statuses().getFirst().life() && serves());
+    write("A");
+  }
+}
