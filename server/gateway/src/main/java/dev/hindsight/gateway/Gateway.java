@@ -152,7 +152,15 @@ public final class Gateway implements AutoCloseable {
             settings.rootTokenHash(),
             policies,
             requireNonNull(settings.auditFile().getParent()));
-    AccessNews news = new AccessNews(network, ledger, callers::heard, workers);
+    AccessNews news =
+        new AccessNews(
+            network,
+            ledger,
+            catalog -> {
+              running.stopWhereAccessEnded();
+              callers.heard(catalog);
+            },
+            workers);
     PastCatalogs past = new PastCatalogs();
     ledger.listen(past);
     Backend backend =

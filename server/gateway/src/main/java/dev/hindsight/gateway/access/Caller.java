@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.access;
 
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,13 +10,25 @@ import org.jspecify.annotations.Nullable;
  * @param name for people
  * @param user what a provider says of the caller, if that is how it signed in
  * @param limits those of its own token
+ * @param end when its token expires, if it does
  */
-public record Caller(String identity, String name, Provider.@Nullable User user, Limits limits) {
+public record Caller(
+    String identity,
+    String name,
+    Provider.@Nullable User user,
+    Limits limits,
+    @Nullable Instant end) {
   /** Has no token, and on an open gateway may do everything. */
   static final Caller ANONYMOUS = new Caller("", "anonymous", null);
 
   Caller(String identity, String name, Provider.@Nullable User user) {
-    this(identity, name, user, Limits.NONE);
+    this(identity, name, user, Limits.NONE, user == null ? null : user.end());
+  }
+
+  public void requireUnexpired() {
+    if (end != null && !Instant.now().isBefore(end)) {
+      throw Callers.unauthenticated("the token expired at " + end);
+    }
   }
 
   public boolean isAnonymous() {

@@ -12,6 +12,7 @@ import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.ledger.LedgerClient;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -90,8 +91,7 @@ public final class Callers {
   }
 
   /**
-   * Refuses a request without a good token. A token's end counts at this moment only, so a long
-   * load outlives it.
+   * Refuses a request without a good token.
    *
    * @param snapshot is asked only if this gateway does not know the token yet
    */
@@ -103,6 +103,7 @@ public final class Callers {
     Caller caller =
         header == null ? Caller.ANONYMOUS : holderOf(secretIn(header), exchange, snapshot);
     exchange.signedInAs(caller.name());
+    caller.requireUnexpired();
     return caller;
   }
 
@@ -137,11 +138,13 @@ public final class Callers {
     if (token == null) {
       token = tokens.require(hash, snapshot.get());
     }
-    if (token.hasExpired()) {
-      exchange.signedInAs(token.name());
-      throw unauthenticated("the token expired at " + token.end());
-    }
-    return new Caller(hash, token.name(), null, token.ownLimits());
+    Long end = token.endSecond();
+    return new Caller(
+        hash,
+        token.name(),
+        null,
+        token.ownLimits(),
+        end == null ? null : Instant.ofEpochSecond(end));
   }
 
   private @Nullable Standing standingOf(String hash, Catalog catalog) {
@@ -231,7 +234,7 @@ public final class Callers {
     return true;
   }
 
-  /** For monitoring while the ledger is down. It fails if the gateway has never reached that. */
+  /** It never waits, and fails if the gateway has never reached the ledger. For any thread. */
   public Rights lastKnownRights(Caller caller) {
     Catalog latest = ledger.latest();
     if (caller.isRoot()) {
@@ -259,6 +262,17 @@ public final class Callers {
         : new HindsightException(
             ErrorCode.LEDGER_UNREACHABLE,
             "the ledger waits for a store; 'hindsight cluster status' names it");
+  }
+
+  /** Adds the headers that go with a 401, if that is the failure. */
+  public void challenge(Exchange exchange, HindsightException failure) {
+    if (failure.code() == ErrorCode.UNAUTHENTICATED && !exchange.response().isCommitted()) {
+      exchange
+          .response()
+          .headers(
+              HttpHeaderNames.WWW_AUTHENTICATE,
+              Challenges.offeredTo(exchange, policies.latest().policy()));
+    }
   }
 
   static HindsightException unauthenticated(String problem) {

@@ -15,6 +15,15 @@ public record Rights(String name, long read, long write, long admin) {
     return (read >>> store & 1) != 0;
   }
 
+  /** Whether it has {@code read} on {@code *}. A list of all present stores is not the same. */
+  public boolean readsAll() {
+    return read == ALL;
+  }
+
+  public boolean includes(Rights other) {
+    return ((other.read & ~read) | (other.write & ~write) | (other.admin & ~admin)) == 0;
+  }
+
   public boolean canWrite(int store) {
     return (write >>> store & 1) != 0;
   }

@@ -11,6 +11,7 @@ import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.access.Caller;
 import dev.hindsight.gateway.access.Limits;
+import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.http.Exchange;
@@ -73,6 +74,7 @@ public final class Call implements AutoCloseable {
   private volatile String shape = "";
   private volatile boolean cancelled;
   private volatile @Nullable Catalog queried;
+  private volatile @Nullable CallAccess access;
 
   /** Refuses a caller with no valid token. */
   public Call(Backend backend, Exchange exchange) {
@@ -119,6 +121,44 @@ public final class Call implements AutoCloseable {
     return client;
   }
 
+  /**
+   * Refuses a caller without this right, now and at each later snapshot. It takes no snapshot
+   * unless what the gateway has last heard speaks against the caller, since the call may yet have
+   * to queue.
+   */
+  public void require(Right right) {
+    CallAccess needed = new CallAccess(backend.callers(), caller, right);
+    if (catalog != null || needed.objection() != null) {
+      needed.admit(catalog());
+    }
+    access = needed;
+  }
+
+  /** Stops the call if its token has ended or has lost rights, and says so. Any thread may ask. */
+  public boolean stopIfAccessEnded() {
+    CallAccess known = access;
+    HindsightException objection = known == null ? null : known.objection();
+    if (objection != null) {
+      Runnable stop =
+          () -> {
+            backend.callers().challenge(exchange, objection);
+            exchange.interrupt(objection);
+          };
+      if (exchange.loop().inEventLoop()) {
+        stop.run();
+      } else {
+        exchange.loop().execute(stop);
+      }
+    }
+    return objection != null;
+  }
+
+  /** The same for the call's own fiber, in which it throws. */
+  public void checkAccess() {
+    stopIfAccessEnded();
+    exchange.check();
+  }
+
   /** The caller's rights as of this call's snapshot. */
   public Rights rights() {
     return backend.callers().rights(caller, this::catalog);
@@ -150,8 +190,9 @@ public final class Call implements AutoCloseable {
 
   public Catalog renewCatalog() {
     long askedNanos = System.nanoTime();
+    Catalog snapshot;
     try {
-      catalog = awaitSnapshot();
+      snapshot = awaitSnapshot();
       backend.admission().snapshots().reached(true);
     } catch (HindsightException failure) {
       if (failure.code().httpStatus() == ErrorCode.LEDGER_UNREACHABLE.httpStatus()) {
@@ -164,7 +205,12 @@ public final class Call implements AutoCloseable {
           .snapshots()
           .waited(System.nanoTime() - askedNanos, backend.ledger()::snapshot);
     }
-    return catalog;
+    CallAccess known = access;
+    if (known != null) {
+      known.admit(snapshot);
+    }
+    catalog = snapshot;
+    return snapshot;
   }
 
   /** A gateway that is behind the feed refuses calls that are young and have done nothing yet. */

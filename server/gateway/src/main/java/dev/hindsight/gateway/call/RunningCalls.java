@@ -72,6 +72,11 @@ public final class RunningCalls {
     return calls;
   }
 
+  /** Stops those whose tokens have ended, or have lost rights. */
+  public void stopWhereAccessEnded() {
+    calls().forEach(Call::stopIfAccessEnded);
+  }
+
   /** Those that were slow, and have ended. */
   public SlowCalls slow() {
     return slow;

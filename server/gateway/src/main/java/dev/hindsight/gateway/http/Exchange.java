@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -163,10 +164,15 @@ public final class Exchange {
   /** Refuses any other method. */
   public void allow(String... methods) {
     if (!Arrays.asList(methods).contains(method())) {
-      String allowed = String.join(", ", methods);
-      response.header(HttpHeaderNames.ALLOW, allowed);
-      throw new HindsightException(ErrorCode.METHOD_NOT_ALLOWED, "this request needs " + allowed);
+      throw wrongMethod(List.of(methods));
     }
+  }
+
+  /** The refusal of a request whose method is none of these. */
+  public HindsightException wrongMethod(List<String> methods) {
+    String allowed = String.join(", ", methods);
+    response.header(HttpHeaderNames.ALLOW, allowed);
+    return new HindsightException(ErrorCode.METHOD_NOT_ALLOWED, "this request needs " + allowed);
   }
 
   /** The path, still URL-encoded. */

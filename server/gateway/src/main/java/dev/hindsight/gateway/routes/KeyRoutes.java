@@ -37,7 +37,6 @@ final class KeyRoutes {
       return;
     }
     Route.segments(exchange, 0);
-    exchange.allow("GET", "POST");
     exchange.response().json(200, exchange.method().equals("GET") ? list(call) : remember(call));
   }
 
@@ -86,7 +85,6 @@ final class KeyRoutes {
   }
 
   private static void rememberSalts(Call call) {
-    call.rights().requireAdmin();
     WriteKind.OTHER_ADMINISTRATION.check(call.exchange());
     List<String> salts = new String(call.exchange().bytes(), UTF_8).lines().toList();
     KeySalts.requireWellFormed(salts);
@@ -96,7 +94,6 @@ final class KeyRoutes {
   }
 
   private static Map<String, Long> remember(Call call) {
-    call.rights().requireAdmin();
     WriteKind.KEYS.check(call.exchange());
     StandbyGate.pass(call);
     String store = call.parameters().one("store");

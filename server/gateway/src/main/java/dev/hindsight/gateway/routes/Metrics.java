@@ -7,7 +7,6 @@ import dev.hindsight.catalog.Moves;
 import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
-import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Call;
@@ -119,8 +118,7 @@ public final class Metrics {
   private String everything(Call call) {
     CompletableFuture<List<Fleet.Member>> members = probes.members();
     Readiness.Survey survey = Fiber.await(readiness.survey());
-    Rights rights = Probes.rightsDuring(survey, call);
-    rights.require(rights.read() == Rights.ALL, "read every store");
+    Route.METRICS.rightFor(call.exchange()).check(Probes.rightsDuring(survey, call));
     PrometheusRegistry registry = clusterAt(survey);
     registry.register(failures);
     registry.register(durations);

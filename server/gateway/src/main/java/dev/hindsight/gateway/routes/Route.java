@@ -2,6 +2,7 @@ package dev.hindsight.gateway.routes;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.http.Exchange;
 import java.util.List;
 import java.util.Locale;
@@ -9,34 +10,66 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The first segment of a path. */
+/**
+ * The first segment of a path, and the right that each of its methods needs. A method that is not
+ * declared here reaches no handler.
+ */
 enum Route {
-  SPARQL,
-  UPDATE,
-  DATA,
-  LOAD,
-  ROLLBACK,
-  CLAIM,
-  KEYS,
-  CHANGES,
-  STANDBY,
-  EXPLAIN,
-  SHAPES,
-  QUERIES,
-  TOKENS,
-  STORES,
-  PREDICATES,
-  NODES,
-  COPIES,
-  VIEWS,
-  METRICS,
-  HEALTH,
-  READY,
+  /** A request that turns out to hold an update needs the right of {@link #UPDATE} too. */
+  SPARQL(needs(Right.READ, "GET", "POST", "HEAD")),
+  UPDATE(needs(Right.WRITE, "POST")),
+  DATA(needs(Right.READ, "GET", "HEAD"), needs(Right.WRITE, "PUT", "POST", "DELETE")),
+  LOAD(needs(Right.WRITE, "POST")),
+  ROLLBACK(needs(Right.WRITE, "POST")),
+  CLAIM(needs(Right.ADMIN_ALL, "POST")),
+  KEYS(needs(Right.READ, "GET"), needs(Right.ADMIN_ALL, "POST")),
+  CHANGES(needs(Right.READ, "GET")),
+  STANDBY(needs(Right.READ, "GET"), needs(Right.ADMIN_ALL, "POST")),
+  EXPLAIN(needs(Right.READ, "GET", "POST", "HEAD")),
+  SHAPES(needs(Right.ADMIN_ALL, "GET", "HEAD", "POST")),
+  QUERIES(needs(Right.READ, "GET", "HEAD", "DELETE")),
+  TOKENS(needs(Right.ADMIN, "GET", "HEAD", "POST", "DELETE")),
+  STORES(needs(Right.READ, "GET", "HEAD")),
+  PREDICATES(needs(Right.READ, "GET", "HEAD")),
+  NODES(needs(Right.MONITOR, "GET", "HEAD")),
+  COPIES(needs(Right.ADMIN_ALL, "GET", "HEAD")),
+  VIEWS(needs(Right.ADMIN_ALL, "GET", "HEAD")),
+  METRICS(needs(Right.MONITOR_ALL, "GET", "HEAD")),
+  HEALTH(needs(Right.NONE, "GET", "HEAD")),
+  READY(needs(Right.NONE, "GET", "HEAD", "OPTIONS")),
   /** Every other path. */
-  CONSOLE;
+  CONSOLE(needs(Right.NONE, "GET", "HEAD"));
+
+  private record Need(Right right, List<String> methods) {}
 
   private static final Map<String, Route> BY_PATH =
       Stream.of(values()).collect(Collectors.toMap(route -> "/" + route.label(), route -> route));
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+  private final List<Need> needs;
+
+  Route(Need... needs) {
+    this.needs = List.of(needs);
+  }
+
+  private static Need needs(Right right, String... methods) {
+    return new Need(right, List.of(methods));
+  }
+
+  /** Refuses a request for whose method no right is declared. */
+  Right rightFor(Exchange exchange) {
+    for (Need need : needs) {
+      if (need.methods.contains(exchange.method())) {
+        return need.right;
+      }
+    }
+    throw exchange.wrongMethod(needs.stream().flatMap(need -> need.methods.stream()).toList());
+  }
+
+  /** Whether its requests pass admission, and take their snapshot only when their turn has come. */
+  boolean queues() {
+    return usesHomes() || this == CHANGES;
+  }
 
   static Route of(String path) {
     int end = path.indexOf('/', 1);

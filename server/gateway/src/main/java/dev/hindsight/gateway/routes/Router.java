@@ -2,9 +2,9 @@ package dev.hindsight.gateway.routes;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.gateway.access.Challenges;
 import dev.hindsight.gateway.access.Origins;
 import dev.hindsight.gateway.access.Policies;
+import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.audit.AuditLog;
 import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Backend;
@@ -15,6 +15,7 @@ import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.write.StandbyGate;
 import dev.hindsight.gateway.write.StrayGraphs;
 import dev.hindsight.learning.Learner;
+import dev.hindsight.wire.Fiber;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
@@ -91,13 +92,7 @@ public final class Router implements Consumer<Exchange> {
       }
     } catch (RuntimeException | Error thrown) {
       HindsightException failure = HindsightException.of(thrown);
-      if (failure.code() == ErrorCode.UNAUTHENTICATED) {
-        exchange
-            .response()
-            .headers(
-                HttpHeaderNames.WWW_AUTHENTICATE,
-                Challenges.offeredTo(exchange, policies.latest().policy()));
-      }
+      backend.callers().challenge(exchange, failure);
       exchange.fail(failure);
     }
     metrics.record(route, exchange);
@@ -105,20 +100,16 @@ public final class Router implements Consumer<Exchange> {
   }
 
   private void dispatch(Route route, Exchange exchange) {
+    // A path that leads nowhere gets 404, whatever its method.
+    Right right = route == Route.CONSOLE ? Right.NONE : route.rightFor(exchange);
     switch (route) {
       case CONSOLE -> {
         exchange.recipient().is(exchange.client());
         exchange.recipient().checkRoom();
         ConsoleFiles.serve(exchange);
       }
-      case HEALTH -> {
-        exchange.allow("GET", "HEAD");
-        exchange.response().json(200, Map.of("status", "alive"));
-      }
-      case READY -> {
-        exchange.allow("GET", "HEAD", "OPTIONS");
-        probes.ready(exchange);
-      }
+      case HEALTH -> exchange.response().json(200, Map.of("status", "alive"));
+      case READY -> probes.ready(exchange);
       case METRICS -> metrics.serve(backend, exchange);
       default -> {
         dataRequests.increment();
@@ -128,6 +119,7 @@ public final class Router implements Consumer<Exchange> {
         exchange.response().beforeSuccess(() -> auditSuccess(route, exchange));
         try (Call call = new Call(backend, exchange)) {
           try {
+            authorize(route, right, call);
             dispatch(route, call);
           } catch (HindsightException failure) {
             call.failed(failure);
@@ -135,6 +127,17 @@ public final class Router implements Consumer<Exchange> {
           }
         }
       }
+    }
+  }
+
+  private void authorize(Route route, Right right, Call call) {
+    if (right == Right.MONITOR || right == Right.MONITOR_ALL) {
+      right.check(Probes.rightsDuring(Fiber.await(readiness.survey()), call));
+      return;
+    }
+    call.require(right);
+    if (!route.queues()) {
+      right.check(call.rights());
     }
   }
 

@@ -43,11 +43,6 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
   void handle(Route route, Call call) {
     Exchange exchange = call.exchange();
     Route.segments(exchange, 0);
-    if (route == Route.UPDATE) {
-      exchange.allow("POST");
-    } else {
-      exchange.allow("GET", "POST", "HEAD");
-    }
     boolean posted = exchange.method().equals("POST");
     String type = posted ? exchange.mediaType() : "";
     if (posted
@@ -110,6 +105,7 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
     Exchange exchange = call.exchange();
     exchange.allow("POST");
     exchange.outcomeIfFailed(ErrorCode.WRITE_NOT_APPLIED);
+    call.require(Route.UPDATE.rightFor(exchange));
     WriteKind.UPDATE.check(exchange);
     if (call.dataset("default-graph-uri", "named-graph-uri") != null) {
       // Ignoring them would let a write that was meant for one graph go to others.
@@ -219,6 +215,8 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
   }
 
   private static void label(Call call, long version) {
+    // Another gateway may have taken the snapshot, and does not know when the token expires.
+    call.caller().requireUnexpired();
     call.exchange().response().header(Call.VERSION, version).header(SHAPE, call.shape());
   }
 

@@ -13,6 +13,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.access.TokenSecrets;
 import dev.hindsight.gateway.admission.CommitDelay;
@@ -73,7 +74,7 @@ public final class Commits {
     this.call = call;
     rightOfWay = new RightOfWay(call);
     clearings = new Clearings(call);
-    call.rights().require(call.rights().write() != 0, "write");
+    Right.WRITE.check(call.rights());
     named = call.parameters().one("store");
     Catalog known = call.backend().ledger().latest();
     // A store's id and name never change, so any catalog that has the store will do.
@@ -293,7 +294,7 @@ public final class Commits {
     }
     pending.endWork();
     return write
-        .unless(call.deadline()::isCancelled)
+        .unless(() -> call.deadline().isCancelled() || call.stopIfAccessEnded())
         .withHomes(homes)
         .withReads(pending.hasRead() ? pending.readSet(call.catalog().version()) : null);
   }
@@ -429,7 +430,6 @@ public final class Commits {
 
   /** Makes the store the home of all new graphs under a prefix, and returns the version. */
   public long claim(GraphPrefix prefix) {
-    call.rights().requireAdmin();
     StandbyGate.pass(call);
     call.exchange().notes().putAll(Map.of("store", store.name(), "prefix", prefix.toString()));
     // The ledger cannot tell this from a salvage's own claim, and that one's load would release it.
@@ -443,7 +443,7 @@ public final class Commits {
    */
   private long decide(Supplier<CompletableFuture<Long>> commit) {
     Exchange exchange = call.exchange();
-    exchange.check();
+    call.checkAccess();
     exchange.outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
     try {
       long patience = Math.max(0, call.deadline().remainingMillis()) + GRACE_MILLIS;

@@ -12,7 +12,6 @@ public final class GraphClaim {
 
   /** Makes the request's store the graph's home, and returns the version. */
   public static long run(Call call, Commits commits, Term graph) {
-    call.rights().requireAdmin();
     if (commits.hasKey()) {
       commits.fingerprint(TokenSecrets.newDigest().digest(graph.bytes()));
     }

@@ -29,6 +29,7 @@ class AccessTest extends OnSmallCluster {
   private Client root;
   private Client reader;
   private Client writer;
+  private Client revoked;
 
   @BeforeAll
   void issueTokens() {
@@ -36,6 +37,8 @@ class AccessTest extends OnSmallCluster {
     root = anonymous.token("root-token");
     reader = issue(root, "{'name': 'reader', 'read': ['a']}");
     writer = issue(root, "{'name': 'writer', 'write': ['a']}");
+    revoked = issue(root, "{'name': 'former', 'admin': ['*']}");
+    root.send("DELETE", "/tokens/former").ok();
   }
 
   private static Client.Reply create(Client admin, String grant) {
@@ -98,6 +101,20 @@ class AccessTest extends OnSmallCluster {
           DELETE, /tokens/writer,                    , 403
           GET,    /stores,                           , 200
           GET,    /metrics,                          , 403
+          POST,   /update?unknown=1, update=nonsense, 403
+          POST,   /sparql,           update=nonsense, 403
+          DELETE, /data?unknown=1,                   , 403
+          POST,   /rollback,                         , 403
+          POST,   /claim,                            , 403
+          POST,   /keys,                             , 403
+          POST,   /keys/salts,                       , 403
+          GET,    /standby,                          , 200
+          POST,   /standby,                          , 403
+          GET,    /predicates,                       , 200
+          GET,    /nodes,                            , 200
+          GET,    /copies,                           , 403
+          GET,    /views,                            , 403
+          GET,    /queries/clients,                  , 403
           """)
   void everyRouteNeedsTheRightToken(String method, String target, String form, int forReader) {
     Function<Client, Client.Reply> call =
@@ -106,6 +123,7 @@ class AccessTest extends OnSmallCluster {
                 method, target, "application/x-www-form-urlencoded", form == null ? "" : form);
     assertEquals("401 UNAUTHENTICATED", call.apply(anonymous).problem());
     assertEquals("401 UNAUTHENTICATED", call.apply(anonymous.token("wrong")).problem());
+    assertEquals("401 UNAUTHENTICATED", call.apply(revoked).problem());
     assertEquals(forReader, call.apply(reader).status());
   }
 
