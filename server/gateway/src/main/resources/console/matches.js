@@ -11,14 +11,14 @@ const MOST_LABELS = 100;
 const MOST_WORDS = 16;
 
 /** It errs toward too many: some scripts have a word for each character. */
-const WORD = /[\p{sc=Han}\p{sc=Hiragana}\p{So}]|[[\p{L}\p{M}\p{N}]--[\p{sc=Han}\p{sc=Hiragana}]]{1,32}/gv;
+const WORD = /[\p{sc=Han}\p{sc=Hiragana}\p{So}\p{No}]|[[\p{L}\p{M}\p{N}]--[\p{sc=Han}\p{sc=Hiragana}\p{No}]]{1,32}/gv;
 
 /** Few letters are a few edits from too many other words. */
 const editsFor = (word) => (word.length > 5 ? 2 : word.length > 3 ? 1 : 0);
 
 /** Lucene's syntax for texts with every word: whole, or in a name also begun or misspelt. The scores of the three add up. */
 function searchFor(typed, inProse) {
-  const text = typed.normalize("NFKC").toLowerCase();
+  const text = typed.normalize("NFC").toLowerCase();
   return text
     .slice(0, [...text.matchAll(WORD)][MOST_WORDS]?.index)
     .split(/\s+/)

@@ -44,11 +44,27 @@ public sealed interface Clause {
     }
   }
 
-  /** A word with {@code *} or {@code ?} in it, and the parts before, between and after those. */
+  /** A word with {@code *} in it, and the parts before, between and after those. */
   record Wildcard(List<String> parts, Predicate<String> test) implements Clause {
     @Override
     public float weight() {
       return Math.max(1, parts.stream().mapToInt(String::length).sum());
+    }
+  }
+
+  /** One word or several in a row, with {@code *} and {@code ?} anywhere. */
+  record Pattern(Glob glob) implements Clause {
+    @Override
+    public float weight() {
+      return Math.max(1, glob.spelledOut());
+    }
+  }
+
+  /** Up to 64 words in a row, each within its own edits. */
+  record FuzzyPhrase(List<Fuzzy> words) implements Clause {
+    @Override
+    public float weight() {
+      return (float) words.stream().mapToDouble(Clause::weight).sum();
     }
   }
 

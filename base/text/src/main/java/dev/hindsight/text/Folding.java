@@ -6,12 +6,16 @@ import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes case and accents off text. Each character is folded by itself, and as its other cases are.
+ * Takes case, accents and invisible characters off text. Each character is folded by itself, and as its other cases are.
  * So if one text holds another, in any case, the same is true once both are folded.
  */
 public final class Folding {
   private static final int MOST_CHARS_OF_ONE = 4;
   private static final @Nullable String[] KNOWN = new String[Character.MAX_VALUE + 1];
+
+  private static final String TRADE_SIGNS = "™℠®©℗";
+  private static final int ZERO_WIDTH_SPACE = 0x200B;
+  private static final int TATWEEL = 0x640;
 
   private Folding() {}
 
@@ -32,12 +36,18 @@ public final class Folding {
     return folded.toString();
   }
 
-  private static String fold(int codePoint) {
+  static String fold(int codePoint) {
     String folded = codePoint < KNOWN.length ? KNOWN[codePoint] : null;
     if (folded == null) {
       folded = Character.toString(codePoint);
       for (String before = ""; !folded.equals(before); folded = simplified(folded)) {
         before = folded;
+      }
+      if (TRADE_SIGNS.indexOf(codePoint) >= 0) {
+        folded = " ";
+      } else if (!isOfWord(codePoint) && folded.codePoints().anyMatch(Character::isLetterOrDigit)) {
+        // A footnote's number, a fraction or a unit must not become part of the word beside it.
+        folded = " " + folded + " ";
       }
       if (codePoint < KNOWN.length) {
         KNOWN[codePoint] = folded;
@@ -51,10 +61,20 @@ public final class Folding {
     Normalizer.normalize(text, Normalizer.Form.NFKD)
         .toUpperCase(Locale.ROOT)
         .codePoints()
-        .filter(next -> !isAccent(next))
+        .filter(next -> !isAccent(next) && !isInvisible(next))
         .forEach(bare::appendCodePoint);
     // Lucene knows some letters in only one of their cases.
     return toAscii(toAscii(bare.toString()).toLowerCase(Locale.ROOT));
+  }
+
+  /** A subscript is, as in B₁₂. */
+  private static boolean isOfWord(int codePoint) {
+    return Character.isAlphabetic(codePoint) || Character.isDigit(codePoint) || (codePoint >= '₀' && codePoint <= '₉');
+  }
+
+  /** Such as a soft hyphen. A space of no width stays, since it ends a word. */
+  private static boolean isInvisible(int codePoint) {
+    return codePoint == TATWEEL || (Character.getType(codePoint) == Character.FORMAT && codePoint != ZERO_WIDTH_SPACE);
   }
 
   private static String toAscii(String text) {

@@ -1,5 +1,6 @@
 package dev.hindsight.text;
 
+import org.jspecify.annotations.Nullable;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.TermKind;
 import java.util.ArrayList;
@@ -29,7 +30,11 @@ public final class Scorer {
   /** By test, its best word so far. */
   private final float[] weights;
 
+  private String text = "";
   private boolean atStart;
+
+  /** That of the current word, in the folded text. */
+  private int offset;
 
   /** It calls {@code pause} now and then within a long text. */
   public Scorer(Search search, Runnable pause) {
@@ -54,10 +59,11 @@ public final class Scorer {
       return 0;
     }
     int length = length(term);
-    String text = term.text();
+    text = term.text();
     Arrays.fill(weights, 0);
     atStart = true;
     Words.split(text, pause, this::weigh);
+ text = "";
     return (float) total.getAsDouble() / length;
   }
 
@@ -67,7 +73,8 @@ public final class Scorer {
             && (term.qualifier() + "-").startsWith(language + "-"));
   }
 
-  private void weigh(CharTermAttribute word) {
+  private void weigh(CharTermAttribute word, int wordOffset) {
+ offset = wordOffset;
     for (int test = 0; test < weights.length; test++) {
       weights[test] = Math.max(weights[test], tests.get(test).weigh(word, atStart));
     }
@@ -83,14 +90,9 @@ public final class Scorer {
       case Clause.Wildcard wild ->
           best((word, _) -> wild.test().test(word.toString()) ? wild.weight() : 0);
       case Clause.CutWord cut -> best((word, _) -> Words.mayBeCut(word) ? cut.weight() : 0);
-      case Clause.Fuzzy fuzzy -> {
-        EditDistance distance = new EditDistance(fuzzy.word(), fuzzy.mostEdits());
-        yield best(
-            (word, _) -> {
-              int edits = distance.to(word.buffer(), word.length());
-              return edits <= fuzzy.mostEdits() ? fuzzy.weightAfter(edits) : 0;
-            });
-      }
+      case Clause.Pattern pattern -> best(new PatternTest(pattern));
+      case Clause.Fuzzy fuzzy -> best(near(fuzzy));
+      case Clause.FuzzyPhrase(var words) -> best(inARow(words.stream().map(Scorer::near).toList()));
       case Clause.Group(var required, var optional, var excluded) ->
           new Sum(compile(required), compile(optional), compile(excluded));
     };
@@ -104,6 +106,46 @@ public final class Scorer {
     int index = tests.size();
     tests.add(test);
     return () -> weights[index];
+  }
+
+  private static WordTest near(Clause.Fuzzy fuzzy) {
+    EditDistance distance = new EditDistance(fuzzy.word(), fuzzy.mostEdits());
+    return (word, _) -> {
+      int edits = distance.to(word.buffer(), word.length());
+      return edits <= fuzzy.mostEdits() ? fuzzy.weightAfter(edits) : 0;
+    };
+  }
+
+  private static WordTest inARow(List<WordTest> words) {
+    // At n, the weight of the first n + 1 words if the text so far ends with them.
+    float[] reached = new float[words.size()];
+    return (word, isFirst) -> {
+      for (int at = reached.length - 1; at >= 0; at--) {
+        float before = at == 0 || isFirst ? 0 : reached[at - 1];
+        float own = at == 0 || before > 0 ? words.get(at).weigh(word, isFirst) : 0;
+        reached[at] = own > 0 ? before + own : 0;
+      }
+      return reached[reached.length - 1];
+    };
+  }
+
+  private final class PatternTest implements WordTest {
+    private final Glob glob;
+    private final float weight;
+    private Glob.@Nullable Run run;
+
+    PatternTest(Clause.Pattern pattern) {
+      glob = pattern.glob();
+      weight = pattern.weight();
+    }
+
+    @Override
+    public float weigh(CharTermAttribute word, boolean isFirst) {
+      if (isFirst || run == null) {
+        run = glob.new Run(text);
+      }
+      return run.endsWith(word, offset) ? weight : 0;
+    }
   }
 
   private static boolean startsWith(CharTermAttribute word, String start) {

@@ -1,5 +1,7 @@
 package dev.hindsight.text;
 
+import dev.hindsight.text.Operators.Conjunction;
+import java.util.HexFormat;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.util.ArrayList;
@@ -26,13 +28,23 @@ final class SearchParser extends QueryParser {
   private static final int MOST_CHARS = 2048;
   private static final int MOST_WORDS = Long.SIZE;
   private static final int MOST_BRACKETS = 64;
-  private static final int MOST_AUTOMATON_WORK = 500;
+  
+
+  /** By Lucene's numbers. */
+  private static final List<Conjunction> CONJUNCTIONS = List.of(Conjunction.NONE, Conjunction.AND, Conjunction.OR);
 
   /** Carries a clause through Lucene's parser. */
   private static final class Parsed extends Query {
     final Clause clause;
 
+    final Conjunction conjunction;
+
     Parsed(Clause clause) {
+      this(Conjunction.NONE, clause);
+    }
+
+    Parsed(Conjunction conjunction, Clause clause) {
+      this.conjunction = conjunction;
       this.clause = clause;
     }
 
@@ -102,20 +114,24 @@ final class SearchParser extends QueryParser {
     return query instanceof Parsed parsed ? parsed.clause : Clause.anyOf(List.of());
   }
 
-  /** Unlike in Lucene, a group that only excludes matches everything else. */
+  /** Lucene sees one clause at a time, so that it reads only the clause's own sign. */
+  @Override
+  protected void addClause(List<BooleanClause> clauses, int conjunction, int sign, @Nullable Query query) {
+    if (query != null) {
+      List<BooleanClause> alone = new ArrayList<>();
+      super.addClause(alone, 0, sign, new Parsed(CONJUNCTIONS.get(conjunction), clause(query)));
+      clauses.addAll(alone);
+    }
+  }
+
   @Override
   protected @Nullable Query getBooleanQuery(List<BooleanClause> clauses) {
-    List<Clause> required = new ArrayList<>();
-    List<Clause> optional = new ArrayList<>();
-    List<Clause> excluded = new ArrayList<>();
+    Operators operators = new Operators();
     for (BooleanClause each : clauses) {
-      (each.isProhibited() ? excluded : each.isRequired() ? required : optional)
-          .add(clause(each.query()));
+      Parsed parsed = (Parsed) each.query();
+      operators.add(parsed.conjunction, each.occur(), parsed.clause);
     }
-    if (required.isEmpty() && optional.isEmpty()) {
-      required.add(new Clause.Everything());
-    }
-    return clauses.isEmpty() ? null : new Parsed(new Clause.Group(required, optional, excluded));
+    return clauses.isEmpty() ? null : new Parsed(operators.finish());
   }
 
   @Override
@@ -134,32 +150,20 @@ final class SearchParser extends QueryParser {
 
   @Override
   protected @Nullable Query getPrefixQuery(String field, String text) {
-    List<String> all = words(field, text);
-    List<Clause> parts = new ArrayList<>();
-    if (all.size() > 1) {
-      parts.add(new Clause.Phrase(all.subList(0, all.size() - 1)));
-    }
-    if (!all.isEmpty()) {
-      parts.add(new Clause.Prefix(all.getLast()));
-    }
-    return allOf(parts);
+    return words(field, text).isEmpty() ? null : new Parsed(new Glob(List.of(text, ""), "*").clause());
   }
 
   @Override
   protected @Nullable Query getFuzzyQuery(String field, String text, float similarity) {
     List<String> all = words(field, text);
-    List<Clause> parts = new ArrayList<>();
-    for (String word : all) {
+    List<Clause.Fuzzy> parts = new ArrayList<>();
+ for (String word : all) {
       int length = word.codePointCount(0, word.length());
       int edits = FuzzyQuery.floatToEdits(similarity, length);
       // The short parts of "il-6~" would otherwise match any short word.
       parts.add(new Clause.Fuzzy(word, all.size() > 1 ? Math.min(edits, (length - 1) / 2) : edits));
     }
-    return allOf(parts);
-  }
-
-  private static @Nullable Query allOf(List<Clause> parts) {
-    return parts.isEmpty() ? null : new Parsed(Clause.allOf(parts));
+    return parts.isEmpty() ? null : new Parsed(parts.size() == 1 ? parts.getFirst() : new Clause.FuzzyPhrase(parts));
   }
 
   @Override
@@ -171,56 +175,32 @@ final class SearchParser extends QueryParser {
     return super.getFuzzyDistance(distance, text);
   }
 
-  /** As with a prefix, a literal must have each word of "il-?r". */
+  /** Lucene has checked the text's escapes, but leaves them in. */
   @Override
-  protected @Nullable Query getWildcardQuery(String field, String text) {
-    String own = field.equals("*") ? NO_FIELD : field;
-    List<Clause> parts = new ArrayList<>();
-    StringBuilder word = new StringBuilder();
-    for (int at = 0; at <= text.length(); at++) {
-      int start = at;
-      at += text.startsWith("\\", at) ? 1 : 0;
-      if (at < text.length() && !Words.isSeparator(text.charAt(at))) {
-        word.append(text, start, at + 1);
-      } else if (!word.isEmpty()) {
-        count(own, 1);
-        parts.add(wildcard(word.toString()));
-        word.setLength(0);
-      }
-    }
-    return allOf(parts);
-  }
-
-  private Clause wildcard(String text) {
-    if (text.equals("*")) {
-      return new Clause.Everything();
+  protected Query getWildcardQuery(String field, String text) {
+    if (text.length() > Words.MOST_CHARS) {
+      throw tooLarge("has too long a wildcard at character " + (token.beginColumn + 1));
     }
     List<String> parts = new ArrayList<>();
-    List<Automaton> steps = new ArrayList<>();
+    StringBuilder wildcards = new StringBuilder();
     StringBuilder part = new StringBuilder();
     for (int at = 0; at < text.length(); at++) {
       char next = text.charAt(at);
       if (next == '*' || next == '?') {
-        parts.add(Folding.fold(part.toString()));
+        wildcards.append(next);
+        parts.add(part.toString());
         part.setLength(0);
-        steps.add(Automata.makeString(parts.getLast()));
-        steps.add(next == '*' ? Automata.makeAnyString() : Automata.makeAnyChar());
+      } else if (text.startsWith("\\u", at)) {
+        part.append((char) HexFormat.fromHexDigits(text, at + 2, at + 6));
+        at += 5;
       } else {
         part.append(next == '\\' ? text.charAt(++at) : next);
       }
     }
-    parts.add(Folding.fold(part.toString()));
-    steps.add(Automata.makeString(parts.getLast()));
-    try {
-      if (text.length() <= Words.MOST_CHARS) {
-        Automaton whole =
-            Operations.determinize(Operations.concatenate(steps), MOST_AUTOMATON_WORK);
-        return new Clause.Wildcard(parts, new CharacterRunAutomaton(whole)::run);
-      }
-    } catch (TooComplexToDeterminizeException _) {
-      // It is refused as a long one is.
-    }
-    throw tooLarge("has too complex a wildcard at character " + (token.beginColumn + 1));
+    parts.add(part.toString());
+    Glob glob = new Glob(parts, wildcards.toString());
+    count(field.equals("*") ? NO_FIELD : field, glob.words());
+    return new Parsed(glob.clause());
   }
 
   @Override

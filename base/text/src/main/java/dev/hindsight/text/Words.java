@@ -1,5 +1,7 @@
 package dev.hindsight.text;
 
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import java.util.function.ObjIntConsumer;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
@@ -39,7 +41,7 @@ public final class Words {
 
   public static List<String> of(String text) {
     List<String> words = new ArrayList<>();
-    split(text, () -> {}, word -> words.add(word.toString()));
+    split(text, () -> {}, (word, _) -> words.add(word.toString()));
     return words;
   }
 
@@ -56,22 +58,23 @@ public final class Words {
   public static boolean hasCutWord(String folded) {
     boolean[] isCut = {false};
     if (mayBeCut(folded)) {
-      split(folded, () -> {}, word -> isCut[0] |= mayBeCut(word));
+      split(folded, () -> {}, (word, _) -> isCut[0] |= mayBeCut(word));
     }
     return isCut[0];
   }
 
   /**
-   * Folds a text and passes its words. The action must not keep one, or split another text.
+   * Folds a text and passes its words, each with its offset in the folded text. The action must not keep one, or split another text.
    *
    * @param pause called now and then within a long text. Other work may use the thread meanwhile.
    */
-  static void split(String text, Runnable pause, Consumer<CharTermAttribute> action) {
+  static void split(String text, Runnable pause, ObjIntConsumer<CharTermAttribute> action) {
     try (TokenStream words = open(text, pause)) {
       CharTermAttribute word = words.getAttribute(CharTermAttribute.class);
-      words.reset();
+      OffsetAttribute offset = words.getAttribute(OffsetAttribute.class);
+ words.reset();
       while (words.incrementToken()) {
-        action.accept(word);
+        action.accept(word, offset.startOffset());
       }
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);

@@ -61,6 +61,39 @@ class SearchTest {
           华法林                | 华法林钠            | 林法华
           华法林~               | 华法林钠            | 阿司匹林
           "CHEBI:10033"         | chebi:10033         | chebi:1003
+          tylenol               | Tylenol™            | Tylenoltm
+          "eliquis tablets"     | Eliquis® tablets    | Eliquis™ 5 tablets
+          tablets -xarelto      | tablets             | Xarelto℠ tablets
+          tm                    | TM                  | Tylenol™
+          warfarin              | Warfarin¹           | Warfarin1
+          11                    | 11                  | 1½
+          b12                   | Vitamin B₁₂         | Vitamin B₁
+          mg                    | 5㎎                 | 5 kg
+          acetylsalicyl         | Acetyl\u00ADsalicyl\u200E | Acetyl\u200Bsalicyl
+          as\u2060pirin         | Aspirin             | As pirin
+          N,N-dimethyl*amine    | N,N-dimethyltryptamine | N-dimethyltryptamine N
+          5'-nucleotid?se       | 5′-nucleotidase     | 3'-nucleotidase 5
+          drug–dr?g             | drug-drug           | drug and drug
+          2.?mg                 | 2.5mg               | 25mg
+          ?,25-dihydroxy*       | 1,25-dihydroxyvitamin | 1,24-dihydroxyvitamin
+          阿司?林               | 阿司匹林            | 阿司林
+          *匹林                 | 阿司匹林            | 林匹
+          阿*林                 | 阿司匹林            | 林司阿
+          h?moglobin            | hæmoglobin          | haemoglobin
+          stra?e                | Straße              | Strae
+          와?린                 | 와파린              | 와파파린
+          w\\u0061rf*n          | warfarin            | wu0061rfarin
+          hepatitis-b*          | Hepatitis B vaccine | Hepatitis A vaccine, booster
+          vitamin-k~            | Vitamine K          | Vitamin D with K
+          乙酸*                 | 乙酸                | 水杨酸乙酯
+          a AND b OR c          | c                   | a
+          a OR b AND c          | a                   | b
+          a b AND c             | a                   | c
+          a OR NOT b            | c                   | b
+          a NOT b OR c          | b c                 | a b
+          a OR b NOT c          | a                   | a c
+          a NOT b AND c         | a c                 | c
+          a AND NOT b           | a                   | a b
           """)
   void findsOneAndNotTheOther(String words, String found, String other) {
     assertTrue(score(words, found) > 0);
@@ -115,7 +148,7 @@ class SearchTest {
   @Test
   void whatWouldExplodeIsRefused() {
     for (String words :
-        List.of("*a" + "?".repeat(40), "(".repeat(900), "a~ ".repeat(65), "a".repeat(3000))) {
+        List.of("*a" + "?".repeat(300), "(".repeat(900), "a~ ".repeat(65), "a".repeat(3000))) {
       var refusal = assertThrows(HindsightException.class, () -> Search.of(Term.string(words)));
       assertEquals(ErrorCode.LIMIT_EXCEEDED, refusal.code());
     }

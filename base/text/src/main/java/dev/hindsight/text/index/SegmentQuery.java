@@ -100,6 +100,8 @@ final class SegmentQuery {
               : anything(wildcard, false);
       case Clause.Fuzzy fuzzy ->
           mostWords < WordFinder.wordsTriedNear(segment) ? anything(fuzzy, false) : fuzzy(fuzzy);
+      case Clause.Pattern pattern -> inPlaceOf(pattern, part(pattern.glob().looser(), mostWords));
+      case Clause.FuzzyPhrase phrase -> inPlaceOf(phrase, part(Clause.allOf(List.copyOf(phrase.words())), mostWords));
       case Clause.Group group -> group(group, mostWords);
     };
   }
@@ -111,6 +113,10 @@ final class SegmentQuery {
         found.mostMatches(),
         found.mostMatches() == 0 ? 0 : weight,
         true);
+  }
+
+  private static Part inPlaceOf(Clause clause, Part looser) {
+    return new Part(new BoostQuery(new ConstantScoreQuery(looser.query), clause.weight()), looser.mostMatches, looser.mostMatches == 0 ? 0 : clause.weight(), false);
   }
 
   private Part anything(Clause clause, boolean isExact) {
