@@ -6,8 +6,9 @@ import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes case, accents and invisible characters off text. Each character is folded by itself, and as its other cases are.
- * So if one text holds another, in any case, the same is true once both are folded.
+ * Takes case, accents and invisible characters off text. Each character is folded by itself, and as
+ * its other cases are. So if one text holds another, in any case, the same is true once both are
+ * folded.
  */
 public final class Folding {
   private static final int MOST_CHARS_OF_ONE = 4;
@@ -69,12 +70,15 @@ public final class Folding {
 
   /** A subscript is, as in B₁₂. */
   private static boolean isOfWord(int codePoint) {
-    return Character.isAlphabetic(codePoint) || Character.isDigit(codePoint) || (codePoint >= '₀' && codePoint <= '₉');
+    return Character.isAlphabetic(codePoint)
+        || Character.isDigit(codePoint)
+        || (codePoint >= '₀' && codePoint <= '₉');
   }
 
   /** Such as a soft hyphen. A space of no width stays, since it ends a word. */
   private static boolean isInvisible(int codePoint) {
-    return codePoint == TATWEEL || (Character.getType(codePoint) == Character.FORMAT && codePoint != ZERO_WIDTH_SPACE);
+    return codePoint == TATWEEL
+        || (Character.getType(codePoint) == Character.FORMAT && codePoint != ZERO_WIDTH_SPACE);
   }
 
   private static String toAscii(String text) {

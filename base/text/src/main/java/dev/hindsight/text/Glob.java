@@ -53,20 +53,24 @@ public final class Glob {
 
   /** Beside a wildcard, a dot or a comma may end a word or lie in one: "2.?" finds 2.5 and 2.a. */
   private void addGap(String gap, StringBuilder spelled) {
-    boolean mayJoin = Words.of("a" + gap + "a").size() == 1 || Words.of("1" + gap + "1").size() == 1;
+    boolean mayJoin =
+        Words.of("a" + gap + "a").size() == 1 || Words.of("1" + gap + "1").size() == 1;
     int first = spelled.codePointCount(0, spelled.length());
     spelled.append(mayJoin ? gap : " ");
     breaks.set(first, spelled.codePointCount(0, spelled.length()));
   }
 
   private static boolean isSolitary(int character) {
-    return character >= 0x3000 && (Character.isIdeographic(character)
-        || Character.UnicodeScript.of(character) == Character.UnicodeScript.HIRAGANA);
+    return character >= 0x3000
+        && (Character.isIdeographic(character)
+            || Character.UnicodeScript.of(character) == Character.UnicodeScript.HIRAGANA);
   }
 
   /** A voicing mark, or the vowel or end of a Korean syllable, is never a character of its own. */
   private static boolean isDependent(int character) {
-    return (character >= 0x1160 && character <= 0x11FF) || character == 0x3099 || character == 0x309A;
+    return (character >= 0x1160 && character <= 0x11FF)
+        || character == 0x3099
+        || character == 0x309A;
   }
 
   int words() {
@@ -93,7 +97,9 @@ public final class Glob {
     }
     List<String> parts = List.of(spelling.split("[*?]+", -1));
     if (parts.size() == 2 && parts.getLast().isEmpty()) {
-      return parts.getFirst().isEmpty() ? new Clause.Everything() : new Clause.Prefix(parts.getFirst());
+      return parts.getFirst().isEmpty()
+          ? new Clause.Everything()
+          : new Clause.Prefix(parts.getFirst());
     }
     return new Clause.Wildcard(parts, word -> hasInOrder(word, parts));
   }
@@ -107,7 +113,9 @@ public final class Glob {
       }
       at += part.length();
     }
-    return word.startsWith(parts.getFirst()) && word.endsWith(parts.getLast()) && at + parts.getLast().length() <= word.length();
+    return word.startsWith(parts.getFirst())
+        && word.endsWith(parts.getLast())
+        && at + parts.getLast().length() <= word.length();
   }
 
   /** Follows the words of one text. State n means that the first n steps have matched. */
@@ -156,7 +164,10 @@ public final class Glob {
         if (step == character || (step == ONE && !isDependent(character))) {
           next.set(state + 1);
         }
-        if (step == ANY || (state > 0 && steps[state - 1] == ONE && (isDependent(character) || !beginsCharacter(offset)))) {
+        if (step == ANY
+            || (state > 0
+                && steps[state - 1] == ONE
+                && (isDependent(character) || !beginsCharacter(offset)))) {
           next.set(state);
         }
       }
@@ -167,7 +178,9 @@ public final class Glob {
     }
 
     private void skipEmpty(BitSet reached, boolean atBoundary) {
-      for (int state = reached.nextSetBit(0); state >= 0 && state < steps.length; state = reached.nextSetBit(state + 1)) {
+      for (int state = reached.nextSetBit(0);
+          state >= 0 && state < steps.length;
+          state = reached.nextSetBit(state + 1)) {
         if (steps[state] == ANY || (atBoundary && breaks.get(state))) {
           reached.set(state + 1);
         }

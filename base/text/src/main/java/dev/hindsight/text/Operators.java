@@ -51,7 +51,8 @@ final class Operators {
     if (chain.size() == 1 && (!afterOr || chain.getFirst().occur == Occur.SHOULD)) {
       earlier.add(chain.removeFirst());
     } else if (!chain.isEmpty()) {
-      chain.replaceAll(item -> item.occur == Occur.SHOULD ? new Item(Occur.MUST, item.clause) : item);
+      chain.replaceAll(
+          item -> item.occur == Occur.SHOULD ? new Item(Occur.MUST, item.clause) : item);
       earlier.add(taken(chain));
     }
   }
@@ -60,7 +61,11 @@ final class Operators {
   private static Item taken(List<Item> items) {
     List<Clause> required = with(Occur.MUST, items);
     List<Clause> optional = with(Occur.SHOULD, items);
-    Clause group = new Clause.Group(required.isEmpty() && optional.isEmpty() ? List.of(new Clause.Everything()) : required, optional, with(Occur.MUST_NOT, items));
+    Clause group =
+        new Clause.Group(
+            required.isEmpty() && optional.isEmpty() ? List.of(new Clause.Everything()) : required,
+            optional,
+            with(Occur.MUST_NOT, items));
     Clause result = items.size() == 1 && optional.size() == 1 ? optional.getFirst() : group;
     items.clear();
     return new Item(Occur.SHOULD, result);

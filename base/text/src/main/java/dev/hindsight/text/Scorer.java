@@ -1,6 +1,5 @@
 package dev.hindsight.text;
 
-import org.jspecify.annotations.Nullable;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.TermKind;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.DoubleSupplier;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Scores literals for one search, on one thread. A score is the {@linkplain Clause weight} of what
@@ -63,7 +63,7 @@ public final class Scorer {
     Arrays.fill(weights, 0);
     atStart = true;
     Words.split(text, pause, this::weigh);
- text = "";
+    text = "";
     return (float) total.getAsDouble() / length;
   }
 
@@ -74,7 +74,7 @@ public final class Scorer {
   }
 
   private void weigh(CharTermAttribute word, int wordOffset) {
- offset = wordOffset;
+    offset = wordOffset;
     for (int test = 0; test < weights.length; test++) {
       weights[test] = Math.max(weights[test], tests.get(test).weigh(word, atStart));
     }

@@ -1,10 +1,10 @@
 package dev.hindsight.text;
 
-import dev.hindsight.text.Operators.Conjunction;
-import java.util.HexFormat;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.text.Operators.Conjunction;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.apache.lucene.queryparser.classic.ParseException;
 import org.apache.lucene.queryparser.classic.QueryParser;
@@ -15,11 +15,6 @@ import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
-import org.apache.lucene.util.automaton.Automata;
-import org.apache.lucene.util.automaton.Automaton;
-import org.apache.lucene.util.automaton.CharacterRunAutomaton;
-import org.apache.lucene.util.automaton.Operations;
-import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 
 /** Lucene's classic syntax, read into {@link Clause}s. No deadline stops it, so it has limits. */
@@ -28,10 +23,10 @@ final class SearchParser extends QueryParser {
   private static final int MOST_CHARS = 2048;
   private static final int MOST_WORDS = Long.SIZE;
   private static final int MOST_BRACKETS = 64;
-  
 
   /** By Lucene's numbers. */
-  private static final List<Conjunction> CONJUNCTIONS = List.of(Conjunction.NONE, Conjunction.AND, Conjunction.OR);
+  private static final List<Conjunction> CONJUNCTIONS =
+      List.of(Conjunction.NONE, Conjunction.AND, Conjunction.OR);
 
   /** Carries a clause through Lucene's parser. */
   private static final class Parsed extends Query {
@@ -116,7 +111,8 @@ final class SearchParser extends QueryParser {
 
   /** Lucene sees one clause at a time, so that it reads only the clause's own sign. */
   @Override
-  protected void addClause(List<BooleanClause> clauses, int conjunction, int sign, @Nullable Query query) {
+  protected void addClause(
+      List<BooleanClause> clauses, int conjunction, int sign, @Nullable Query query) {
     if (query != null) {
       List<BooleanClause> alone = new ArrayList<>();
       super.addClause(alone, 0, sign, new Parsed(CONJUNCTIONS.get(conjunction), clause(query)));
@@ -150,20 +146,24 @@ final class SearchParser extends QueryParser {
 
   @Override
   protected @Nullable Query getPrefixQuery(String field, String text) {
-    return words(field, text).isEmpty() ? null : new Parsed(new Glob(List.of(text, ""), "*").clause());
+    return words(field, text).isEmpty()
+        ? null
+        : new Parsed(new Glob(List.of(text, ""), "*").clause());
   }
 
   @Override
   protected @Nullable Query getFuzzyQuery(String field, String text, float similarity) {
     List<String> all = words(field, text);
     List<Clause.Fuzzy> parts = new ArrayList<>();
- for (String word : all) {
+    for (String word : all) {
       int length = word.codePointCount(0, word.length());
       int edits = FuzzyQuery.floatToEdits(similarity, length);
       // The short parts of "il-6~" would otherwise match any short word.
       parts.add(new Clause.Fuzzy(word, all.size() > 1 ? Math.min(edits, (length - 1) / 2) : edits));
     }
-    return parts.isEmpty() ? null : new Parsed(parts.size() == 1 ? parts.getFirst() : new Clause.FuzzyPhrase(parts));
+    return parts.isEmpty()
+        ? null
+        : new Parsed(parts.size() == 1 ? parts.getFirst() : new Clause.FuzzyPhrase(parts));
   }
 
   @Override

@@ -1,18 +1,17 @@
 package dev.hindsight.text;
 
-import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
-import java.util.function.ObjIntConsumer;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 
 /** Splits {@linkplain Folding folded} text into words, by Unicode's rules. */
 public final class Words {
@@ -64,7 +63,8 @@ public final class Words {
   }
 
   /**
-   * Folds a text and passes its words, each with its offset in the folded text. The action must not keep one, or split another text.
+   * Folds a text and passes its words, each with its offset in the folded text. The action must not
+   * keep one, or split another text.
    *
    * @param pause called now and then within a long text. Other work may use the thread meanwhile.
    */
@@ -72,7 +72,7 @@ public final class Words {
     try (TokenStream words = open(text, pause)) {
       CharTermAttribute word = words.getAttribute(CharTermAttribute.class);
       OffsetAttribute offset = words.getAttribute(OffsetAttribute.class);
- words.reset();
+      words.reset();
       while (words.incrementToken()) {
         action.accept(word, offset.startOffset());
       }

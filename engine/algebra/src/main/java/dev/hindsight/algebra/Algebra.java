@@ -2,6 +2,7 @@ package dev.hindsight.algebra;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The SPARQL algebra over numbered variables.
@@ -40,6 +41,14 @@ public sealed interface Algebra {
       case Group it -> it.aggregates.stream().flatMap(each -> each.arguments().stream()).toList();
       default -> List.of();
     };
+  }
+
+  /** Itself and all that is inside it, also in EXISTS. A path's steps are left out. */
+  default Stream<Algebra> parts() {
+    return Stream.concat(
+        Stream.of(this),
+        Stream.concat(operands().stream(), expressions().stream().flatMap(Expression::patterns))
+            .flatMap(Algebra::parts));
   }
 
   /** Whether every solution needs a triple, so that it proves that its graph exists. */

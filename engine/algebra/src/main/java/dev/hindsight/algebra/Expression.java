@@ -11,6 +11,22 @@ public sealed interface Expression permits Operand, Expression.Call, Expression.
         || (this instanceof Call call && call.arguments.stream().anyMatch(Expression::hasExists));
   }
 
+  /** Whether equal rows give equal values throughout one query. It does not look into EXISTS. */
+  default boolean isDeterministic() {
+    if (!(this instanceof Call(String function, List<Expression> arguments))) {
+      return true;
+    }
+    return switch (function) {
+      case "rand", "uuid", "struuid", "bnode" -> false;
+      default -> arguments.stream().allMatch(Expression::isDeterministic);
+    };
+  }
+
+  /** Whether it has one value in all rows of a query. */
+  default boolean isSameInAllRows() {
+    return slots().findAny().isEmpty() && !hasExists() && isDeterministic();
+  }
+
   /** The patterns of its EXISTS tests. */
   default Stream<Algebra> patterns() {
     return switch (this) {

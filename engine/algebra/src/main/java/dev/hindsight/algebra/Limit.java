@@ -8,14 +8,12 @@ import org.jspecify.annotations.Nullable;
 public record Limit(int slot, Expression bound, boolean lower) {
   public static @Nullable Limit of(Expression condition) {
     if (!(condition instanceof Expression.Call(String operator, List<Expression> sides))
-        || !Set.of("<", "<=", ">", ">=").contains(operator)
-        || condition.hasExists()) {
+        || !Set.of("<", "<=", ">", ">=").contains(operator)) {
       return null;
     }
     for (int side = 0; side < 2; side++) {
       Expression other = sides.get(1 - side);
-      if (sides.get(side) instanceof Operand.Variable(int slot)
-          && other.slots().findAny().isEmpty()) {
+      if (sides.get(side) instanceof Operand.Variable(int slot) && other.isSameInAllRows()) {
         return new Limit(slot, other, operator.startsWith(">") == (side == 0));
       }
     }

@@ -1,6 +1,7 @@
 package dev.hindsight.functions;
 
 import dev.hindsight.algebra.Aggregate;
+import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import java.util.List;
 import java.util.function.Supplier;
@@ -68,7 +69,7 @@ public interface Accumulator {
 
   /** Whether an aggregate's accumulators can {@link #absorb} each other. */
   static boolean merges(Aggregate aggregate) {
-    return aggregate.arguments().stream().allMatch(Evaluator::isDeterministic)
+    return aggregate.arguments().stream().allMatch(Expression::isDeterministic)
         && (!aggregate.distinct()
             || (aggregate.arguments().size() == 1
                 && aggregate.arguments().getFirst() instanceof Operand.Variable));

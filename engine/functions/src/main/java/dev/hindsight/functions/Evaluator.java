@@ -2,7 +2,6 @@ package dev.hindsight.functions;
 
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.core.Term;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,17 +75,6 @@ public interface Evaluator {
       public boolean test(Scope scope, int[][] columns, int row) {
         return Boolean.TRUE.equals(formula.truth(Row.of(scope, columns, row)));
       }
-    };
-  }
-
-  /** Whether equal rows give equal values throughout one query, on every node. */
-  static boolean isDeterministic(Expression expression) {
-    if (!(expression instanceof Expression.Call(String function, List<Expression> arguments))) {
-      return true;
-    }
-    return switch (function) {
-      case "rand", "uuid", "struuid", "bnode" -> false;
-      default -> arguments.stream().allMatch(Evaluator::isDeterministic);
     };
   }
 }

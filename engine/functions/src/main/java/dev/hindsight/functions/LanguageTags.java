@@ -5,6 +5,7 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * Where a language tag is compared as a string. Tags are stored in their conventional case, so such
@@ -54,6 +55,18 @@ public final class LanguageTags {
                         ? ((Expression.Call) it).arguments().getLast()
                         : new Operand.Constant(Term.TRUE))
             .toList());
+  }
+
+  /**
+   * Puts another expression of the same value in the place of a function's argument. Whoever
+   * rewrites an argument must do it so, or a tag would become an ordinary string.
+   */
+  public static Expression replaced(Expression argument, UnaryOperator<Expression> equivalent) {
+    if (argument instanceof Expression.Call(String function, var inner) && function.equals(MARK)) {
+      return new Expression.Call(MARK, inner.stream().map(equivalent).toList());
+    }
+    Expression replaced = equivalent.apply(argument);
+    return isTag(argument) ? new Expression.Call(MARK, List.of(replaced)) : replaced;
   }
 
   static boolean areCompared(String function, List<Expression> arguments) {

@@ -31,7 +31,7 @@ final class RememberedScalars implements Formula {
         expression instanceof Expression.Call
             ? expression.slots().distinct().toArray()
             : new int[0];
-    return slots.length == 1 && Evaluator.isDeterministic(expression)
+    return slots.length == 1 && expression.isDeterministic()
         ? new RememberedScalars(formula, slots[0])
         : formula;
   }

@@ -32,7 +32,7 @@ final class Bounds {
   /** Whether a plan is a filter of nothing but limits on a variable. */
   static boolean covers(int slot, Plan plan) {
     return plan instanceof Plan.Filter(var condition)
-        && Evaluator.isDeterministic(condition)
+        && condition.isDeterministic()
         && conjuncts(condition)
             .map(Limit::of)
             .allMatch(limit -> limit != null && limit.slot() == slot);

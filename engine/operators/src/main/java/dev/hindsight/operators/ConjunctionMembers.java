@@ -1,7 +1,6 @@
 package dev.hindsight.operators;
 
 import dev.hindsight.core.Decoder;
-import dev.hindsight.functions.Evaluator;
 import java.util.Arrays;
 import java.util.List;
 
@@ -187,7 +186,7 @@ final class ConjunctionMembers {
         ? (ends(pattern) & side) != 0
         : (mentions[member] & ~side) == 0
             && get(member).plan() instanceof Plan.Filter(var condition)
-            && Evaluator.isDeterministic(condition);
+            && condition.isDeterministic();
   }
 
   /** The columns of all but some variables. */

@@ -28,8 +28,8 @@ final class Evaluation {
   Evaluation(Expression expression) {
     evaluator = Evaluator.compile(expression);
     int[] slots = expression.slots().distinct().toArray();
-    isConstant = slots.length == 0 && Evaluator.isDeterministic(expression);
-    key = slots.length == 1 && Evaluator.isDeterministic(expression) ? slots[0] : -1;
+    isConstant = slots.length == 0 && expression.isDeterministic();
+    key = slots.length == 1 && expression.isDeterministic() ? slots[0] : -1;
   }
 
   /** The rows in which it is true. */

@@ -2,7 +2,6 @@ package dev.hindsight.operators;
 
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
-import dev.hindsight.functions.Evaluator;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.text.index.Searchable;
 import java.util.List;
@@ -221,9 +220,7 @@ final class MatchOperator implements Operator {
             .takeWhile(Plan.Filter.class::isInstance)
             .map(filter -> ((Plan.Filter) filter).condition())
             .filter(
-                test ->
-                    test.slots().allMatch(slot -> slot == slots[2])
-                        && Evaluator.isDeterministic(test))
+                test -> test.slots().allMatch(slot -> slot == slots[2]) && test.isDeterministic())
             .map(Evaluation::new)
             .toList();
     return this;

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Operand;
-import dev.hindsight.functions.Evaluator;
 import dev.hindsight.storage.ShardView;
 import java.util.Arrays;
 import java.util.List;
@@ -59,7 +58,7 @@ record ObjectCounts(
 
   private static boolean isFilterOf(Operand.Variable object, Plan plan) {
     return plan instanceof Plan.Filter(var test)
-        && Evaluator.isDeterministic(test)
+        && test.isDeterministic()
         && test.slots().allMatch(slot -> slot == object.slot());
   }
 

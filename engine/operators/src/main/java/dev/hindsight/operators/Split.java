@@ -1,6 +1,5 @@
 package dev.hindsight.operators;
 
-import dev.hindsight.functions.Evaluator;
 import dev.hindsight.storage.ShardView;
 import org.jspecify.annotations.Nullable;
 
@@ -55,8 +54,8 @@ final class Split {
   private static boolean isShareable(Plan plan) {
     return switch (plan) {
       case Plan.Match _, Plan.Values _ -> true;
-      case Plan.Filter(var condition) -> Evaluator.isDeterministic(condition);
-      case Plan.Bind(_, var value) -> Evaluator.isDeterministic(value);
+      case Plan.Filter(var condition) -> condition.isDeterministic();
+      case Plan.Bind(_, var value) -> value.isDeterministic();
       case Plan.Sequence(var stages) ->
           stages.stream().allMatch(stage -> isShareable(stage.plan()));
       case Plan.Conjunction all ->

@@ -36,28 +36,12 @@ public final class ForeignFeatures {
           """,
           Pattern.COMMENTS);
 
-  /** Those of GraphDB, Stardog, RDF4J and Neptune. */
-  private static final Pattern PSEUDO_GRAPH =
-      Pattern.compile(
-          """
-          http://www\\.ontotext\\.com/(?:explicit|implicit|disable-sameAs|skip-redundant-implicit|distinct|count)
-          | tag:stardog:api:context:\\w+
-          | http://(?:www\\.openrdf\\.org/schema/sesame|rdf4j\\.org/schema/rdf4j)\\#nil
-          | http://aws\\.amazon\\.com/neptune/vocab/v01/DefaultNamedGraph
-          """,
-          Pattern.COMMENTS);
-
   /** Predicates that were found not to be, since new shapes are mostly made of the same ones. */
   private static final @Nullable Term[] ORDINARY = new Term[1024];
 
   private static final int LONGEST_KEPT_BYTES = 256;
 
   private ForeignFeatures() {}
-
-  /** Whether another engine reads, under this name, data that was never put in such a graph. */
-  public static boolean isPseudoGraph(Term graph) {
-    return PSEUDO_GRAPH.matcher(graph.text()).matches();
-  }
 
   /** The predicates of a shape that name such a feature. */
   public static List<Term> in(Outline outline) {

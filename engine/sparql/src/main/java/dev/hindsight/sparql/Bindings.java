@@ -6,6 +6,7 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
+import dev.hindsight.rdf.Nodes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -15,7 +16,6 @@ import java.util.Set;
 import java.util.function.Function;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Var;
-import org.apache.jena.sparql.syntax.Element;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,12 +101,9 @@ final class Bindings {
     return tests.isEmpty() ? rows : new Algebra.Filter(rows, tests);
   }
 
-  /** Whether a bound variable is in scope both in a pattern and in one of those before it. */
-  boolean areShared(List<Element> before, Element pattern) {
-    return !terms.isEmpty()
-        && before.stream()
-            .flatMap(each -> Patterns.inScope(each).stream())
-            .filter(this::has)
-            .anyMatch(Patterns.inScope(pattern)::contains);
+  /** The node as if its term, if it has one, had been written. The term is part of the shape. */
+  Node writtenIn(Node node) {
+    Term term = termOfShape(node);
+    return term == null ? node : Nodes.node(term);
   }
 }

@@ -32,7 +32,6 @@ import org.apache.jena.sparql.expr.ExprFunction2;
 import org.apache.jena.sparql.expr.ExprFunctionOp;
 import org.apache.jena.sparql.expr.ExprVar;
 import org.apache.jena.sparql.expr.NodeValue;
-import org.apache.jena.sparql.lang.SyntaxVarScope;
 import org.apache.jena.sparql.syntax.Element;
 import org.jspecify.annotations.Nullable;
 
@@ -121,7 +120,7 @@ final class Expressions {
   private Algebra tested(Element pattern) {
     try {
       // The parser's own check of scopes does not enter expressions.
-      SyntaxVarScope.checkElement(pattern);
+      Scopes.check(pattern, names.bindings());
     } catch (QueryParseException failure) {
       throw new HindsightException(
           ErrorCode.QUERY_SYNTAX, "inside EXISTS: " + failure.getMessage());

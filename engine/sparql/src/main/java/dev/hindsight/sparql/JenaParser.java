@@ -10,6 +10,7 @@ import dev.hindsight.rdf.References;
 import dev.hindsight.rdf.TermRules;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.query.Query;
@@ -21,7 +22,6 @@ import org.apache.jena.sparql.expr.E_URI;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.nodevalue.NodeValueNode;
 import org.apache.jena.sparql.expr.nodevalue.NodeValueString;
-import org.apache.jena.sparql.lang.SyntaxVarScope;
 import org.apache.jena.sparql.lang.sparql_11.javacc.ParseException;
 import org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11;
 import org.apache.jena.sparql.lang.sparql_11.javacc.Token;
@@ -73,6 +73,10 @@ final class JenaParser extends SPARQLParser11 {
   }
 
   static Query parse(String text, String base) {
+    return parse(text, base, new Bindings(Map.of()));
+  }
+
+  static Query parse(String text, String base, Bindings bindings) {
     Query query = new RepeatableNames();
     read(
         text,
@@ -88,7 +92,7 @@ final class JenaParser extends SPARQLParser11 {
             query.getProject().clear();
           }
           GroupedExists.hideOwnVariables(query);
-          SyntaxVarScope.check(query);
+          Scopes.check(query, bindings);
         });
     return query;
   }

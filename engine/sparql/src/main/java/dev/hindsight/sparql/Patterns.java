@@ -122,35 +122,20 @@ final class Patterns {
   private Algebra unfiltered(ElementGroup group) {
     List<Algebra> joined = new ArrayList<>();
     Expressions binds = new Expressions(names);
-    List<Element> before = new ArrayList<>();
+
     for (Element element : group.getElements()) {
       switch (element) {
         case ElementFilter _ -> {}
         case ElementOptional optional ->
             wrap(joined, left -> optional(left, optional.getOptionalElement()));
         case ElementMinus minus ->
-            wrap(joined, left -> minus(left, before, minus.getMinusElement()));
+            wrap(joined, left -> new Algebra.Minus(left, translate(minus.getMinusElement())));
         case ElementBind bind ->
             wrap(joined, left -> binds.extend(left, bind.getVar(), bind.getExpr()));
         default -> joined.add(translate(element));
       }
-      before.add(element);
     }
     return join(joined);
-  }
-
-  /**
-   * MINUS removes nothing unless its sides share a variable, so one stands in for the bound ones.
-   */
-  private Algebra minus(Algebra left, List<Element> before, Element element) {
-    Algebra right = translate(element);
-    if (!names.bindings().areShared(before, element)) {
-      return new Algebra.Minus(left, right);
-    }
-    int shared = names.freshSlot();
-    Operand same = new Operand.Constant(Term.TRUE);
-    return new Algebra.Minus(
-        new Algebra.Extend(left, shared, same), new Algebra.Extend(right, shared, same));
   }
 
   private static void wrap(List<Algebra> joined, UnaryOperator<Algebra> operator) {

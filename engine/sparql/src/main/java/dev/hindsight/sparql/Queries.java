@@ -152,7 +152,8 @@ public final class Queries {
     return withinStack(
         () ->
             Translator.translate(
-                JenaParser.parse(withoutByteOrderMark(text), base), new Names().binding(bindings)));
+                JenaParser.parse(withoutByteOrderMark(text), base, bindings),
+                new Names().binding(bindings)));
   }
 
   /** Jena recurses on a long chain such as {@code 1+1+...}, which no count of brackets reveals. */

@@ -76,12 +76,12 @@ final class TextQueries {
     return patterns;
   }
 
-  private static boolean isOfList(TriplePath triple) {
+  private boolean isOfList(TriplePath triple) {
     return has(triple, RDF + "first") || has(triple, RDF + "rest");
   }
 
-  private static boolean has(TriplePath triple, String predicate) {
-    return triple.isTriple() && triple.getPredicate().hasURI(predicate);
+  private boolean has(TriplePath triple, String predicate) {
+    return triple.isTriple() && names.bindings().writtenIn(triple.getPredicate()).hasURI(predicate);
   }
 
   /** Those of a list, or else the node itself. */
@@ -110,7 +110,7 @@ final class TextQueries {
     List<Operand> predicates =
         wordsAt == 0
             ? List.of(LABEL)
-            : arguments.subList(0, wordsAt).stream().map(paths::predicate).toList();
+            : arguments.subList(0, wordsAt).stream().map(paths::predicate).distinct().toList();
     List<Operand> columns =
         Stream.concat(Stream.of(literal, subject), predicates.stream()).toList();
     require(

@@ -43,6 +43,8 @@ final class Translator {
   private Translation query(Query query, Names names) {
     Form form = Form.valueOf(query.queryType().name());
     List<TemplateTriple> template = new ArrayList<>();
+    List<Node> described =
+        new ArrayList<>(Objects.requireNonNullElse(query.getResultURIs(), List.of()));
     if (form == Form.CONSTRUCT) {
       for (Triple triple : query.getConstructTemplate().getTriples()) {
         template.add(
@@ -51,14 +53,22 @@ final class Translator {
                 place(triple.getPredicate()),
                 place(triple.getObject())));
       }
-      checkGrouped(query);
+      checkGrouped(query, names.bindings());
+    } else if (form == Form.DESCRIBE && !query.isQueryResultStar()) {
+      for (Var variable : Modifiers.projected(query)) {
+        if (names.bindings().has(variable)) {
+          described.add(names.bindings().writtenIn(variable));
+        } else {
+          outputs.add(variable);
+        }
+      }
     } else if (form != Form.ASK) {
       outputs.addAll(Modifiers.projected(query));
     }
     Algebra root = Modifiers.translate(query, outputs, names);
     names.bindings().requireAllUsed();
     Canonical canonical = Canonical.of(root, names.slots(outputs), names.parameters());
-    List<Node> described = Objects.requireNonNullElse(query.getResultURIs(), List.of());
+
     ParsedQuery parsed =
         new ParsedQuery(
             canonical.shape(),
@@ -83,8 +93,8 @@ final class Translator {
     return new Translation(parsed, List.copyOf(names.calls()), slotNames);
   }
 
-  private void checkGrouped(Query query) {
-    for (Var variable : outputs) {
+  private void checkGrouped(Query query, Bindings bindings) {
+    for (Var variable : bindings.free(outputs)) {
       if (query.hasGroupBy() && !query.getGroupBy().contains(variable)) {
         throw new HindsightException(
             ErrorCode.QUERY_SYNTAX,

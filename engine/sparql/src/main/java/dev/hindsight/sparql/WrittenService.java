@@ -5,7 +5,6 @@ import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constan
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.IRI;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.LANGTAG;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.LBRACE;
-import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.MINUS_P;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.NIL;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.RBRACE;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.URI;
@@ -38,7 +37,6 @@ final class WrittenService extends ElementService {
   private final String prologue;
   private final String body;
   private final List<Mention> mentions = new ArrayList<>();
-  private boolean subtracts;
 
   /**
    * Writes the query.
@@ -65,7 +63,7 @@ final class WrittenService extends ElementService {
       needsBase |= token.kind == IRI || token.kind == URI;
       Term constant = constants.apply(token);
       text.append(joined || token.kind == DATATYPE || token.kind == LANGTAG ? "" : " ");
-      subtracts |= token.kind == MINUS_P;
+
       if (token.kind == VAR1 || token.kind == VAR2) {
         Var variable = Var.alloc(token.image.substring(1));
         mentions.add(new Mention(variable, text.length(), text.length() + token.image.length()));
@@ -89,7 +87,7 @@ final class WrittenService extends ElementService {
   String query(Bindings bindings) {
     StringBuilder text = new StringBuilder(prologue);
     int copied = 0;
-    boolean keepsMeaning = !subtracts;
+    boolean keepsMeaning = true;
     for (Mention mention : mentions) {
       Term term = bindings.termOfShape(mention.variable);
       if (term != null) {
@@ -102,7 +100,7 @@ final class WrittenService extends ElementService {
     String query = text.append(body, copied, body.length()).toString();
     if (copied > 0 && !(keepsMeaning && isValid(query))) {
       throw Bindings.refusal(
-          "inside a SERVICE, a variable can be bound only where a constant could be written, not beside a MINUS, and not to a blank node");
+          "inside a SERVICE, a variable can be bound only where a constant could be written,  and not to a blank node");
     }
     return query;
   }

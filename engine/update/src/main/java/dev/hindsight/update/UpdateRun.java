@@ -7,6 +7,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import dev.hindsight.query.PseudoGraphs;
 import dev.hindsight.query.Query;
 import dev.hindsight.rdf.Nodes;
 import dev.hindsight.rdf.TermRules;
@@ -49,6 +50,7 @@ final class UpdateRun {
   private final Pending pending;
   private final boolean namesStore;
   private final Overflow overflow;
+  private final PseudoGraphs pseudoGraphs;
   private boolean last;
   private int handled;
 
@@ -56,6 +58,7 @@ final class UpdateRun {
     this.context = context;
     this.overflow = overflow;
     this.pending = pending;
+    pseudoGraphs = new PseudoGraphs(context::holdsTriples);
     store = context.store();
     namesStore = context.namesStore();
   }
@@ -87,7 +90,7 @@ final class UpdateRun {
         apply(new DataUpdates.Operation(data instanceof UpdateDataInsert, quads));
       }
       case UpdateModify modify -> modify(modify);
-      case UpdateDropClear clear -> clear(clear.getTarget());
+      case UpdateDropClear clear -> clear(clear);
       case UpdateCreate create -> create(create);
       case UpdateBinaryOp transfer -> transfer(transfer);
       case UpdateLoad load -> load(load);
@@ -148,6 +151,11 @@ final class UpdateRun {
       }
       pace();
     }
+    found.stream()
+        .map(Quad::graph)
+        .filter(PseudoGraphs::include)
+        .distinct()
+        .forEach(pseudoGraphs::check);
     anywhere.forEach(
         (predicate, pairs) ->
             context.quadsOf(
@@ -170,6 +178,7 @@ final class UpdateRun {
 
   private void modify(UpdateModify modify) {
     Modification parts = Modification.of(modify, context.dataset());
+    pseudoGraphs.check(parts.where().shape(), parts.where().parameters(), parts.dataset());
     Found found = new Found(!modify.hasInsertClause());
     Set<Term> named = parts.deleted().fixedGraphs();
     context.select(
@@ -243,8 +252,13 @@ final class UpdateRun {
     }
   }
 
-  private void clear(Target target) {
+  private void clear(UpdateDropClear clear) {
+    Target target = clear.getTarget();
     if (!target.isAll() && !target.isAllNamed()) {
+      // Clients begin the replacement of any graph with DROP SILENT.
+      if (!clear.isSilent()) {
+        pseudoGraphs.check(graphOf(target));
+      }
       pending.clear(Set.of(graphOf(target)));
       return;
     }
@@ -305,6 +319,7 @@ final class UpdateRun {
     if (source.equals(target)) {
       return;
     }
+    pseudoGraphs.check(source);
     Found copies = copies(source, target);
     if (copies.isEmpty() && !transfer.getSrc().isDefault()) {
       if (transfer.isSilent()) {

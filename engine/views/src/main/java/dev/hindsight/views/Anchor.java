@@ -81,7 +81,7 @@ final class Anchor {
     this.slot = slot;
     this.numbering = numbering;
     this.catalog = catalog;
-    hasGraphs = Rewriting.parts(body).anyMatch(Algebra.Graph.class::isInstance);
+    hasGraphs = body.parts().anyMatch(Algebra.Graph.class::isInstance);
     visit(body, new HashMap<>(Map.of(slot, newStop())));
   }
 

@@ -79,7 +79,8 @@ record Lifting(int parameter, int slot) {
 
   /** Whether a variable from outside an EXISTS may mean something else in it than a constant. */
   private static boolean hidesVariables(Algebra pattern) {
-    return Rewriting.parts(pattern)
+    return pattern
+        .parts()
         .anyMatch(
             part ->
                 part instanceof Algebra.Project

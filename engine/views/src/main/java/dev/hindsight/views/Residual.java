@@ -3,6 +3,7 @@ package dev.hindsight.views;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.functions.LanguageTags;
 import dev.hindsight.operators.TextConditions;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -76,7 +77,11 @@ final class Residual {
               function, arguments.stream().map(it -> overDimensions(it, below)).toList())
           : value;
     }
-    if ((!value.hasExists() && value.slots().findAny().isEmpty())
+    return LanguageTags.replaced(value, part -> dimension(part, below));
+  }
+
+  private Expression dimension(Expression value, Algebra[] below) {
+    if (value.isSameInAllRows()
         || (value instanceof Operand.Variable(int slot) && Rewriting.isCertain(slot, below[0]))) {
       return value;
     }

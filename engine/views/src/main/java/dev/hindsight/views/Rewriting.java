@@ -81,16 +81,6 @@ final class Rewriting {
     };
   }
 
-  /** The algebra and all that is inside it, also in EXISTS. A path's steps are left out. */
-  static Stream<Algebra> parts(Algebra algebra) {
-    return Stream.concat(
-        Stream.of(algebra),
-        Stream.concat(
-                algebra.operands().stream(),
-                algebra.expressions().stream().flatMap(Expression::patterns))
-            .flatMap(Rewriting::parts));
-  }
-
   static boolean isCertain(int slot, Algebra algebra) {
     return IntStream.of(Outline.certainIn(algebra)).anyMatch(certain -> certain == slot);
   }

@@ -61,7 +61,7 @@ final class SeededQuery {
       boolean needed = false;
       for (Algebra input : inputs) {
         boolean binds = Rewriting.isCertain(slot, input);
-        boolean apart = binds && Rewriting.parts(input).anyMatch(Algebra.Project.class::isInstance);
+        boolean apart = binds && input.parts().anyMatch(Algebra.Project.class::isInstance);
         needed |= binds && !apart;
         all.add(apart ? seeded(input, seeds) : input);
       }

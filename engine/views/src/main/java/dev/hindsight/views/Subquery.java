@@ -2,7 +2,7 @@ package dev.hindsight.views;
 
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
-import dev.hindsight.functions.Evaluator;
+import dev.hindsight.algebra.Expression;
 import java.util.List;
 import java.util.Set;
 
@@ -62,12 +62,12 @@ record Subquery(Algebra top, List<Algebra> above) {
 
   /** Whether its rows follow from the data alone, each from the solutions near one anchor. */
   boolean mayBeKept() {
-    return Rewriting.parts(top)
+    return top.parts()
         .allMatch(
             part ->
                 !(part instanceof Algebra.Service || part instanceof Algebra.Window)
                     && !(part instanceof Algebra.Graph graph && !graph.input().matchesTriple())
-                    && part.expressions().stream().allMatch(Evaluator::isDeterministic)
+                    && part.expressions().stream().allMatch(Expression::isDeterministic)
                     && !(part instanceof Algebra.Group group
                         && group.aggregates().stream().anyMatch(Subquery::needsItsRows)));
   }

@@ -34,6 +34,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -95,6 +97,47 @@ final class ViewsTest {
     var fills = federation.metric("view_fills_total");
     keep(text.formatted("rin"));
     assertEquals(fills + 1, federation.metric("view_fills_total"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FILTER(LANG(?l) = '%s')",
+        "FILTER(LANG(?l) != '%s')",
+        "FILTER(STR(LANG(?l)) IN ('%s', 'fr'))",
+        "FILTER(REGEX(LANG(?l), '%s'))",
+        "BIND(LANG(?l) AS ?t) FILTER(?t = '%s')",
+        "{ ?r :name ?m BIND(LANG(?m) AS ?t) } UNION { ?r :code ?t } FILTER(?t = '%s')"
+      })
+  void aFilterThatIsTestedOnReadIgnoresTheCaseOfTags(String filter) {
+    insert(
+        quad(0, "r", "name", Term.language("a", "en-GB")),
+        quad(0, "r", "name", Term.language("b", "pt-BR")),
+        quad(0, "r", "code", Term.string("en-GB")));
+    for (String form :
+        List.of(
+            "SELECT (COUNT(*) AS ?n) { ?r :name ?l %s }",
+            "SELECT ?l { ?r :name ?l %s } ORDER BY ?l LIMIT 9")) {
+      for (String tag : List.of("en-gb", "pt-br", "EN-GB", "en-GB")) {
+        keep(form.formatted(filter.formatted(tag)));
+      }
+    }
+  }
+
+  @Test
+  void eachGroupDrawsItsOwnRandomNumber() {
+    insert(
+        IntStream.range(0, 400)
+            .mapToObj(i -> quad(0, "r" + i, "drug", iri("d" + i)))
+            .toArray(Quad[]::new));
+    Query sample = query("SELECT ?d { ?r :drug ?d } GROUP BY ?d HAVING(RAND() * 2 < COUNT(*))");
+    federation.answer(federation.views, sample);
+    for (int round = 0; round < 40; round++) {
+      insert(quad(0, "more" + round, "drug", iri("d0")));
+      ViewedFederation.Answer answer = federation.answer(federation.views, sample);
+      assertTrue(answer.fromView());
+      assertEquals(200, answer.rows().size(), 100); // Ten standard deviations.
+    }
   }
 
   @Test

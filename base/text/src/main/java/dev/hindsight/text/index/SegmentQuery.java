@@ -101,7 +101,8 @@ final class SegmentQuery {
       case Clause.Fuzzy fuzzy ->
           mostWords < WordFinder.wordsTriedNear(segment) ? anything(fuzzy, false) : fuzzy(fuzzy);
       case Clause.Pattern pattern -> inPlaceOf(pattern, part(pattern.glob().looser(), mostWords));
-      case Clause.FuzzyPhrase phrase -> inPlaceOf(phrase, part(Clause.allOf(List.copyOf(phrase.words())), mostWords));
+      case Clause.FuzzyPhrase phrase ->
+          inPlaceOf(phrase, part(Clause.allOf(List.copyOf(phrase.words())), mostWords));
       case Clause.Group group -> group(group, mostWords);
     };
   }
@@ -116,7 +117,11 @@ final class SegmentQuery {
   }
 
   private static Part inPlaceOf(Clause clause, Part looser) {
-    return new Part(new BoostQuery(new ConstantScoreQuery(looser.query), clause.weight()), looser.mostMatches, looser.mostMatches == 0 ? 0 : clause.weight(), false);
+    return new Part(
+        new BoostQuery(new ConstantScoreQuery(looser.query), clause.weight()),
+        looser.mostMatches,
+        looser.mostMatches == 0 ? 0 : clause.weight(),
+        false);
   }
 
   private Part anything(Clause clause, boolean isExact) {

@@ -1,7 +1,6 @@
 package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Operand;
-import dev.hindsight.functions.Evaluator;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -97,8 +96,8 @@ final class BlockDraft {
 
   private static boolean draws(Operation operation) {
     return switch (operation) {
-      case Operation.Test(var condition) -> !Evaluator.isDeterministic(condition);
-      case Operation.Assign(_, var value) -> !Evaluator.isDeterministic(value);
+      case Operation.Test(var condition) -> !condition.isDeterministic();
+      case Operation.Assign(_, var value) -> !value.isDeterministic();
       case Operation.Subquery _, Operation.Minus _ -> false;
       default -> operation.blocks().stream().anyMatch(Block::draws);
     };

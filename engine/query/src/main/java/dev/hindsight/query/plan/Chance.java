@@ -3,7 +3,6 @@ package dev.hindsight.query.plan;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
-import dev.hindsight.functions.Evaluator;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -48,8 +47,7 @@ final class Chance {
   /** Whether the operator itself draws for each row, in an expression or in its EXISTS. */
   boolean drawsForEachRow(Algebra operator) {
     return operator.expressions().stream()
-        .anyMatch(
-            each -> !Evaluator.isDeterministic(each) || each.patterns().anyMatch(this::draws));
+        .anyMatch(each -> !each.isDeterministic() || each.patterns().anyMatch(this::draws));
   }
 
   boolean draws(Algebra algebra) {

@@ -5,7 +5,6 @@ import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
-import dev.hindsight.functions.Evaluator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -222,7 +221,7 @@ final class GraphColumn {
       default ->
           algebra.operands().stream().allMatch(this::ignoresGraph)
               && algebra.expressions().stream()
-                  .allMatch(each -> !each.hasExists() && Evaluator.isDeterministic(each));
+                  .allMatch(each -> !each.hasExists() && each.isDeterministic());
     };
   }
 

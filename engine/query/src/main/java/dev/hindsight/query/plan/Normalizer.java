@@ -6,7 +6,6 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.functions.Evaluator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -325,7 +324,7 @@ final class Normalizer {
     // Sorts and groups may evaluate an expression many times, so they are given its drawn value.
     UnaryOperator<Expression> lowered =
         value -> {
-          if (Evaluator.isDeterministic(value)) {
+          if (value.isDeterministic()) {
             return marks.lower(value);
           }
           Operand.Variable drawn = numbering.variable();

@@ -8,7 +8,6 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Summary;
 import dev.hindsight.core.Term;
-import dev.hindsight.functions.Evaluator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -206,7 +205,7 @@ public final class Outline {
   private static boolean isTimeless(Expression expression) {
     return !(expression instanceof Expression.Call call)
         || (!call.function().equals("now")
-            && Evaluator.isDeterministic(call)
+            && call.isDeterministic()
             && call.arguments().stream().allMatch(Outline::isTimeless));
   }
 

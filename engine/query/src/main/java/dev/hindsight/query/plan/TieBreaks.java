@@ -3,7 +3,6 @@ package dev.hindsight.query.plan;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
-import dev.hindsight.functions.Evaluator;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -42,6 +41,6 @@ final class TieBreaks {
   }
 
   private static boolean varies(Expression value, BitSet unsteady) {
-    return !Evaluator.isDeterministic(value) || value.slots().anyMatch(unsteady::get);
+    return !value.isDeterministic() || value.slots().anyMatch(unsteady::get);
   }
 }

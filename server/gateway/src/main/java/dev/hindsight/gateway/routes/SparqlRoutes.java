@@ -10,6 +10,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.call.ReadScope;
 import dev.hindsight.gateway.forward.Forwarder;
 import dev.hindsight.gateway.http.Exchange;
@@ -20,7 +21,7 @@ import dev.hindsight.gateway.results.GraphAnswer;
 import dev.hindsight.gateway.results.SolutionAnswer;
 import dev.hindsight.gateway.write.Updates;
 import dev.hindsight.learning.Learner;
-import dev.hindsight.query.ForeignFeatures;
+import dev.hindsight.query.PseudoGraphs;
 import dev.hindsight.query.Query;
 import dev.hindsight.rdf.TermRules;
 import dev.hindsight.sparql.ParsedQuery;
@@ -29,7 +30,6 @@ import dev.hindsight.sparql.QueryText;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -168,25 +168,10 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
   private static Dataset datasetOf(Call call, ParsedQuery parsed) {
     Dataset given = call.dataset("default-graph-uri", "named-graph-uri");
     Dataset dataset = given != null ? given : parsed.dataset();
-    List<Term> graphs = dataset.defaultGraphs();
-    if (graphs != null
-        && !graphs.isEmpty()
-        && graphs.stream().allMatch(it -> isForeign(call, it))) {
-      throw new HindsightException(
-          ErrorCode.UNSUPPORTED,
-          graphs.getFirst()
-              + " is another engine's pseudo-graph, and no graph here; a query with no FROM reads all graphs");
-    }
+    call.name(parsed);
+    new PseudoGraphs(new Lookups(call, null)::hasTriples)
+        .check(parsed.shape(), parsed.parameters(), dataset);
     return dataset;
-  }
-
-  /** A graph that is hidden from the caller counts as missing. */
-  private static boolean isForeign(Call call, Term graph) {
-    if (!ForeignFeatures.isPseudoGraph(graph)) {
-      return false;
-    }
-    int home = call.readCatalog().home(graph);
-    return home < 0 || (call.readStores() >>> home & 1) == 0;
   }
 
   /** A forwarded query's plan is its holder's. */

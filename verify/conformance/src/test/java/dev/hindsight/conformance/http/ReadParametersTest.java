@@ -65,7 +65,8 @@ class ReadParametersTest extends OnSmallCluster {
           SELECT ?x { ?x a :Drug { FILTER(?d = :a) } } | a b | ''
           SELECT ?x { ?x a :Drug FILTER(?x = ?d) } | a | b
           SELECT ?d ?w { ?d a :Drug OPTIONAL { ?d :withdrawn ?w } } | a, | b,true
-          SELECT ?d { ?d a :Drug MINUS { ?d :withdrawn true } } | a | ''
+          SELECT ?d { ?d a :Drug MINUS { ?d :withdrawn true } } | a | b
+          SELECT ?d (COUNT(*) AS ?c) { ?d :dose ?n } | a,2 | b,1
           SELECT ?x { ?x a :Drug MINUS { ?d :withdrawn true } } | a b | a b
           SELECT ?d { ?d a :Drug FILTER NOT EXISTS { ?d :withdrawn true } } | a | ''
           SELECT * { { SELECT DISTINCT ?d { ?d :dose ?n } LIMIT 1 } } | a | b
@@ -114,13 +115,43 @@ class ReadParametersTest extends OnSmallCluster {
     }
   }
 
-  @Test
-  void aBoundQueryIsTheQueryWithItsTermWrittenIn() {
-    for (String query : List.of("SELECT ?n { ?d :dose ?n }", "DESCRIBE ?d")) {
-      Client.Reply written = ask(client, query.replace("?d", ":b"), "");
-      Client.Reply bound = ask(client, query, "$d=<urn:b>");
-      assertEquals(rows(written), rows(bound));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT ?n { ?d :dose ?n }",
+        "DESCRIBE ?d",
+        "DESCRIBE ?d ?x { ?x :none ?d }",
+        "DESCRIBE ?d { ?x :like ?d } LIMIT 0",
+        "SELECT ?x { ?x a :Drug OPTIONAL { ?x :like ?d } MINUS { ?d :withdrawn true } }",
+        "SELECT ?x { { ?x :like ?d } UNION { ?x :dose 3 } MINUS { ?d :withdrawn true } }",
+        "SELECT ?x { ?x :like ?d MINUS { ?d :withdrawn true } }",
+        "SELECT (CONCAT(STR(SUM(?n)), STR(?d)) AS ?t) { ?x :dose ?n }",
+        "SELECT * { { SELECT ?x (MAX(?y) = ?d AS ?t) { ?x :like ?y } GROUP BY ?x } }",
+        "SELECT * { { SELECT ?t { { SELECT (MIN(?y) = ?d AS ?t) { ?x :like ?y } } } } }",
+        "SELECT ?x { ?x a :Drug FILTER EXISTS { { SELECT (MIN(?y) = ?d AS ?t) { [] :like ?y } } FILTER(?t) } }",
+        "CONSTRUCT { ?x :of ?d } { ?x :dose ?n } GROUP BY ?x"
+      })
+  void aBoundQueryIsTheQueryWithItsTermWrittenIn(String query) {
+    for (int round = 0; round < 4; round++) {
+      for (String term : List.of("<urn:a>", "<urn:b>")) {
+        assertEquals(
+            rows(ask(client, query.replace("?d", term), "")),
+            rows(ask(client, query, "$d=" + term)));
+      }
     }
+  }
+
+  @Test
+  void aSearchGivesEachTripleOnceHoweverOftenItsPredicateIsNamed() {
+    String query = "SELECT ?s { ?s %s (%s 'a' 2) }";
+    String search = "<http://jena.apache.org/text#query>";
+    assertEquals("a", rows(ask(client, query.formatted(search, ":name <urn:name>"), "")));
+    assertEquals(
+        "a", rows(ask(client, query.formatted("?q", ":name ?p"), "$p=<urn:name>&$q=" + search)));
+  }
+
+  @Test
+  void aBoundQueryHasTheShapeOfTheWrittenOne() {
     String query = "SELECT ?n { ?d <urn:dose> ?n }";
     Client.Reply explained = client.get("/explain?$d=%3Curn:b%3E&query=" + encode(query)).ok();
     assertEquals("<urn:b>", explained.json().at("/names/$1").asText());
@@ -144,15 +175,53 @@ class ReadParametersTest extends OnSmallCluster {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"http://www.ontotext.com/explicit", "tag:stardog:api:context:all"})
+  @ValueSource(
+      strings = {
+        "http://www.ontotext.com/explicit",
+        "tag:stardog:api:context:all",
+        "urn:x-arq:UnionGraph",
+        "urn:x-arq:DefaultGraph"
+      })
   void anotherEnginesNameForAllItsDataIsRefusedUnlessAGraphHasIt(String graph) {
     String query = "SELECT ?d FROM <" + graph + "> { ?d a :Drug }";
     assertEquals("400 UNSUPPORTED", ask(client, query, "").problem());
     assertEquals("400 UNSUPPORTED", ask(client, DRUGS, "default-graph-uri=" + graph).problem());
-    assertEquals("b", rows(ask(client, query.replace("FROM", "FROM <urn:store:b> FROM"), "")));
+    for (String other :
+        List.of(
+            "SELECT * FROM <urn:store:b> FROM <%s> { ?s ?p ?o }",
+            "SELECT * FROM NAMED <%s> { GRAPH ?g { ?s ?p ?o } }",
+            "ASK { GRAPH <%s> { ?s ?p ?o } }",
+            "ASK { VALUES ?g { <%s> } GRAPH ?g { ?s ?p ?o } }",
+            "ASK { BIND(<%s> AS ?g) GRAPH ?g { ?s ?p ?o } }",
+            "ASK { GRAPH ?g { ?s ?p ?o } FILTER(?g = <%s>) }",
+            "ASK { FILTER NOT EXISTS { GRAPH <%s> { ?s ?p ?o } } }")) {
+      assertEquals("400 UNSUPPORTED", client.query(other.formatted(graph)).problem(), other);
+    }
+    assertEquals(400, ask(client, "ASK { GRAPH ?g {} }", "$g=<" + graph + ">").status());
+    assertEquals(
+        "a b",
+        rows(
+            ask(
+                client,
+                "SELECT ?d { GRAPH ?g { ?d a :Drug } FILTER(?g != <" + graph + ">) }",
+                "")));
+    for (String update :
+        List.of(
+            "DELETE { ?s ?p ?o } WHERE { ?s ?p ?o FILTER NOT EXISTS { GRAPH <%s> { ?s a [] } } }",
+            "DELETE { ?s ?p ?o } USING <%s> WHERE { ?s ?p ?o }",
+            "WITH <%s> DELETE { ?s ?p ?o } WHERE { ?s ?p ?o }",
+            "DELETE WHERE { GRAPH <%s> { ?s ?p ?o } }",
+            "DELETE DATA { GRAPH <%s> { <urn:a> <urn:dose> 1 } }",
+            "DELETE { GRAPH <%s> { ?s ?p ?o } } WHERE { ?s ?p ?o }",
+            "CLEAR GRAPH <%s>",
+            "COPY SILENT <%s> TO <urn:g>")) {
+      assertEquals("400 UNSUPPORTED", client.update(update.formatted(graph)).problem(), update);
+    }
 
     client.update(PREFIX + "INSERT DATA { GRAPH <" + graph + "> { :c a :Drug } }").ok();
     assertEquals("c", rows(ask(client, query, "")));
+    client.update("DELETE WHERE { GRAPH <" + graph + "> { ?s ?p ?o } }").ok();
+    assertEquals("400 UNSUPPORTED", ask(client, query, "").problem());
   }
 
   @Test
@@ -165,9 +234,11 @@ class ReadParametersTest extends OnSmallCluster {
       assertEquals("b,", rows(ask(caller, optional, "$d=<urn:b>")));
     }
     assertEquals("", rows(ask(caller, query.formatted("?d :name ?n"), "$n=\"\\\" } #\\\\u0022\"")));
-    for (String body : List.of("?d a :Drug MINUS { ?d :dose 3 }", "SELECT ?d { ?d a :Drug }")) {
-      assertEquals("400 BAD_REQUEST", ask(caller, query.formatted(body), "$d=<urn:b>").problem());
-    }
+    assertEquals(
+        "b,", rows(ask(caller, query.formatted("?d a :Drug MINUS { ?d :dose 3 }"), "$d=<urn:b>")));
+    assertEquals(
+        "400 BAD_REQUEST",
+        ask(caller, query.formatted("SELECT ?d { ?d a :Drug }"), "$d=<urn:b>").problem());
     assertEquals("400 BAD_REQUEST", ask(caller, optional, "$d=_:b").problem());
   }
 
