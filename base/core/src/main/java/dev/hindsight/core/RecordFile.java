@@ -47,7 +47,7 @@ public final class RecordFile implements AutoCloseable {
   }
 
   private final Format format;
-  private final Path path;
+  private Path path;
   private final FileChannel channel;
   private final @Nullable Object identity;
   private int length;
@@ -121,10 +121,27 @@ public final class RecordFile implements AutoCloseable {
     for (byte[] payload : payloads) {
       buffer.putInt(payload.length).putInt(Checksums.of(payload, payload.length)).put(payload);
     }
-    Folders.write(channel, buffer.array(), length);
-    channel.force(false);
+    try {
+      Folders.write(channel, buffer.array(), length);
+      channel.force(false);
+    } catch (IOException failure) {
+      cutUnsynced(failure);
+      throw failure;
+    }
     length = end;
     zeroedTo = Math.max(zeroedTo, writeTo);
+  }
+
+  /**
+   * After a failed sync the kernel may go on showing bytes that it will never write, and a later
+   * sync succeeds without them. A replay would take them for durable.
+   */
+  private void cutUnsynced(IOException failure) {
+    try {
+      channel.truncate(length);
+    } catch (IOException also) {
+      failure.addSuppressed(also);
+    }
   }
 
   /**
@@ -138,6 +155,11 @@ public final class RecordFile implements AutoCloseable {
       throw new HindsightException(ErrorCode.CORRUPT, path + " is damaged at byte " + end);
     }
     return end >= 0;
+  }
+
+  /** Hears that its folder has been renamed. */
+  public void movedTo(Path folder) {
+    path = folder.resolve(path.getFileName());
   }
 
   /** Fails as {@code CORRUPT} if the file's name no longer leads to the file that is open. */

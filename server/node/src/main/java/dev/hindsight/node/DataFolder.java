@@ -2,6 +2,8 @@ package dev.hindsight.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hindsight.core.DurableFiles;
+import dev.hindsight.core.Folders;
 import dev.hindsight.core.Release;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.TextFiles;
@@ -36,7 +38,7 @@ final class DataFolder implements AutoCloseable {
   /** Another node's folder is refused, or with {@code takeOver} has its content set aside. */
   static DataFolder claim(Path root, String cluster, String node, boolean takeOver)
       throws IOException {
-    Files.createDirectories(root);
+    Folders.create(root);
     // Whoever can read the files needs no token.
     Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
     FileChannel channel =
@@ -76,7 +78,7 @@ final class DataFolder implements AutoCloseable {
     Path aside = Files.createTempDirectory(root, "foreign-");
     for (Role role : Role.values()) {
       if (Files.exists(root.resolve(role.toString()))) {
-        Files.move(root.resolve(role.toString()), aside.resolve(role.toString()));
+        DurableFiles.move(root.resolve(role.toString()), aside.resolve(role.toString()));
       }
     }
     return aside;
@@ -87,7 +89,7 @@ final class DataFolder implements AutoCloseable {
   }
 
   Path of(Role role) throws IOException {
-    return Files.createDirectories(root.resolve(role.toString()));
+    return Folders.create(root.resolve(role.toString()));
   }
 
   @Override

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 /**
  * The cold starts that have led to a catalog. Each began an era.
  *
- * @param eras oldest first: every forced one, and the last few hundred of the others
+ * @param eras oldest first: the first, every forced one, and the last few hundred of the others
  */
 public record History(Ancestry ancestry, List<Era> eras) {
   public static final History NONE = new History(Ancestry.FIRST, List.of());
@@ -37,11 +37,20 @@ public record History(Ancestry ancestry, List<Era> eras) {
     return eras.isEmpty() ? 0 : eras.getLast().number;
   }
 
-  public History then(Ancestry next, Era era) {
+  /** See {@link FirstEra}. Only a cluster's first era takes no version. */
+  public long firstEra() {
+    return !eras.isEmpty() && eras.getFirst().first == eras.getFirst().after
+        ? eras.getFirst().number
+        : FirstEra.UNKNOWN;
+  }
+
+  /** With one more era, by the rules of a cluster's level. */
+  public History then(Ancestry next, Era era, int level) {
     int forgotten = eras.size() - REMEMBERED;
     Stream<Era> kept =
         IntStream.range(0, eras.size())
-            .filter(i -> i > forgotten || eras.get(i).isForced())
+            .filter(
+                i -> i > forgotten || (i == 0 && level >= FirstEra.LEVEL) || eras.get(i).isForced())
             .mapToObj(eras::get);
     return new History(next, Stream.concat(kept, Stream.of(era)).toList());
   }

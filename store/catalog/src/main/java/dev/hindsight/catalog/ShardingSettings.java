@@ -16,6 +16,7 @@ public record ShardingSettings(Catalog catalog) {
   private static final String BOUND = PREFIX + "bound";
   private static final String DRAINED = PREFIX + "drained/";
   private static final String HOLD = PREFIX + "hold";
+  private static final String REMOVED = "removed";
 
   public boolean isOn() {
     return !catalog.settings().containsKey(OFF);
@@ -41,6 +42,15 @@ public record ShardingSettings(Catalog catalog) {
 
   public static Change drained(String node, boolean drained) {
     return new Change.Setting(DRAINED + node, drained ? "true" : "");
+  }
+
+  /** Whether an operator has removed a node. Release 0.4.0 only marked it as drained. */
+  public boolean isRemoved(String node) {
+    return REMOVED.equals(catalog.settings().get(DRAINED + node));
+  }
+
+  public static Change removed(String node) {
+    return new Change.Setting(DRAINED + node, REMOVED);
   }
 
   /** Differs after each renewal, and is empty while no load is to wait. */

@@ -1,6 +1,7 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.FirstEra;
 import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.ErrorCode;
@@ -14,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +38,7 @@ final class HostedShard {
 
   private final Surroundings world;
   private final ShardFolders folders;
+  private final LongSupplier keepersFirstEra;
   private final int shard;
   private final CompletableFuture<HindsightException> stopping = new CompletableFuture<>();
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
@@ -44,9 +47,15 @@ final class HostedShard {
   private volatile @Nullable Life life;
   private volatile String trouble = "joining";
 
-  HostedShard(Surroundings world, ShardFolders folders, Layout layout, int shard) {
+  HostedShard(
+      Surroundings world,
+      ShardFolders folders,
+      LongSupplier keepersFirstEra,
+      Layout layout,
+      int shard) {
     this.world = world;
     this.folders = folders;
+    this.keepersFirstEra = keepersFirstEra;
     this.layout = layout;
     this.shard = shard;
   }
@@ -150,6 +159,9 @@ final class HostedShard {
   /** Sees to it that the folder holds nothing but what this life may serve. */
   private void claimFolder(Layout known, History history) throws IOException {
     Provenance wanted = Provenance.of(known, shard, world.network().self(), history);
+    // A folder that names no cluster came with the keeper's files.
+    tidy(() -> label(keepersFirstEra.getAsLong()));
+    folders.setAsideIfForeign(shard, history.firstEra());
     if (holdsLegacyDroppedCommit()) {
       folders.setAside(shard);
     }
@@ -169,6 +181,13 @@ final class HostedShard {
     }
     if (!wanted.equals(found)) {
       folders.of(shard).note(wanted);
+    }
+    tidy(() -> label(history.firstEra()));
+  }
+
+  private void label(long firstEra) throws IOException {
+    if (world.network().level() >= FirstEra.LEVEL) {
+      folders.label(shard, firstEra);
     }
   }
 
@@ -212,6 +231,7 @@ final class HostedShard {
         for (; !completes(replica.ended(), wait); wait = ROUND_MILLIS) {
           replica.tick();
           maintain(disk, replica);
+          tidy(() -> label(granted.history().firstEra()));
         }
         return disk.failure().getNow(replica.ended().join());
       } finally {

@@ -155,7 +155,7 @@ final class Hosting implements AutoCloseable {
       if (hosted != null) {
         hosted.place(layout);
       } else if (!shard.retired() || folders.has(shard.id()) || isSourceOfHeirs(layout, shard)) {
-        hosted = new HostedShard(world, folders, layout, shard.id());
+        hosted = new HostedShard(world, folders, keeper::firstEra, layout, shard.id());
         hosted.start();
 
         next[shard.id()] = hosted;
@@ -238,6 +238,10 @@ final class Hosting implements AutoCloseable {
 
   private void dispose(Shard shard, Catalog catalog) throws IOException {
     int id = shard.id();
+    if (folders.isForeign(id, catalog.history().firstEra())) {
+      unlessClosed(() -> folders.setAsideIfForeign(id, catalog.history().firstEra()));
+      return;
+    }
     Disposal disposal = new Disposal(world, catalog, shard, folders.of(id).provenance());
     if (!disposal.mayTouch()) {
       return;

@@ -1,5 +1,6 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.catalog.FirstEra;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -16,6 +17,7 @@ import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.Timers;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -25,8 +27,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +50,9 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
   private final DiskWatch watch;
 
   private final ShardFolders folders;
-  private final ExecutorService keeperDisk =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("keeper").factory());
+  private final ScheduledExecutorService keeperDisk =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("keeper").factory());
   private final Keeper keeper;
 
   private ReplicaServer(Path folder, Network network, LedgerClient ledger, List<String> members) {
@@ -81,6 +85,8 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
     network.serve(Service.REPLICA, server::handle);
     network.serve(Service.KEEPER, server.keeper);
     server.hosting.start();
+    server.keeperDisk.scheduleWithFixedDelay(
+        server.keeper::scrub, Keeper.SCRUB_MILLIS, Keeper.SCRUB_MILLIS, TimeUnit.MILLISECONDS);
     return server;
   }
 
@@ -132,9 +138,27 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
           Map<Integer, Long> applied = new TreeMap<>();
           for (int shard : folders.ids()) {
             HostedShard.Life life = findLife(shard);
-            applied.put(shard, life == null ? folders.lastCommit(shard) : life.disk().applied());
+            if (!folders.isForeign(shard, keeper.firstEra())) {
+              applied.put(shard, life == null ? folders.lastCommit(shard) : life.disk().applied());
+            }
           }
           return applied;
+        });
+  }
+
+  @Override
+  public CompletableFuture<?> disown(long firstEra) {
+    return Blocking.call(
+        ASIDE,
+        () -> {
+          for (int shard : folders.ids()) {
+            folders.label(shard, firstEra);
+            Replica replica = replicaOf(shard);
+            if (replica != null && !folders.isForeign(shard, firstEra)) {
+              replica.stop(new HindsightException(ErrorCode.NOT_READY, "it is of another cluster"));
+            }
+          }
+          return true;
         });
   }
 
@@ -242,7 +266,11 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
               .thenCompose(
                   notes ->
                       Blocking.call(
-                          ASIDE, () -> Remains.find(self, folders, store, notes).encode()));
+                          ASIDE,
+                          () -> {
+                            setForeignFoldersAside();
+                            return Remains.find(self, folders, store, notes).encode();
+                          }));
       case ReplicaRequest.ReadRemains read ->
           Blocking.call(ASIDE, () -> Remains.read(folders, read));
       case ReplicaRequest.ListChangeFiles(long history, long through) -> {
@@ -278,7 +306,22 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
     };
   }
 
+  /** A fenced store's folders are not opened, so nothing else would. */
+  private void setForeignFoldersAside() throws IOException {
+    for (int shard : folders.ids()) {
+      if (findLife(shard) == null) {
+        folders.setAsideIfForeign(shard, keeper.ledgersFirstEra());
+      }
+    }
+  }
+
   private Path changesOf(int shard, long history) {
+    long label = findLife(shard) == null ? folders.of(shard).firstEra() : FirstEra.UNKNOWN;
+    if (label != FirstEra.UNKNOWN && label != keeper.ledgersFirstEra()) {
+      throw new HindsightException(
+          ErrorCode.NOT_READY,
+          "the folder of shard " + shard + " on " + self + " may be of another cluster");
+    }
     return ChangeLog.folderIn(folders.of(shard).path(), history);
   }
 

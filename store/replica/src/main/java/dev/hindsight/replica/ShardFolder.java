@@ -1,5 +1,6 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.catalog.FirstEra;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.SealedFile;
@@ -21,6 +22,8 @@ record ShardFolder(Path path) {
   private static final Logger LOG = LoggerFactory.getLogger(ShardFolder.class);
   private static final SealedFile PROVENANCE = new SealedFile("hindsight-provenance", 1);
   private static final String PROVENANCE_NAME = "provenance";
+  private static final SealedFile FIRST_ERA = new SealedFile("hindsight-first-era", 1);
+  private static final String FIRST_ERA_NAME = "first-era";
 
   /** Null if it has no intact note. */
   @Nullable Provenance provenance() {
@@ -33,6 +36,22 @@ record ShardFolder(Path path) {
 
   void note(Provenance provenance) throws IOException {
     PROVENANCE.write(Folders.create(path).resolve(PROVENANCE_NAME), provenance::encode);
+  }
+
+  /** The {@link FirstEra} of its cluster. It is unknown if the folder has no intact note of it. */
+  long firstEra() {
+    try {
+      return FIRST_ERA.read(path.resolve(FIRST_ERA_NAME)).number();
+    } catch (IOException _) {
+      return FirstEra.UNKNOWN;
+    }
+  }
+
+  /** It leaves a folder that already names a cluster as it is. */
+  void noteFirstEra(long era) throws IOException {
+    if (era != FirstEra.UNKNOWN && firstEra() == FirstEra.UNKNOWN) {
+      FIRST_ERA.write(Folders.create(path).resolve(FIRST_ERA_NAME), out -> out.number(era));
+    }
   }
 
   /** The version of its data without the log, or 0 if that is missing or damaged. */

@@ -1,12 +1,13 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.catalog.FirstEra;
 import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.core.DurableFiles;
 import dev.hindsight.core.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ final class ShardFolders {
   private static final Logger LOG = LoggerFactory.getLogger(ShardFolders.class);
   private static final String PREFIX = "shard-";
   private static final String ASIDE = "aside";
+  private static final String FOREIGN = "foreign";
   private static final Pattern SET_ASIDE = Pattern.compile(PREFIX + "(\\d{1,9})\\.\\d+");
 
   /** What releases up to 0.3.0 rebuilt a ledger from. */
@@ -117,26 +119,57 @@ final class ShardFolders {
 
   private void finishRewind(int shard) throws IOException {
     if (!has(shard) && Files.exists(rewound(shard))) {
-      Files.move(rewound(shard), of(shard).path(), StandardCopyOption.ATOMIC_MOVE);
-      Folders.sync(root);
-      changed(shard);
+      try {
+        DurableFiles.move(rewound(shard), of(shard).path());
+      } finally {
+        changed(shard);
+      }
+    }
+  }
+
+  /** Whether a shard's folder is of another cluster than the one with this {@link FirstEra}. */
+  boolean isForeign(int shard, long firstEra) {
+    return FirstEra.differ(of(shard).firstEra(), firstEra);
+  }
+
+  /** Notes a cluster in a shard's folder, if there is one, and it names none. */
+  synchronized void label(int shard, long firstEra) throws IOException {
+    if (has(shard)) {
+      of(shard).noteFirstEra(firstEra);
+    }
+  }
+
+  /** Moves a folder of another cluster to where nothing reads it, not even a salvage. */
+  synchronized void setAsideIfForeign(int shard, long firstEra) throws IOException {
+    if (isForeign(shard, firstEra)) {
+      LOG.warn(
+          "The folder of shard {} is of another cluster, or from before a wipe. It is kept in {}",
+          shard,
+          moveInto(FOREIGN, shard));
     }
   }
 
   void setAside(int shard) throws IOException {
-    Path aside = Folders.create(root.resolve(ASIDE));
+    LOG.warn(
+        "A folder of shard {} that the ledger has gone on without is kept in {}",
+        shard,
+        moveInto(ASIDE, shard));
+  }
+
+  private synchronized Path moveInto(String name, int shard) throws IOException {
+    Path aside = Folders.create(root.resolve(name));
     Path target =
         Stream.iterate(1, number -> number + 1)
             .map(number -> aside.resolve(PREFIX + shard + "." + number))
             .filter(path -> !Files.exists(path))
             .findFirst()
             .orElseThrow();
-    Files.move(of(shard).path(), target, StandardCopyOption.ATOMIC_MOVE);
-    changed(shard);
-    Folders.sync(aside);
-    Folders.sync(root);
-    LOG.warn(
-        "A folder of shard {} that the ledger has gone on without is kept in {}", shard, target);
+    try {
+      DurableFiles.move(of(shard).path(), target);
+    } finally {
+      changed(shard);
+    }
+    return target;
   }
 
   void delete(int shard) throws IOException {

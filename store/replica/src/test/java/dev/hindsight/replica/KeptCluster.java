@@ -117,6 +117,11 @@ final class KeptCluster implements AutoCloseable {
     }
 
     @Override
+    public int level() {
+      return network.level();
+    }
+
+    @Override
     public CompletableFuture<byte[]> call(
         String node, Service service, byte[] request, long timeoutMillis) {
       return service == Service.LEDGER && loses(request, LedgerRequest.COMMITS)

@@ -147,6 +147,7 @@ public final class SimulatedNode implements Replicas {
           return ReplicaServer.handle(open(in.natural()).replica, ReplicaRequest.decode(in));
         });
     host.soon(this::watch);
+    host.every(Keeper.SCRUB_MILLIS, keeper::scrub);
   }
 
   public Simulator.Host host() {

@@ -459,7 +459,8 @@ class ForcedStartScenesTest extends Scene {
             List.of(),
             0,
             0,
-            new Keep.Refill());
+            new Keep.Refill(),
+            0);
     assertTrue(
         cluster
             .await(

@@ -39,6 +39,7 @@ public final class MemoryDisk extends FileSystemProvider {
   private Map<String, MemoryFile> syncedNames = new TreeMap<>(names);
   private long stepsToFailure = Long.MAX_VALUE;
   private long failures;
+  private boolean full;
   private Runnable onFailure = () -> {};
 
   public Path path(String name) {
@@ -52,8 +53,14 @@ public final class MemoryDisk extends FileSystemProvider {
     onFailure = listener;
   }
 
+  /** It makes no new file until it is mended. */
+  public void fill() {
+    full = true;
+  }
+
   public void mend() {
     failures = 0;
+    full = false;
   }
 
   /** What a power cut at this moment might leave. */
@@ -100,6 +107,9 @@ public final class MemoryDisk extends FileSystemProvider {
 
   private void create(Path path, MemoryFile file) throws IOException {
     step();
+    if (full) {
+      throw new DiskFailure();
+    }
     find(path.getParent());
     if (names.putIfAbsent(path.toString(), file) != null) {
       throw new FileAlreadyExistsException(path.toString());

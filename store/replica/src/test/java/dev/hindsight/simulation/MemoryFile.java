@@ -138,8 +138,11 @@ final class MemoryFile {
     }
 
     @Override
-    public FileChannel truncate(long size) {
-      throw new UnsupportedOperationException();
+    public FileChannel truncate(long size) throws IOException {
+      disk.step();
+      bytes = Arrays.copyOf(bytes, Math.min(bytes.length, (int) size));
+      writtenEnd = Math.min(writtenEnd, bytes.length);
+      return this;
     }
 
     @Override

@@ -335,7 +335,8 @@ class ProtocolRulesTest extends Scene {
             List.of(),
             0,
             0,
-            step);
+            step,
+            0);
     return cluster
         .await(
             LogOwner.keeper("a").call(cluster.host(OPERATOR), keep.encode(), 1_000, Kept::decode))

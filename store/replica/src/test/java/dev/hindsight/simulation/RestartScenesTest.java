@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.LayoutChange.AddStore;
+import dev.hindsight.catalog.LayoutChange.SetAddress;
+import dev.hindsight.catalog.ShardingSettings;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -81,5 +83,33 @@ class RestartScenesTest extends Scene {
 
     assertServes();
     assertEquals(version, catalog().lastCommit(1));
+  }
+
+  @Test
+  void aRemovedNodeThatNeverHeldAShardIsNotWaitedFor() {
+    begin("abc");
+    amend(
+        new SetAddress("p", "somewhere:1"),
+        ShardingSettings.drained("p", true),
+        new SetAddress("p", ""));
+    kill("p");
+    cutPower();
+    assertServes();
+  }
+
+  /**
+   * Nobody can tell whether another disk has been put back, unless the dead one is known as lost.
+   */
+  @Test
+  void aDeadKeeperThatIsStartedEmptyNeedsNoForcedStart() {
+    begin("abc");
+    Clients.Token token = issueToken(false);
+    kill("c");
+    Request request = write("A");
+    cutPower();
+    assertWaitsFor("start c (on an empty folder");
+    wipe("c");
+    assertServes();
+    assertTrue(isExecuted(request) && token.worksIn(catalog()));
   }
 }

@@ -6,6 +6,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Outages;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.ClusterConfig;
@@ -250,6 +251,7 @@ final class NodeCommands {
             changer.markDrained(name, true);
             // Until then the cluster could give it a shard.
             requireEmpty(changer);
+            Fiber.await(changer.operator().ledger().amend(ShardingSettings.removed(name)));
             changer.amend(new LayoutChange.SetAddress(name, ""));
             if (cluster.isLocal()) {
               cluster.stop(List.of(name));

@@ -3,8 +3,13 @@ package dev.hindsight.ledger.keeper;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.hindsight.catalog.FirstEra;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.DurableFiles;
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.SealedFile;
 import dev.hindsight.ledger.log.Entry;
 import dev.hindsight.ledger.log.Outline;
@@ -26,9 +31,10 @@ import org.slf4j.LoggerFactory;
  * What a keeper has on disk. Methods block; for one thread.
  *
  * <pre>
- * notes      see {@link Notes}
+ * notes      see {@link Notes}, and then the {@link FirstEra}
  * log/N/     its log: see {@link LogFolder}. The highest number counts
  * aside/N/   logs with entries that a later one lacks. Only an operator deletes them
+ * foreign/N/ the files of another cluster. Only an operator deletes them
  * incoming/  a log that is being copied
  * </pre>
  */
@@ -42,12 +48,18 @@ final class Journal implements AutoCloseable {
   private final Path folder;
   private final Path logs;
   private final Path aside;
+  private final Path notesFile;
   private Notes notes = Notes.NONE;
   private @Nullable LogFolder log;
   private long number;
+  private long firstEra = FirstEra.UNKNOWN;
+
+  /** Whether the disk may lack some of the notes. */
+  private boolean unsaved;
 
   Journal(Path folder) throws IOException {
     this.folder = Folders.create(folder);
+    notesFile = folder.resolve("notes");
     logs = Folders.create(folder.resolve("log"));
     aside = Folders.create(AsideLogs.folderOf(folder));
     NavigableSet<Long> found = numbersIn(logs);
@@ -58,9 +70,11 @@ final class Journal implements AutoCloseable {
     for (long replaced : found) {
       setAside(replaced);
     }
-    if (Files.exists(folder.resolve("notes"))) {
+    if (Files.exists(notesFile)) {
       try {
-        notes = Notes.decode(NOTES.read(folder.resolve("notes")));
+        Decoder in = NOTES.read(notesFile);
+        notes = Notes.decode(in);
+        firstEra = FirstEra.decode(in);
       } catch (IOException damaged) {
         LOG.warn("The keeper counts as empty until it has caught up: {}", damaged.getMessage());
       }
@@ -91,10 +105,95 @@ final class Journal implements AutoCloseable {
 
   /** Being current does not outlast the process. */
   void note(Notes next) throws IOException {
-    if (next != notes && !stored(next).equals(stored(notes))) {
-      NOTES.write(folder.resolve("notes"), stored(next)::encode);
+    if (unsaved || (next != notes && !stored(next).equals(stored(notes)))) {
+      NOTES.write(notesFile, out -> FirstEra.append(stored(next).encode(out), firstEra));
+      unsaved = false;
     }
     notes = next;
+  }
+
+  /** They hold in memory even if the disk fails, and the next note tries it again. */
+  private void insistOn(Notes next) throws IOException {
+    notes = next;
+    unsaved = true;
+    note(next);
+  }
+
+  /** It refuses lower eras from now on, even if this throws. */
+  void promise(long era) throws IOException {
+    if (era > notes.promise() || (unsaved && era == notes.promise() && era != 0)) {
+      insistOn(notes.promising(era));
+    }
+  }
+
+  /** The {@link FirstEra} of the cluster that its files are of. */
+  long firstEra() {
+    Outline outline = outline();
+    return outline == null ? firstEra : outline.firstEra();
+  }
+
+  /** Notes the cluster that it serves, which must not differ from its {@link #firstEra}. */
+  void belongTo(long cluster) throws IOException {
+    if (cluster != FirstEra.UNKNOWN && cluster != firstEra) {
+      firstEra = cluster;
+      insistOn(notes);
+    }
+  }
+
+  /**
+   * Moves all its files out of the way, those that name their cluster last. It is of no use
+   * afterwards.
+   */
+  void setAllAside() throws IOException {
+    Path foreign = Folders.create(folder.resolve("foreign"));
+    Path target =
+        Folders.create(
+            foreign.resolve(Long.toString(1 + numbersIn(foreign).stream().reduce(0L, Math::max))));
+    belongTo(firstEra());
+    for (Path each : List.of(aside, logs, notesFile)) {
+      DurableFiles.move(each, target.resolve(each.getFileName()));
+    }
+    LOG.warn(
+        "The keeper's files are of another cluster, or from before a wipe. They are kept in {}",
+        target);
+  }
+
+  /**
+   * Reads back its notes, and some more of its log. Notes are written again from memory. It fails
+   * as {@code CORRUPT} if the log is not whole.
+   */
+  void scrub(int mostBytes) throws IOException {
+    try {
+      if (log != null) {
+        log.scrub(mostBytes);
+      }
+    } catch (IOException failure) {
+      throw new HindsightException(
+          ErrorCode.CORRUPT, "its log cannot be read: " + failure, failure);
+    }
+    Folders.create(logs);
+    Folders.create(aside);
+    if (!notes.equals(Notes.NONE) && !areNotesOnDisk()) {
+      insistOn(notes);
+      LOG.warn("{} was missing, old or damaged, and has been written again", notesFile);
+    }
+  }
+
+  private boolean areNotesOnDisk() {
+    try {
+      // A log has its own ancestry, which overrules the noted one.
+      return Files.exists(notesFile)
+          && Notes.decode(NOTES.read(notesFile)).with(notes.ancestry()).equals(stored(notes));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** It knows that it has lost entries, so it vouches for none until it has caught up. */
+  void noteLoss() throws IOException {
+    notes = notes.with(Standing.EMPTY);
+    Folders.create(folder);
+    insistOn(notes);
   }
 
   private static Notes stored(Notes notes) {
@@ -169,7 +268,6 @@ final class Journal implements AutoCloseable {
     note(notes.fencing(Stream.concat(notes.fences().stream(), fences.stream())));
     long unused = 1 + numbersIn(aside).stream().reduce(number, Math::max);
     incoming.moveTo(pathOf(unused));
-    Folders.sync(logs);
     number = unused;
     log = incoming;
     notes = notes.with(next.ancestry());
@@ -188,9 +286,8 @@ final class Journal implements AutoCloseable {
   }
 
   private void setAside(long replaced) throws IOException {
-    Path kept = Files.move(pathOf(replaced), aside.resolve(Long.toString(replaced)));
-    Folders.sync(aside);
-    Folders.sync(logs);
+    Path kept = aside.resolve(Long.toString(replaced));
+    DurableFiles.move(pathOf(replaced), kept);
     LOG.warn("A log that the ledger has gone on without is kept in {}", kept);
   }
 

@@ -1,6 +1,7 @@
 package dev.hindsight.ledger.keeper;
 
 import dev.hindsight.catalog.Ancestry;
+import dev.hindsight.catalog.FirstEra;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -17,6 +18,7 @@ import java.util.List;
  * @param lifted fences that have been dealt with
  * @param life of the keeper, as the leader last heard it
  * @param fresh the index of an entry that was made after that life began, or 0
+ * @param firstEra see {@link FirstEra}
  */
 public record Keep(
     String leader,
@@ -27,7 +29,8 @@ public record Keep(
     List<Fence> lifted,
     long life,
     long fresh,
-    Step step) {
+    Step step,
+    long firstEra) {
   /** What to do with the log. */
   public sealed interface Step {}
 
@@ -46,6 +49,10 @@ public record Keep(
     Encoder out =
         ancestry.encode(LedgerRequest.KEEP.begin().string(leader).number(era)).number(committed);
     Fence.encodeAll(Notes.stores(out, keeps), lifted).fixed(life).number(fresh);
+    return FirstEra.append(encodeStep(out), firstEra);
+  }
+
+  private Encoder encodeStep(Encoder out) {
     return switch (step) {
       case Append(Position previous, List<Entry> entries) ->
           previous.encode(out.number(0)).list(entries, (_, entry) -> entry.encode(out));
@@ -68,6 +75,7 @@ public record Keep(
           case 0 -> new Append(Position.decode(in), in.list(Entry::decode));
           case 1 -> new Refill();
           default -> new Retire();
-        });
+        },
+        FirstEra.decode(in));
   }
 }

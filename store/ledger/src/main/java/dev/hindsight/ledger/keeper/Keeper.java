@@ -1,6 +1,7 @@
 package dev.hindsight.ledger.keeper;
 
 import dev.hindsight.catalog.Ancestry;
+import dev.hindsight.catalog.FirstEra;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -29,6 +30,12 @@ import org.slf4j.LoggerFactory;
 public final class Keeper implements Network.Handler {
   /** A shorter log is not worth a new image. */
   public static final long USUAL_LOG_BYTES = 32 << 20;
+
+  /** How often to call {@link #scrub}. */
+  public static final long SCRUB_MILLIS = 500;
+
+  /** So a log of the usual size is read back in about ten seconds. */
+  private static final int SCRUB_BYTES = 2 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
   private static final long NAMING_MILLIS = 1_000;
@@ -61,6 +68,8 @@ public final class Keeper implements Network.Handler {
   private volatile boolean unmuted;
 
   private volatile @Nullable Notes notes;
+  private volatile long firstEra = FirstEra.UNKNOWN;
+  private volatile long ledgersFirstEra = FirstEra.UNKNOWN;
 
   /**
    * It opens its folder when it is first asked.
@@ -91,6 +100,27 @@ public final class Keeper implements Network.Handler {
    */
   public @Nullable Notes notes() {
     return notes;
+  }
+
+  /** The {@link FirstEra} of its own files. It is unknown until they are open. */
+  public long firstEra() {
+    return firstEra;
+  }
+
+  /** The same of the ledger, once that has told this process. */
+  public long ledgersFirstEra() {
+    return ledgersFirstEra;
+  }
+
+  /** Reads back some of its files. After damage it counts as empty, and the leader refills it. */
+  public CompletableFuture<?> scrub() {
+    return notes == null
+        ? CompletableFuture.completedFuture(false)
+        : onDisk(
+            journal -> {
+              journal.scrub(SCRUB_BYTES);
+              return true;
+            });
   }
 
   /** Opens its folder now, if the ledger has yet to call. */
@@ -127,22 +157,26 @@ public final class Keeper implements Network.Handler {
 
   private CompletableFuture<byte[]> survey(Survey survey) {
     Ancestry running = survey.running();
-    return (running == null ? CompletableFuture.completedFuture(true) : awaitNaming(survey.era()))
+    return (running == null
+            ? CompletableFuture.completedFuture(true)
+            : awaitNaming(survey.era(), FirstEra.UNKNOWN))
         .thenCompose(_ -> replicas.applied())
         .thenCompose(
             applied ->
                 onDisk(
                     journal -> {
                       if (running == null || running.covers(journal.notes().ancestry())) {
-                        journal.note(journal.notes().promising(survey.era()));
+                        journal.promise(survey.era());
                       }
-                      return new Report(journal.notes(), journal.outline(), applied).toBytes();
+                      return new Report(
+                              journal.notes(), journal.outline(), applied, journal.firstEra())
+                          .toBytes();
                     }));
   }
 
   /** Its disk may have lost a promise, so a deposed ledger's word for its own era is not enough. */
-  private CompletableFuture<Boolean> awaitNaming(long era) {
-    if (unmuted) {
+  private CompletableFuture<Boolean> awaitNaming(long era, long cluster) {
+    if (trusts(cluster)) {
       return CompletableFuture.completedFuture(true);
     }
     return LogOwner.agree(
@@ -155,21 +189,52 @@ public final class Keeper implements Network.Handler {
         .thenCompose(
             named ->
                 named
-                    ? onDisk(
-                        journal -> {
-                          journal.note(journal.notes().promising(era));
-                          unmuted = true;
-                          return true;
-                        })
+                    ? leaveOtherCluster(cluster)
+                        .thenCompose(
+                            _ ->
+                                onDisk(
+                                    journal -> {
+                                      journal.promise(era);
+                                      unmuted = true;
+                                      return true;
+                                    }))
                     : CompletableFuture.failedFuture(
                         notReady("finds no majority of members in that era")));
   }
 
+  private boolean trusts(long cluster) {
+    return unmuted && !FirstEra.differ(firstEra, cluster);
+  }
+
+  /** If its files are of another cluster than this one, it sets them aside and goes on empty. */
+  private CompletableFuture<?> leaveOtherCluster(long cluster) {
+    return onDisk(Journal::firstEra)
+        .thenCompose(
+            own ->
+                !FirstEra.differ(own, cluster)
+                    ? CompletableFuture.completedFuture(true)
+                    : replicas
+                        .disown(own)
+                        .thenCompose(
+                            _ ->
+                                onDisk(
+                                    journal -> {
+                                      if (journal.firstEra() == own) {
+                                        try {
+                                          journal.setAllAside();
+                                        } finally {
+                                          forget();
+                                        }
+                                      }
+                                      return true;
+                                    })));
+  }
+
   private CompletableFuture<byte[]> keep(Keep keep) {
-    if (unmuted && keep.step() instanceof Keep.Append) {
+    if (trusts(keep.firstEra()) && keep.step() instanceof Keep.Append) {
       return onDisk(journal -> answer(journal, keep));
     }
-    CompletableFuture<?> prepared = awaitNaming(keep.era());
+    CompletableFuture<?> prepared = awaitNaming(keep.era(), keep.firstEra());
     if (keep.step() instanceof Keep.Refill) {
       prepared =
           prepared
@@ -194,12 +259,17 @@ public final class Keeper implements Network.Handler {
   }
 
   private boolean obeys(Journal journal, Keep keep) {
-    return unmuted
+    return trusts(keep.firstEra())
         && keep.era() >= journal.notes().promise()
         && keep.ancestry().covers(journal.notes().ancestry());
   }
 
   private void obey(Journal journal, Keep keep) throws IOException {
+    if (keep.firstEra() != FirstEra.UNKNOWN) {
+      journal.belongTo(keep.firstEra());
+      firstEra = keep.firstEra();
+      ledgersFirstEra = keep.firstEra();
+    }
     Notes promised = journal.notes().promising(keep.era());
     journal.note(journal.outline() == null ? promised.with(keep.ancestry()) : promised);
     if (journal.notes().ancestry().name() != keep.ancestry().name()) {
@@ -281,6 +351,7 @@ public final class Keeper implements Network.Handler {
                           journal -> {
                             Outline next = incoming.outline();
                             if (whole
+                                && journal == target
                                 && next != null
                                 && next.last().era() == keep.era()
                                 && obeys(journal, keep)) {
@@ -328,6 +399,7 @@ public final class Keeper implements Network.Handler {
     if (open == null) {
       open = new Journal(folder);
       life = random.nextLong();
+      firstEra = open.firstEra();
     }
     Journal journal = open;
     try {
@@ -335,7 +407,11 @@ public final class Keeper implements Network.Handler {
     } catch (HindsightException failure) {
       if (failure.code() == ErrorCode.CORRUPT) {
         LOG.warn("The keeper starts again: {}", failure.getMessage());
-        forget();
+        try {
+          journal.noteLoss();
+        } finally {
+          forget();
+        }
       }
       throw failure;
     } finally {

@@ -2,6 +2,7 @@ package dev.hindsight.ledger.keeper;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.DurableFiles;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.RecordFile;
 import dev.hindsight.ledger.log.Entry;
@@ -12,9 +13,9 @@ import dev.hindsight.ledger.state.LedgerState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,6 +37,10 @@ final class LogFolder implements AutoCloseable {
   private long bytes;
   private long imageBytes;
   private long imageIndex;
+
+  // Where scrubbing goes on.
+  private long scrubFile;
+  private int scrubOffset;
 
   /** Reads a log up to its first damage, which is then as if the disk had been put back. */
   LogFolder(Path folder) throws IOException {
@@ -133,6 +138,7 @@ final class LogFolder implements AutoCloseable {
       RecordFile useless = files.remove(nextIndex());
       if (useless != null) {
         useless.close();
+        scrubOffset = 0;
       }
       Path path = folder.resolve(Long.toString(nextIndex()));
       Files.deleteIfExists(path);
@@ -179,7 +185,34 @@ final class LogFolder implements AutoCloseable {
   }
 
   void moveTo(Path target) throws IOException {
-    folder = Files.move(folder, target, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.move(folder, target);
+    folder = target;
+    files.values().forEach(file -> file.movedTo(folder));
+  }
+
+  /**
+   * Reads back about so many more bytes, and begins again after the last. It fails as {@code
+   * CORRUPT} if a file is damaged, or is no longer where a restart would look for it.
+   */
+  void scrub(int mostBytes) throws IOException {
+    AtomicLong left = new AtomicLong(mostBytes);
+    for (Map.Entry<Long, RecordFile> each : files.tailMap(scrubFile).entrySet()) {
+      scrubFile = each.getKey();
+      each.getValue().verifyInPlace();
+      boolean atEnd =
+          each.getValue()
+              .scan(
+                  scrubOffset,
+                  (offset, record) -> {
+                    scrubOffset = offset;
+                    return left.getAndAdd(-record.length) > 0;
+                  });
+      if (!atEnd) {
+        return;
+      }
+      scrubOffset = 0;
+    }
+    scrubFile = 0;
   }
 
   @Override

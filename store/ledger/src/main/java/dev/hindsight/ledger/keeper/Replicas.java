@@ -22,4 +22,14 @@ public interface Replicas {
 
   /** By shard, the last commit in each folder. It must not need the ledger. */
   CompletableFuture<Map<Integer, Long>> applied();
+
+  /**
+   * Hears that the node's folder is of another cluster, before the keeper forgets that. It
+   * completes once no shard's folder of that cluster can pass for this one's.
+   *
+   * @param firstEra the other cluster's
+   */
+  default CompletableFuture<?> disown(long firstEra) {
+    return CompletableFuture.completedFuture(null);
+  }
 }

@@ -1,5 +1,6 @@
 package dev.hindsight.ledger.keeper;
 
+import dev.hindsight.catalog.FirstEra;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -16,8 +17,35 @@ import org.jspecify.annotations.Nullable;
  *
  * @param log null if it has none
  * @param applied by shard, the last commit in each of the node's folders
+ * @param notedFirstEra the {@link FirstEra} that the node was last told
  */
-public record Report(Notes notes, @Nullable Outline log, Map<Integer, Long> applied) {
+public record Report(
+    Notes notes, @Nullable Outline log, Map<Integer, Long> applied, long notedFirstEra) {
+  /** Of a member, whose log alone says which cluster it is of. */
+  public Report(Notes notes, @Nullable Outline log, Map<Integer, Long> applied) {
+    this(notes, log, applied, FirstEra.UNKNOWN);
+  }
+
+  /** Of a node that has nothing but a promise. */
+  public static Report empty(long promise) {
+    return new Report(Notes.NONE.promising(promise), null, Map.of());
+  }
+
+  /** The highest era that it knows of. */
+  public long era() {
+    return Math.max(notes.promise(), log == null ? 0 : log.last().era());
+  }
+
+  /** See {@link FirstEra}. */
+  public long firstEra() {
+    return log == null ? notedFirstEra : log.firstEra();
+  }
+
+  /** Whether its folder is of another cluster than the one with this first era. */
+  public boolean isForeignTo(long firstEra) {
+    return FirstEra.differ(firstEra(), firstEra);
+  }
+
   /** The entries of a store that it has and another log lacks, whether set aside already or not. */
   public Stream<Position> lostIn(Outline other, String store) {
     Outline own = log;
@@ -37,16 +65,20 @@ public record Report(Notes notes, @Nullable Outline log, Map<Integer, Long> appl
 
   /** As that of a store's keeper, whatever its own log has made of that. */
   public Report asKeeperOf(Store store) {
-    return new Report(notes.alsoKeeping(List.of(store)), log, applied);
+    return new Report(notes.alsoKeeping(List.of(store)), log, applied, notedFirstEra);
   }
 
   public byte[] toBytes() {
     Encoder out = notes.encode(new Encoder()).bool(log != null);
-    return ById.encode(log == null ? out : log.encode(out), applied, Encoder::number).toBytes();
+    ById.encode(log == null ? out : log.encode(out), applied, Encoder::number);
+    return FirstEra.append(out, log == null ? notedFirstEra : FirstEra.UNKNOWN).toBytes();
   }
 
   public static Report decode(Decoder in) {
     return new Report(
-        Notes.decode(in), in.bool() ? Outline.decode(in) : null, ById.decode(in, Decoder::number));
+        Notes.decode(in),
+        in.bool() ? Outline.decode(in) : null,
+        ById.decode(in, Decoder::number),
+        FirstEra.decode(in));
   }
 }

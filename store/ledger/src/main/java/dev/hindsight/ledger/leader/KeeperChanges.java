@@ -140,6 +140,8 @@ final class KeeperChanges {
         .thenAccept(
             reports -> {
               nextSurveyMicros.put(store.id(), setup.home().nowMicros() + SURVEY_REST_MICROS);
+              reports.replaceAll(
+                  (_, report) -> report.isForeignTo(own.firstEra()) ? Report.empty(0) : report);
               if (reports.entrySet().stream()
                   .noneMatch(
                       each -> shipping.isOvertakenBy(each.getKey(), each.getValue().notes()))) {

@@ -2,6 +2,7 @@ package dev.hindsight.ledger.leader;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.hindsight.catalog.FirstEra;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.ledger.Roster;
@@ -54,6 +55,7 @@ final class Shipping {
   private @Nullable View assigned;
   private int keepers;
   private long settled;
+  private long firstEra = FirstEra.UNKNOWN;
 
   /** Whether a node's word has changed since what stores hold was worked out, and for which log. */
   private boolean recount;
@@ -132,6 +134,11 @@ final class Shipping {
 
   void advance(View view, long nowMicros) {
     assign(view);
+    if (firstEra == FirstEra.UNKNOWN
+        && view != counted
+        && view.catalog().level() >= FirstEra.LEVEL) {
+      firstEra = view.outline().firstEra();
+    }
     if (recount || view != counted) {
       recount = false;
       counted = view;
@@ -292,7 +299,8 @@ final class Shipping {
             lifted,
             cursor.freshLife,
             cursor.freshIndex,
-            stepFor(cursor, view));
+            stepFor(cursor, view),
+            firstEra);
     cursor.busy = true;
     cursor.sentMicros = sentMicros;
     cursor.sentDue = view.lastDue();

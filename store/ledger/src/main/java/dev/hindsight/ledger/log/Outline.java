@@ -1,6 +1,7 @@
 package dev.hindsight.ledger.log;
 
 import dev.hindsight.catalog.Ancestry;
+import dev.hindsight.catalog.FirstEra;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -21,6 +22,17 @@ public record Outline(Ancestry ancestry, Lineage lineage, long settled, List<Lon
 
   public Position last() {
     return lineage.last();
+  }
+
+  /** See {@link FirstEra}. It is unknown until that era has settled, since it may be given up. */
+  public long firstEra() {
+    if (lineage.at(settled).era() == 0) {
+      return FirstEra.UNKNOWN;
+    }
+    long first =
+        lineage.ends().mapToLong(Position::era).filter(era -> era != 0).findFirst().orElseThrow();
+    boolean forced = first == ancestry.name() || ancestry.replaced().contains(first);
+    return forced ? FirstEra.UNKNOWN : first;
   }
 
   public Outline then(Entry entry) {

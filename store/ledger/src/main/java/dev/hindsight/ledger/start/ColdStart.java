@@ -1,7 +1,6 @@
 package dev.hindsight.ledger.start;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -73,7 +73,7 @@ public final class ColdStart {
             looked -> {
               long era =
                   eraAbove(
-                      looked.heard().reports().mapToLong(ColdStart::eraOf).max().orElse(0),
+                      looked.heard().reports().mapToLong(Report::era).max().orElse(0),
                       looked.isForced() ? FORCED_STEP : 1,
                       setup.random());
               Candidates answering = looked.heard();
@@ -82,7 +82,7 @@ public final class ColdStart {
                       answering.members().keySet(),
                       leastMembers,
                       answering.nodes().keySet())
-                  .thenCompose(promised -> hear(promised, order))
+                  .thenCompose(promised -> hearAgain(answering, promised, era, order))
                   .thenCompose(hearing -> seed(hearing, era));
             });
   }
@@ -91,15 +91,30 @@ public final class ColdStart {
     return ((era >>> RANDOM_BITS) + step) << RANDOM_BITS | random.nextLong(1L << RANDOM_BITS);
   }
 
-  private static long eraOf(Report report) {
-    return Math.max(
-        report.notes().promise(), requireNonNullElse(report.log(), Outline.EMPTY).last().era());
+  /**
+   * A keeper whose disk does not take its promise fails the seal, but keeps it in memory, and says
+   * so when it is asked once more.
+   */
+  private CompletableFuture<Hearing> hearAgain(
+      Candidates looked, Candidates promised, long era, StartOrder order) {
+    Stream<LogOwner> failed =
+        looked.nodes().keySet().stream()
+            .filter(node -> !promised.nodes().containsKey(node))
+            .map(LogOwner::keeper);
+    return ask(Survey.LOOK, failed, LOOK_MILLIS)
+        .thenCompose(
+            unwritable -> {
+              unwritable.values().removeIf(report -> report.era() != era);
+              Map<String, Report> nodes = new TreeMap<>(promised.nodes());
+              nodes.putAll(unwritable);
+              return hear(new Candidates(promised.members(), nodes), unwritable.keySet(), order);
+            });
   }
 
   private CompletableFuture<Hearing> look(
       List<String> members, int leastMembers, StartOrder order) {
     return survey(Survey.LOOK, members, leastMembers, asked)
-        .thenCompose(heard -> hear(heard, order))
+        .thenCompose(heard -> hear(heard, Set.of(), order))
         .thenCompose(
             hearing -> {
               if (asked.addAll(hearing.nodes())) {
@@ -136,14 +151,16 @@ public final class ColdStart {
         .thenApply(
             reports -> {
               if (survey.era() != 0
-                  && reports.values().stream().anyMatch(report -> eraOf(report) != survey.era())) {
+                  && reports.values().stream().anyMatch(report -> report.era() != survey.era())) {
                 throw new HindsightException(ErrorCode.NOT_READY, "another member's cold start");
               }
               return reports;
             });
   }
 
-  private CompletableFuture<Hearing> hear(Candidates heard, StartOrder order) {
+  private CompletableFuture<Hearing> hear(
+      Candidates all, Set<String> unwritable, StartOrder order) {
+    Candidates heard = RivalClusters.keepOne(all);
     return fetch(heard.best(order))
         .thenApply(
             best -> {
@@ -152,8 +169,22 @@ public final class ColdStart {
                   .locator()
                   .accept(best.stages.stream().map(stage -> stage.catalog().layout()).toList());
               return new Hearing(
-                  heard, setup.replicaNodes(), best.log.outline(), best.stages, order);
+                  heard,
+                  unwritable,
+                  unusedNodes(best.stages.getLast()),
+                  best.log.outline(),
+                  best.stages,
+                  order);
             });
+  }
+
+  /** The replica nodes of this member's configuration that a log has neither used nor removed. */
+  private List<String> unusedNodes(Hearing.Stage last) {
+    // A log of an earlier release does not list the nodes that have left its first layout.
+    return setup.replicaNodes().stream()
+        .filter(node -> !last.keeping().known().contains(node) && !last.hasRemoved(node))
+        .filter(node -> setup.firstLayout().shardsOn(node).isEmpty())
+        .toList();
   }
 
   private CompletableFuture<Fetched> fetch(Optional<Candidates.Log> best) {

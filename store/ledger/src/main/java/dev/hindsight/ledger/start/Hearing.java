@@ -6,11 +6,13 @@ import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LegacyGap;
+import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Roster;
+import dev.hindsight.ledger.keeper.Report;
 import dev.hindsight.ledger.keeper.Standing;
 import dev.hindsight.ledger.keeper.Witnesses;
 import dev.hindsight.ledger.log.Entry;
@@ -31,11 +33,15 @@ import java.util.stream.Stream;
 /**
  * Decides whether enough stores have been heard to go on from the best log.
  *
+ * @param unwritable the nodes among them whose disks did not take their promises
+ * @param unused replica nodes that the log knows nothing of, so that a later log may have moved
+ *     stores to them
  * @param stages what the log leads through, from its last settled entry to its end
  */
 record Hearing(
     Candidates heard,
-    List<String> replicaNodes,
+    Set<String> unwritable,
+    List<String> unused,
     Outline best,
     List<Stage> stages,
     StartOrder order) {
@@ -46,12 +52,20 @@ record Hearing(
     Roster roster() {
       return Roster.of(catalog.layout(), catalog.outages().waived());
     }
+
+    /** A drained node with no address is given nothing until an operator brings it back. */
+    boolean hasRemoved(String node) {
+      return new ShardingSettings(catalog).isDrained(node)
+          && !catalog.layout().addresses().containsKey(node);
+    }
   }
 
   /** A forced start has answered for all that lies before it. It may take a while. */
   static List<Stage> stagesOf(KeptLog log) {
     KeptLog trial =
-        log.unsettled().stream().anyMatch(entry -> entry.content().reconfigures())
+        log.unsettled().stream()
+                .map(Entry::content)
+                .anyMatch(each -> each.reconfigures() || each.stores() != 0)
             ? KeptLog.of(log.image())
             : log;
     List<Stage> stages =
@@ -64,7 +78,7 @@ record Hearing(
               if (KeptLog.forkIn(entry) != null) {
                 stages.clear();
               }
-              if (entry.content().reconfigures()) {
+              if (entry.content().reconfigures() || entry.position().equals(log.outline().last())) {
                 stages.add(new Stage(after, trial.state().keeping()));
               }
             }
@@ -75,7 +89,7 @@ record Hearing(
 
   /** The nodes that must be asked. */
   Set<String> nodes() {
-    Set<String> nodes = new TreeSet<>(replicaNodes);
+    Set<String> nodes = new TreeSet<>(unused);
     nodes.addAll(placed());
     return nodes;
   }
@@ -92,22 +106,46 @@ record Hearing(
     return stages.getLast().catalog.layout();
   }
 
+  /**
+   * A promise that is only in memory is lost in a restart. So such a keeper is a witness only where
+   * a majority have theirs on disk, who will refuse an earlier ledger without it.
+   */
+  private Map<String, Report> witnessReports() {
+    if (unwritable.isEmpty()) {
+      return heard.nodes();
+    }
+    Map<String, Report> reports = new TreeMap<>(heard.nodes());
+    stages.stream()
+        .flatMap(stage -> stage.roster().keepers().values().stream())
+        .filter(
+            keepers ->
+                !Roster.isMajority(
+                    keepers, node -> heard.nodes().containsKey(node) && !unwritable.contains(node)))
+        .flatMap(List::stream)
+        .filter(unwritable::contains)
+        .forEach(reports::remove);
+    return reports;
+  }
+
   private Witnesses witnesses() {
     return new Witnesses(
-        heard.nodes(), notes -> notes.standing() == Standing.CURRENT, order.without());
+        witnessReports(), notes -> notes.standing() == Standing.CURRENT, order.without());
   }
 
   /** An order that excuses only nodes which are heard anyway forces nothing. */
   boolean isForced() {
     return !order.waived().isEmpty()
         || order.history() != StartOrder.ANY_HISTORY
+        || order.without().stream().anyMatch(this::isAhead)
         || !order.without().stream()
             .allMatch(node -> witnesses().has(node, notes -> notes.standing() != Standing.EMPTY));
   }
 
   /** Throws what the start must wait for, or why the order cannot be followed. */
   void requireEnough() {
-    requireNoLaterData();
+    if (best.last().era() == 0) {
+      requireNoLaterData();
+    }
     if (isForced()) {
       waived();
     } else if (!(isYoung() && heard.nodes().keySet().containsAll(nodes()))) {
@@ -115,17 +153,19 @@ record Hearing(
     }
     Set<String> placed = placed();
     List<String> strangers =
-        replicaNodes.stream()
-            .filter(
-                node -> !placed.contains(node) && !stages.getLast().keeping.known().contains(node))
+        unused.stream()
+            .filter(node -> !placed.contains(node))
             .filter(node -> !heard.nodes().containsKey(node) && !order.without().contains(node))
             .toList();
     if (!strangers.isEmpty()) {
       throw new HindsightException(
           ErrorCode.STORE_UNREACHABLE,
-          "%s, where %s may have moved: start them, or name them in 'cluster ledger-rebuild --without'"
+          "%s, where %s may have moved: start them, on empty folders if their disks are gone. If they were removed, copy the present cluster.json to the ledger's members and restart those. Only 'cluster ledger-rebuild --without' goes on without them"
               .formatted(
                   String.join(", ", strangers), names(layout().liveStores().stream(), " or ")));
+    }
+    if (!isForced()) {
+      requireNoLaterData();
     }
   }
 
@@ -143,23 +183,47 @@ record Hearing(
         .anyMatch(keeper -> witnesses().has(keeper, notes -> notes.standing() == Standing.RETIRED));
   }
 
-  /** No keeper can vouch for a log from before there were any, so the shards' own data must. */
+  /**
+   * A replica applies only what has settled. So if one is ahead of the best log, keepers have lost
+   * entries, or the log is from before there were keepers.
+   */
   private void requireNoLaterData() {
-    List<String> ahead =
-        heard.nodes().entrySet().stream()
-            .filter(_ -> best.last().era() == 0)
-            .filter(
-                node ->
-                    node.getValue().applied().entrySet().stream()
-                        .anyMatch(folder -> lacks(folder.getKey(), folder.getValue())))
-            .map(Map.Entry::getKey)
-            .toList();
+    List<String> ahead = heard.nodes().keySet().stream().filter(this::isAhead).toList();
     if (!ahead.isEmpty()) {
       throw new HindsightException(
           ErrorCode.NOT_READY,
-          "a log with the commits that %s hold: start the nodes that keep it, or after an upgrade, go back and run 'cluster ledger-rebuild' first"
-              .formatted(String.join(", ", ahead)));
+          "a log with the commits that %s hold: start the nodes that keep it, %s"
+              .formatted(
+                  String.join(", ", ahead),
+                  best.last().era() == 0
+                      ? "or after an upgrade, go back and run 'cluster ledger-rebuild' first"
+                      : "on their latest disks. If those are gone, name these replicas in 'cluster ledger-rebuild --without'"));
     }
+  }
+
+  private boolean isAhead(String node) {
+    Report report = heard.nodes().get(node);
+    return report != null
+        && report.applied().entrySet().stream()
+            .anyMatch(
+                folder ->
+                    lacks(folder.getKey(), folder.getValue())
+                        && (best.last().era() == 0
+                            || !isOfAnotherHistory(report, folder.getKey(), folder.getValue())));
+  }
+
+  /** Whether an earlier forced start accounts for a commit that the log lacks. */
+  private boolean isOfAnotherHistory(Report report, int shard, long commit) {
+    Catalog catalog = stages.getLast().catalog;
+    if (report.notes().ancestry().name() != best.ancestry().name()
+        || catalog.history().skipped(commit)) {
+      return true;
+    }
+    if (shard >= layout().shards().size() || commit - catalog.version() >= SKIP / 2) {
+      // Only another forced start skips so far, and this one may have replaced it.
+      return best.ancestry().name() != Ancestry.FIRST.name();
+    }
+    return catalog.outages().covers(layout().shard(shard).store());
   }
 
   private boolean lacks(int shard, long commit) {
@@ -210,7 +274,11 @@ record Hearing(
 
   private String remedy(List<String> silent, List<Store> stores) {
     if (!silent.isEmpty()) {
-      return "start " + String.join(", ", silent);
+      return "start %s (on an empty folder if its disk is gone, which forces nothing)"
+          .formatted(String.join(", ", silent));
+    }
+    if (!unwritable.isEmpty()) {
+      return "make room on, or mend, the disks of " + String.join(", ", unwritable);
     }
     String emptied =
         stores.stream()

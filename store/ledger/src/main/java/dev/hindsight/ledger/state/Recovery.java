@@ -38,7 +38,10 @@ final class Recovery {
             .with(
                 before
                     .history()
-                    .then(fork == null ? before.history().ancestry() : fork.ancestry(), era))
+                    .then(
+                        fork == null ? before.history().ancestry() : fork.ancestry(),
+                        era,
+                        before.level()))
             .atLevel(begin.level())
             .skippedTo(version, Map.of());
     if (first) {

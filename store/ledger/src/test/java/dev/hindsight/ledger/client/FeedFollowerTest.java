@@ -64,7 +64,7 @@ class FeedFollowerTest {
   private final AtomicLong blockEnd = new AtomicLong();
   private volatile Catalog catalog =
       Catalog.of(Writes.LAYOUT)
-          .with(History.NONE.then(Ancestry.FIRST, new History.Era(1, 0, 0, 2)));
+          .with(History.NONE.then(Ancestry.FIRST, new History.Era(1, 0, 0, 2), 1));
   private LedgerClient reader;
 
   @BeforeEach

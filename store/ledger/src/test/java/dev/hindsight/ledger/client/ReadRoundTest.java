@@ -132,12 +132,12 @@ class ReadRoundTest {
 
   @Test
   void aLaterEraIsFollowedOnlyIfItLeadsThroughWhatTheReaderHasSeen() {
-    History first = History.NONE.then(Ancestry.FIRST, new History.Era(1, 0, 0, 1));
+    History first = History.NONE.then(Ancestry.FIRST, new History.Era(1, 0, 0, 1), 1);
     FollowedCatalog followed = new FollowedCatalog();
     followed.jumpTo(Catalog.of(Writes.LAYOUT).with(first).skippedTo(10, Map.of()));
 
     for (long after : List.of(9L, 10L)) {
-      History next = first.then(Ancestry.FIRST, new History.Era(2, after, after + 1, 1));
+      History next = first.then(Ancestry.FIRST, new History.Era(2, after, after + 1, 1), 1);
       Encoder reply = new Encoder();
       Introduction.write(Catalog.of(Writes.LAYOUT).with(next).skippedTo(20, Map.of()), 1, reply);
       assertEquals(after == 10, followed.accepts(Introduction.read(new Decoder(reply.toBytes()))));

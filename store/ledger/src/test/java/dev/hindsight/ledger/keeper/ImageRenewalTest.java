@@ -61,7 +61,8 @@ class ImageRenewalTest {
             index == 1
                 ? new Keep.Refill()
                 : new Keep.Append(new Position(1, index - 1, 1), entries(1, index, index, 1));
-        Keep keep = new Keep("leader", 1, Ancestry.FIRST, index, List.of(), List.of(), 0, 0, step);
+        Keep keep =
+            new Keep("leader", 1, Ancestry.FIRST, index, List.of(), List.of(), 0, 0, step, 0);
         keeper.handle(keep.encode().toBytes()).join();
       }
       keeper.close().join();
