@@ -1,5 +1,8 @@
 package dev.hindsight.conformance;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import dev.hindsight.node.config.ClusterConfig;
+import java.util.List;
 import static dev.hindsight.conformance.Shell.failsWith;
 import static dev.hindsight.conformance.Shell.succeeds;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -57,6 +60,23 @@ class CommandLineTest {
     assertEquals(
         "g,o urn:store:drugs,é urn:store:genes,2",
         csv("SELECT ?g ?o { GRAPH ?g { ?s <urn:folder> ?o } } ORDER BY ?g"));
+  }
+
+  @Test
+  void settingsFromAnOlderFolderChangeOnlyWhatTheyName() throws IOException {
+    Path config = cluster.local().folder().resolve(ClusterConfig.FILE_NAME);
+    String address = cluster.local().config().gateways().getFirst() + "/data";
+    cluster.command("set", "--allow-address", address);
+    String older = Files.readString(config);
+    cluster.command("set", "--allow-address", "");
+
+    for (String command : List.of("set", "up")) {
+      Files.writeString(config, older);
+      cluster.command(command, "--max-timeout", "");
+
+      Shell.failsWith("allow", "update", url, "LOAD <" + address + "?default>");
+      assertFalse(Files.readString(config).contains(address));
+    }
   }
 
   @Test

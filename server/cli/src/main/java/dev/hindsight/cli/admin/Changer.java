@@ -110,10 +110,15 @@ final class Changer implements AutoCloseable {
     amend(MoveSteps.NOTHING);
   }
 
-  /** Has every gateway follow this policy. */
-  void publish(Policy policy) {
+  /**
+   * Has every gateway follow the policy in force with these options laid over it, and returns that.
+   * The folder may be an older copy, so its policy counts only while the ledger has none.
+   */
+  Policy publish(PolicyOptions options, Policy configured) {
+    Policy policy = options.over(configured.asOf(catalog()));
     Fiber.await(operator.ledger().amend(policy.asSetting()));
     AccessNews.tell(operator.network(), cluster.config().namesWith(Role.GATEWAY));
+    return policy;
   }
 
   /** Tells every node where this one is. */

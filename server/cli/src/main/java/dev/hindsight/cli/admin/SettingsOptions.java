@@ -1,5 +1,6 @@
 package dev.hindsight.cli.admin;
 
+import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.cli.local.LocalCluster;
@@ -96,6 +97,12 @@ final class SettingsOptions {
   /** Whether they change anything that nodes read only as they start. */
   boolean needRestart(Settings former) {
     return !over(former, former.policy()).equals(former);
+  }
+
+  /** Publishes the policy, and gives the configuration to save with it. */
+  ClusterConfig publishedOver(ClusterConfig present, Changer changer) {
+    Settings former = present.settings();
+    return present.withSettings(over(former, changer.publish(policy, former.policy())));
   }
 
   private Settings over(Settings former, Policy trusted) {

@@ -31,17 +31,15 @@ final class TrustCommands {
       LocalCluster cluster = changer.cluster();
       options.checkStores(cluster);
       Settings former = cluster.config().settings();
+      // This also refuses bad options before any is published.
+      boolean needRestart = options.needRestart(former);
       cluster.reconfigure(
-          present -> {
-            Settings changed = options.over(present.settings());
-            changer.publish(changed.policy());
-            return present.withSettings(changed);
-          });
+present -> options.publishedOver(present, changer));
       Settings next = cluster.config().settings();
       System.out.println("Every gateway follows these origins, addresses, proxies and sign-on.");
       if (!next.balancers().equals(former.balancers()) && !cluster.isLocal()) {
         renew(cluster, cluster.config().namesWith(Role.GATEWAY));
-      } else if (options.needRestart(former)) {
+      } else if (needRestart) {
         System.out.println(
             "Nodes read the other settings from " + ClusterConfig.FILE_NAME + " as they start.");
       }

@@ -59,7 +59,7 @@ final class UpCommand implements Callable<Integer> {
     }
     if (!isNew && settings.policy.isGiven()) {
       try (Changer changer = new Changer(cluster)) {
-        changer.publish(cluster.config().settings().policy());
+        cluster.reconfigure(present -> settings.publishedOver(present, changer));
         changer.operator().audit(ChangeCommand.lineOf(requireNonNull(spec)), "OK");
       }
     }
