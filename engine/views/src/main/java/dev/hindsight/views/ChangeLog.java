@@ -54,6 +54,10 @@ final class ChangeLog {
                   .anyMatch(effect -> effect.predicate().equals(predicate)));
     }
 
+    private boolean changesAny(long stores) {
+      return record != null && record.changesAny(stores);
+    }
+
     private static @Nullable List<Quad> decode(CommitRecord record) {
       List<ShardBatch> batches = ShardBatch.decode(record.carried());
       if (record.wholeStores() != 0 || batches.size() < record.shards().length) {
@@ -134,15 +138,19 @@ final class ChangeLog {
         && catalog.summary().hasSameOrigin(last.summary());
   }
 
-  /** The commits that lie between two versions, in either order. Null if some are forgotten. */
-  @Nullable List<Commit> between(long one, long other) {
+  /**
+   * The commits to some stores between two versions, in either order. Null if some are forgotten.
+   */
+  @Nullable List<Commit> between(long one, long other, long stores) {
     List<Commit> found = new ArrayList<>();
     for (long version = Math.min(one, other) + 1; version <= Math.max(one, other); version++) {
       Commit commit = commits.get(place(version));
       if (commit == null || commit.version != version) {
         return null;
       }
-      found.add(commit);
+      if (commit.changesAny(stores)) {
+        found.add(commit);
+      }
     }
     return found;
   }

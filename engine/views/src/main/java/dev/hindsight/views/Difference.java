@@ -59,7 +59,8 @@ final class Difference {
       long worthNanos,
       boolean copied) {
     long millis = copied ? MOST_MILLIS : MOST_REMOTE_MILLIS;
-    List<ChangeLog.Commit> commits = log.between(from.version(), to.version());
+    List<ChangeLog.Commit> commits =
+        log.between(from.version(), to.version(), model.like().stores());
     Runner before = model.forUpkeep(from, millis);
     Runner after = model.forUpkeep(to, millis);
     try {

@@ -63,6 +63,10 @@ public record CommitRecord(
       long tripleChange,
       @Nullable Counts loaded,
       @Nullable List<Key> keys) {
+    boolean isIn(long stores) {
+      return (stores >>> store & 1) != 0;
+    }
+
     /** Whether it may insert, and not only delete. */
     public boolean inserts() {
       return !subjects.isEmpty();
@@ -117,6 +121,11 @@ public record CommitRecord(
   public boolean isVague() {
     return wholeStores != 0
         && effects.stream().anyMatch(effect -> effect.predicate.equals(UNLISTED));
+  }
+
+  /** Whether it may change the data of any store in a mask. */
+  public boolean changesAny(long stores) {
+    return (wholeStores & stores) != 0 || effects.stream().anyMatch(effect -> effect.isIn(stores));
   }
 
   /** Whether it says whose homes it relied on, as none of release 0.2.0 does. */

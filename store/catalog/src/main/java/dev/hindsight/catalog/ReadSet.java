@@ -5,6 +5,7 @@ import static dev.hindsight.core.Region.ANY;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Region;
+import dev.hindsight.core.Term;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -19,8 +20,18 @@ import java.util.stream.LongStream;
  *
  * @param version the snapshot that it read
  * @param stores the mask of the stores in which it may have found something
+ * @param visible the mask of the stores that its caller may read. Writes to others never change it
+ * @param settings those on which its caller's rights rest
  */
-public record ReadSet(long version, List<Region> entries, long stores) {
+public record ReadSet(
+    long version, List<Region> entries, long stores, long visible, List<Setting> settings) {
+  /** A setting's key, and a hash of the value that it had. */
+  public record Setting(String key, long value) {
+    public static Setting in(Catalog catalog, String key) {
+      return new Setting(key, Term.string(catalog.settings().getOrDefault(key, "")).hash());
+    }
+  }
+
   public static final long ALL_STORES = -1;
 
   /**
@@ -50,18 +61,33 @@ public record ReadSet(long version, List<Region> entries, long stores) {
 
   /** The same with only its marks and its other reads. */
   public ReadSet withoutGrowth() {
-    return new ReadSet(
-        version, entries.stream().filter(entry -> !isGrowth(entry)).toList(), stores);
+    return with(entries.stream().filter(entry -> !isGrowth(entry)).toList());
   }
 
   /** The same as if no graph might grow. */
   public ReadSet strict() {
-    return new ReadSet(
-        version,
+    return with(
         entries.stream()
             .map(entry -> isGrowth(entry) ? new Region(ANY, ANY, ANY, entry.graph()) : entry)
-            .toList(),
-        stores);
+            .toList());
+  }
+
+  public ReadSet with(List<Region> others) {
+    return new ReadSet(version, others, stores, visible, settings);
+  }
+
+  /** The same for a caller. Only a cluster at the second level takes the result. */
+  public ReadSet under(long readable, List<Setting> grounds) {
+    return new ReadSet(version, entries, stores, readable, grounds);
+  }
+
+  /** Whether it says something that {@link #encode} leaves to {@link #encodeAccess}. */
+  public boolean hasAccess() {
+    return visible != ALL_STORES || !settings.isEmpty();
+  }
+
+  public boolean settingsHoldIn(Catalog catalog) {
+    return settings.stream().allMatch(read -> read.equals(Setting.in(catalog, read.key)));
   }
 
   /** Goes with every read of one graph: the store that it lived in, or {@link GraphHomes#NONE}. */
@@ -87,12 +113,13 @@ public record ReadSet(long version, List<Region> entries, long stores) {
   /** The mask of the stores whose writes could change it. */
   public long reach() {
     if (entries.stream().anyMatch(entry -> !isMark(entry) && entry.graph() == ANY)) {
-      return ALL_STORES;
+      return visible;
     }
-    return IntStream.concat(IntStream.of(homes()), IntStream.of(listedStores()))
-        .mapToLong(store -> store == GraphHomes.NONE ? ALL_STORES : 1L << store)
-        .reduce((some, more) -> some | more)
-        .orElse(ALL_STORES);
+    return visible
+        & IntStream.concat(IntStream.of(homes()), IntStream.of(listedStores()))
+            .mapToLong(store -> store == GraphHomes.NONE ? ALL_STORES : 1L << store)
+            .reduce((some, more) -> some | more)
+            .orElse(ALL_STORES);
   }
 
   /** Whether an entry only says something of a store. */
@@ -115,6 +142,10 @@ public record ReadSet(long version, List<Region> entries, long stores) {
     this(version, entries, ALL_STORES);
   }
 
+  public ReadSet(long version, List<Region> entries, long stores) {
+    this(version, entries, stores, ALL_STORES, List.of());
+  }
+
   /** A test of whether a write may have changed what was read. Making it costs; keep it. */
   public Predicate<CommitRecord> overlap() {
     Set<Region> exact = new HashSet<>(strict().entries);
@@ -127,20 +158,19 @@ public record ReadSet(long version, List<Region> entries, long stores) {
             .collect(Collectors.toSet());
     return record ->
         record.isVague()
-            ? !entries.isEmpty()
+            ? !entries.isEmpty() && record.changesAny(visible)
             : LongStream.concat(
                     LongStream.of(ANY),
                     record.graphs().stream().mapToLong(home -> home.graph().hash()))
                 .filter(graphs::contains)
                 .anyMatch(
                     graph ->
-                        (record.wholeStores() & stores) != 0
+                        (record.wholeStores() & stores & visible) != 0
                             || record.effects().stream()
+                                .filter(effect -> effect.isIn(visible))
                                 // Nothing that was read can be deleted from a store where nothing
                                 // was found.
-                                .filter(
-                                    effect ->
-                                        effect.inserts() || (stores >>> effect.store() & 1) != 0)
+                                .filter(effect -> effect.inserts() || effect.isIn(stores))
                                 .anyMatch(
                                     effect ->
                                         LongStream.of(effect.predicate().hash(), ANY)
@@ -151,6 +181,15 @@ public record ReadSet(long version, List<Region> entries, long stores) {
                                                     wide.contains(whole)
                                                         && effect.touchesAny(
                                                             whole, exact::contains))));
+  }
+
+  public void encodeAccess(Encoder out) {
+    out.fixed(visible).list(settings, (_, setting) -> out.string(setting.key).fixed(setting.value));
+  }
+
+  /** The same with what {@link #encodeAccess} wrote. */
+  public ReadSet decodeAccess(Decoder in) {
+    return under(in.fixed(), in.list(_ -> new Setting(in.string(), in.fixed())));
   }
 
   public void encode(Encoder out) {

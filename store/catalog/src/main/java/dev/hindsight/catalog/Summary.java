@@ -16,7 +16,7 @@ import org.pcollections.PMap;
  * object until the summary widens, so what is derived from it can be cached by identity.
  */
 public final class Summary {
-  static final Summary EMPTY = new Summary(HashTreePMap.empty(), 0, new Object());
+  static final Summary EMPTY = new Summary(HashTreePMap.empty(), 0, Longs.ZEROS, new Object());
 
   private static final Entry ABSENT = new Entry(0, new Namespaces[0], new Namespaces[0]);
 
@@ -51,7 +51,11 @@ public final class Summary {
   /** Shared by the summaries that have grown from one first entry. */
   private final Object origin;
 
-  private Summary(PMap<Term, Entry> entries, long bytes, Object origin) {
+  /** By store, how often its part has changed. */
+  private final Longs changes;
+
+  private Summary(PMap<Term, Entry> entries, long bytes, Longs changes, Object origin) {
+    this.changes = changes;
     this.origin = origin;
     this.entries = entries;
     this.bytes = bytes;
@@ -87,6 +91,21 @@ public final class Summary {
     return entry(predicate) == other.entry(predicate);
   }
 
+  /** The same within some stores. */
+  public boolean agreesWith(Summary other, Term predicate, long stores) {
+    return agreesWith(other, predicate)
+        || Store.idsIn(stores & (stores(predicate) | other.stores(predicate)))
+            .allMatch(
+                store ->
+                    subjects(store, predicate) == other.subjects(store, predicate)
+                        && objects(store, predicate) == other.objects(store, predicate));
+  }
+
+  /** Whether one of the same origin says the same of all predicates in some stores. */
+  public boolean agreesWith(Summary other, long stores) {
+    return Store.idsIn(stores).allMatch(store -> changes.get(store) == other.changes.get(store));
+  }
+
   Summary widened(int store, Term predicate, Namespaces subjects, Namespaces objects) {
     Entry old = entry(predicate);
     Namespaces oldSubjects = old.get(old.subjects, store);
@@ -105,6 +124,7 @@ public final class Summary {
                 old.put(old.subjects, store, allSubjects),
                 old.put(old.objects, store, allObjects))),
         bytes - before + bytes(predicate, allSubjects, allObjects),
+        changes.with(store, changes.get(store) + 1),
         entries.isEmpty() ? new Object() : origin);
   }
 

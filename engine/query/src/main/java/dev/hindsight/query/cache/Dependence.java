@@ -58,15 +58,22 @@ record Dependence(
     return Math.toIntExact(200 + 100L * patterns.size() + Terms.bytesHeldBy(predicates));
   }
 
-  /** Adds its regions to those of a run. */
-  void addTo(Footprint footprint, Summary summary) {
+  /** The mask of the stores that may have a match for any of its patterns. */
+  long stores(Summary summary) {
     // With any predicate, it may read a store that is added later.
     long stores = anyPredicate ? -1L : 0;
     for (Term predicate : predicates) {
-      footprint.add(Region.of(null, predicate, null).unlisted());
       stores |= summary.stores(predicate);
     }
-    for (; stores != 0; stores &= stores - 1) {
+    return stores;
+  }
+
+  /** Adds its regions to those of a run. */
+  void addTo(Footprint footprint, Summary summary) {
+    for (Term predicate : predicates) {
+      footprint.add(Region.of(null, predicate, null).unlisted());
+    }
+    for (long stores = stores(summary); stores != 0; stores &= stores - 1) {
       footprint.add(wholeStore(Long.numberOfTrailingZeros(stores)));
     }
     if (anyPredicate) {
@@ -77,11 +84,11 @@ record Dependence(
     }
   }
 
-  /** Whether all that one summary proved to a run of the shape follows from another too. */
-  boolean holdsAcross(Summary then, Summary now) {
+  /** Whether all that one summary proved to a run on some stores follows from another too. */
+  boolean holdsAcross(Summary then, Summary now, long stores) {
     return then == now
-        || (!listsCatalog
-            && then.hasSameOrigin(now)
-            && predicates.stream().allMatch(predicate -> then.agreesWith(now, predicate)));
+        || (then.hasSameOrigin(now)
+            && (!listsCatalog || then.agreesWith(now, stores))
+            && predicates.stream().allMatch(predicate -> then.agreesWith(now, predicate, stores)));
   }
 }

@@ -8,7 +8,6 @@ import dev.hindsight.algebra.Dataset;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
-import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Summary;
 import dev.hindsight.core.Encoder;
@@ -35,7 +34,6 @@ import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a repeated query from memory when that is provably its answer at the query's snapshot: no
@@ -45,9 +43,6 @@ import org.jspecify.annotations.Nullable;
 public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 6;
   private static final int MAX_ENTRY_BYTES = 1 << 20;
-
-  private static final int CLOCK_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 128, 1 << 20, 32 << 20);
 
   private static final int MAX_DEPENDENCE_BYTES = 4 << 20;
 
@@ -151,7 +146,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
 
   private final QueryRunner next;
   private final ToLongFunction<Layout> barred;
-  private final WriteClock clock = new WriteClock(CLOCK_BYTES);
+  private final VisibleWrites writes = new VisibleWrites();
   private final Cache<Key, Entry> entries =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -176,7 +171,6 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
   private final LongAdder hits = new LongAdder();
   private final Map<Miss, LongAdder> misses = new EnumMap<>(Miss.class);
   private final LongAdder tooLarge = new LongAdder();
-  private @Nullable Catalog heard;
   private volatile long bytes;
   private volatile Consumer<Query> hitListener = _ -> {};
 
@@ -212,21 +206,11 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
   }
 
   public synchronized void changed(Change change, Catalog after) {
-    boolean rehomed = heard == null || heard.homes() != after.homes();
-    if (heard != null && change instanceof CommitRecord record) {
-      clock.touch(record, after.version());
-      if (rehomed) {
-        clock.touch(Dependence.HOMES.digest(), after.version());
-      }
-    } else if (rehomed) {
-      clock.touchAll(after.version());
-    }
-    heard = after;
+    writes.changed(change, after);
   }
 
   public synchronized void jumped(Catalog to) {
-    heard = to;
-    clock.touchAll(to.version());
+    writes.jumped(to);
   }
 
   /** How many queries were answered from memory. */
@@ -297,16 +281,19 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     }
     Footprint footprint = dependence.atMost(later.parameters());
     dependence.addTo(footprint, later.catalog().summary());
-    return clock.untouchedSince(footprint.regions(), version);
+    return writes.untouchedSince(version, footprint.regions(), later, dependence);
   }
 
   /** Gives the sink an entry's rows if they are the query's answer, and says whether they were. */
   private boolean answers(Entry entry, Key key, Query query, ResultSink sink) {
     long version = query.catalog().version();
-    if (!entry.dependence.holdsAcross(entry.summary, query.catalog().summary())
+    if (!entry.dependence.holdsAcross(entry.summary, query.catalog().summary(), query.stores())
         || entry.firstVersion > version
-        || !clock.untouchedSince(
-            version <= entry.version ? NO_REGIONS : entry.regions, entry.version)) {
+        || !writes.untouchedSince(
+            entry.version,
+            version <= entry.version ? NO_REGIONS : entry.regions,
+            query,
+            entry.dependence)) {
       return false;
     }
     entry.version = Math.max(entry.version, version);

@@ -1,8 +1,11 @@
 package dev.hindsight.query.cache;
 
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Region;
 import dev.hindsight.operators.Footprint;
+import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Predicate;
 
@@ -28,7 +31,21 @@ final class WriteClock {
   /** Anything may have been written at this version. */
   private volatile long floor = Long.MAX_VALUE;
 
+  /** By store, what is mixed into the digests of its regions. */
+  private final long[] salts;
+
+  /** One that does not tell stores apart. */
   WriteClock(int bytes) {
+    this(bytes, new long[Store.MAX_STORES]);
+  }
+
+  /** One that does. No client can know which regions of two stores share a bucket. */
+  static WriteClock byStore(int bytes) {
+    return new WriteClock(bytes, new SecureRandom().longs(Store.MAX_STORES).toArray());
+  }
+
+  private WriteClock(int bytes, long[] salts) {
+    this.salts = salts;
     buckets = bytes / (WAYS * Long.BYTES);
     slots = new AtomicLongArray(buckets * WAYS);
   }
@@ -43,20 +60,38 @@ final class WriteClock {
       return;
     }
     for (long rest = record.wholeStores(); rest != 0; rest &= rest - 1) {
-      touch(Dependence.wholeStore(Long.numberOfTrailingZeros(rest)).digest(), version);
+      int store = Long.numberOfTrailingZeros(rest);
+      touch(Dependence.wholeStore(store), store, version);
     }
-    Predicate<Region> touching =
-        region -> {
-          // One with both ends has its subject's digest.
-          if (region.subject() == Region.ANY || region.object() == Region.ANY) {
-            touch(region.digest(), version);
-          }
-          return false;
-        };
     for (CommitRecord.Effect effect : record.effects()) {
+      Predicate<Region> touching =
+          region -> {
+            // One with both ends has its subject's digest.
+            if (region.subject() == Region.ANY || region.object() == Region.ANY) {
+              touch(region, effect.store(), version);
+            }
+            return false;
+          };
       effect.touchesAny(Region.of(null, effect.predicate(), null), touching);
       effect.touchesAny(Region.of(null, null, null), touching);
     }
+  }
+
+  void touch(Region region, int store, long version) {
+    touch(region.digest() ^ salts[store], version);
+  }
+
+  /** Whether none of some stores has written the regions after a version. */
+  boolean untouchedIn(long stores, long[] regions, long version) {
+    long[] salted = new long[regions.length];
+    for (; stores != 0; stores &= stores - 1) {
+      long salt = salts[Long.numberOfTrailingZeros(stores)];
+      Arrays.setAll(salted, at -> regions[at] ^ salt);
+      if (!untouchedSince(salted, version)) {
+        return false;
+      }
+    }
+    return floor <= version;
   }
 
   boolean untouchedSince(long[] regions, long version) {

@@ -1,10 +1,10 @@
 package dev.hindsight.cli.admin;
 
-import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.gateway.access.Policy;
+import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Settings;
 import dev.hindsight.node.config.Topology;

@@ -33,8 +33,7 @@ final class TrustCommands {
       Settings former = cluster.config().settings();
       // This also refuses bad options before any is published.
       boolean needRestart = options.needRestart(former);
-      cluster.reconfigure(
-present -> options.publishedOver(present, changer));
+      cluster.reconfigure(present -> options.publishedOver(present, changer));
       Settings next = cluster.config().settings();
       System.out.println("Every gateway follows these origins, addresses, proxies and sign-on.");
       if (!next.balancers().equals(former.balancers()) && !cluster.isLocal()) {

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.Standings.Standing;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.RootHashes;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out who sent a request, and what they may do. */
@@ -217,6 +220,17 @@ public final class Callers {
       throw Tokens.unknown();
     }
     return standing.rights();
+  }
+
+  /** The settings that must change before a caller with a token loses any right. */
+  public List<ReadSet.Setting> grounds(Caller caller, Catalog catalog) {
+    Stream<String> keys =
+        caller.user() != null
+            ? Stream.of(Policy.KEY)
+            : caller.isRoot()
+                ? Stream.of(RootHashes.revoking(caller.identity()).key())
+                : tokens.settingsOf(caller.identity(), catalog);
+    return keys.map(key -> ReadSet.Setting.in(catalog, key)).toList();
   }
 
   /**

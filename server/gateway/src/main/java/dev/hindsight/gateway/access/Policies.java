@@ -3,7 +3,6 @@ package dev.hindsight.gateway.access;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.http.Exchange;
-import dev.hindsight.gateway.http.Json;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -79,7 +78,7 @@ public final class Policies {
       Rules rules =
           Objects.equals(text, last.text())
               ? last.rules()
-              : text == null ? configured : rulesOf(Json.readStored(text, Policy.class));
+              : rulesOf(configured.policy().asOf(catalog));
       last = new Known(catalog.settings(), text, rules);
       known = last;
     }

@@ -27,7 +27,7 @@ public record Policy(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Limits limits) {
   public static final Policy NONE = new Policy(List.of(), List.of(), List.of(), null);
 
-  private static final String KEY = "policy/v1";
+  static final String KEY = "policy/v1";
 
   /** Refuses what a gateway could not follow. */
   public Policy {
@@ -45,6 +45,12 @@ public record Policy(
 
   public Change.Setting asSetting() {
     return new Change.Setting(KEY, new String(Json.write(this), UTF_8));
+  }
+
+  /** The policy in force at a snapshot, in a cluster that was configured with this one. */
+  public Policy asOf(Catalog catalog) {
+    String text = textIn(catalog);
+    return text == null ? this : Json.readStored(text, Policy.class);
   }
 
   /** The value of the catalog's setting, if it has one. */

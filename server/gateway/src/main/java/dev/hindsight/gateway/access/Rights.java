@@ -1,6 +1,7 @@
 package dev.hindsight.gateway.access;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
@@ -58,9 +59,23 @@ public record Rights(String name, long read, long write, long admin) {
     int home = catalog.home(graph);
     boolean misspelt = home < 0 && graph.text().startsWith(Store.GRAPH_PREFIX);
     if (misspelt || !canWrite(home < 0 ? newHome.id() : home)) {
-      // A request with no graph and no store goes to a store whose name its sender may not know.
-      boolean hidden = graph.equals(newHome.graph()) && !canRead(newHome.id());
-      require(false, hidden ? "write to the default graph" : "write to the graph " + graph);
+      require(false, "write to the graph " + nameOf(catalog, graph));
     }
+  }
+
+  public HindsightException noGraph(Catalog catalog, Term graph) {
+    return new HindsightException(
+        ErrorCode.NOT_FOUND, "there is no graph " + nameOf(catalog, graph));
+  }
+
+  /**
+   * The default graph is named after a store that the caller may not know of. The graphs of all
+   * hidden and missing stores get the same words, so that no guess at that name is confirmed.
+   */
+  private String nameOf(Catalog catalog, Term graph) {
+    int home = catalog.home(graph);
+    return readsAll() || !GraphHomes.isOwn(graph) || (home >= 0 && canRead(home))
+        ? graph.toString()
+        : "of that store (the default graph is the first store's)";
   }
 }

@@ -78,6 +78,14 @@ public final class Tokens {
     return token;
   }
 
+  /** The keys of the settings by which a token can be revoked. */
+  Stream<String> settingsOf(String hash, Catalog catalog) {
+    return Stream.concat(
+        Stream.of(KEY_PREFIX + hash, ENDED_PREFIX + hash),
+        Objects.requireNonNull(ancestors(require(hash, catalog), catalog)).stream()
+            .map(KEY_PREFIX::concat));
+  }
+
   static HindsightException unknown() {
     return Callers.unauthenticated("the token is not known, or was revoked");
   }
@@ -256,9 +264,13 @@ public final class Tokens {
       setAll(root.endingAll(catalog));
       return;
     }
-    NavigableMap<String, Token> named = named(name, rights, catalog);
+    NavigableMap<String, Token> named = named(name, keepMade, rights, catalog);
     if (named.isEmpty()) {
-      throw new HindsightException(ErrorCode.NOT_FOUND, "there is no token named " + name);
+      throw new HindsightException(
+          ErrorCode.NOT_FOUND,
+          "there is no token named "
+              + name
+              + (rights.admin() == Rights.ALL ? "" : " among those that you administer"));
     }
     Token own = find(caller.identity(), catalog);
     if (!keepMade
@@ -277,15 +289,32 @@ public final class Tokens {
   }
 
   /** Tells what {@link #revoke} would end last from a later token. Empty if there is none. */
-  public String targetOf(String name, Rights rights, Catalog catalog) {
-    return named(name, rights, catalog).keySet().stream().findFirst().orElse("");
+  public String targetOf(String name, boolean keepMade, Rights rights, Catalog catalog) {
+    return named(name, keepMade, rights, catalog).keySet().stream().findFirst().orElse("");
   }
 
-  private NavigableMap<String, Token> named(String name, Rights rights, Catalog catalog) {
-    NavigableMap<String, Token> named = new TreeMap<>(all(catalog));
-    named
-        .values()
-        .removeIf(token -> !token.name().equals(name) || !isAdministered(token, rights, catalog));
+  /** A full revocation also reaches earlier tokens of the name, if tokens that they made remain. */
+  private NavigableMap<String, Token> named(
+      String name, boolean keepMade, Rights rights, Catalog catalog) {
+    Map<String, Token> all = all(catalog);
+    NavigableMap<String, Token> named = new TreeMap<>();
+    for (Map.Entry<String, Token> entry : all.entrySet()) {
+      String hash = entry.getKey();
+      Token token = entry.getValue();
+      if (!token.name().equals(name) || ancestors(token, catalog) == null) {
+        continue;
+      }
+      Token asMade = parse(Objects.requireNonNull(catalog.settings().get(KEY_PREFIX + hash)));
+      if (!covers(rights, asMade.grant(), catalog)) {
+        if (token.hasRights() && !token.hasExpired()) {
+          // Ending only an earlier namesake would pass for the end of this one.
+          return new TreeMap<>();
+        }
+      } else if (token.hasRights()
+          || (!keepMade && all.values().stream().anyMatch(made -> hash.equals(made.parent())))) {
+        named.put(hash, token);
+      }
+    }
     return named;
   }
 

@@ -180,7 +180,7 @@ public final class Call implements AutoCloseable {
 
   /** The catalog of the version that its queries read. Rights come from its own snapshot. */
   public Catalog readCatalog() {
-    return backend.past().at(scope.version(), catalog());
+    return backend.past().at(scope.version(), catalog(), readStores());
   }
 
   /** The mask of the stores that its queries read. */

@@ -2,6 +2,7 @@ package dev.hindsight.gateway.call;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.CommitListener;
@@ -46,8 +47,12 @@ public final class PastCatalogs implements CommitListener {
     }
   }
 
-  /** Replicas say whether they still have the version. Its settings are not to decide rights. */
-  public Catalog at(long version, Catalog now) {
+  /**
+   * Replicas say whether they still have the version. Its settings are not to decide rights.
+   *
+   * @param stores the mask of those that will be read. It may be wrong about any other
+   */
+  public Catalog at(long version, Catalog now, long stores) {
     if (version == ReadScope.NEWEST || version == now.version()) {
       return now;
     }
@@ -57,21 +62,27 @@ public final class PastCatalogs implements CommitListener {
           "there is no version %d; the newest is %d".formatted(version, now.version()));
     }
     if (version < now.history().ancestry().firstVersion()
-        || now.layout().shards().stream()
+        || shardsOf(stores, now)
             .anyMatch(shard -> shard.isDropped() && now.lastCommit(shard.id()) > version)) {
       throw gone(version);
     }
     return Stream.concat(Stream.of(now), kept.subMap(version, now.version()).values().stream())
-        .filter(later -> describes(later, version))
+        .filter(later -> describes(later, version, stores))
         .findFirst()
         .orElseThrow(() -> gone(version))
         .with(now.outages())
         .skippedTo(version, Map.of());
   }
 
-  private static boolean describes(Catalog later, long version) {
-    return !later.wasEmptiedAfter(version)
-        && later.layout().shards().stream().allMatch(shard -> shard.bornVersion() <= version);
+  private static boolean describes(Catalog later, long version, long stores) {
+    return shardsOf(stores, later)
+        .allMatch(
+            shard ->
+                shard.bornVersion() <= version && later.emptiedVersion(shard.store()) <= version);
+  }
+
+  private static Stream<Shard> shardsOf(long stores, Catalog catalog) {
+    return catalog.layout().shards().stream().filter(shard -> (stores >>> shard.store() & 1) != 0);
   }
 
   private static HindsightException gone(long version) {

@@ -81,7 +81,7 @@ record AdminRoutes(Learner learner, Runnable tellGateways) {
     Rights rights = call.rights();
     Catalog catalog = call.catalog();
     Map<String, Object> byStore = new LinkedHashMap<>();
-    for (Store store : catalog.layout().stores()) {
+    for (Store store : catalog.layout().liveStores()) {
       if (rights.canRead(store.id())) {
         Set<Term> all = catalog.summary().predicates();
         byStore.put(store.name(), Fiber.inOneGo(all.size(), () -> busiest(all, store, catalog)));
@@ -114,7 +114,7 @@ record AdminRoutes(Learner learner, Runnable tellGateways) {
         boolean keepMade = call.parameters().flag("keep-made");
         new Commits(call, () -> "revoke " + keepMade + " " + name)
             .endOnce(
-                tokens.targetOf(name, rights, call.catalog()),
+                tokens.targetOf(name, keepMade, rights, call.catalog()),
                 () -> tokens.revoke(call.caller(), rights, call.catalog(), name, keepMade));
       } finally {
         // It may be in force even if it is not acknowledged.

@@ -33,11 +33,12 @@ final class Attempts {
    */
   static long run(Call call, Commits commits, ToLongFunction<Pending> write) {
     try (RightOfWay rightOfWay = commits.rightOfWay()) {
-      return commits.unlessRepeated(() -> repeat(call, rightOfWay, write));
+      return commits.unlessRepeated(() -> repeat(call, commits, rightOfWay, write));
     }
   }
 
-  private static long repeat(Call call, RightOfWay rightOfWay, ToLongFunction<Pending> write) {
+  private static long repeat(
+      Call call, Commits commits, RightOfWay rightOfWay, ToLongFunction<Pending> write) {
     long quickestNanos = Long.MAX_VALUE;
     for (int attempt = 1; ; attempt++) {
       ReadSet reads;
@@ -47,8 +48,8 @@ final class Attempts {
           return write.applyAsLong(pending);
         } catch (ReadsChanged _) {
           quickestNanos = Math.min(quickestNanos, pending.workNanos());
-          contentionKey = pending.contentionKey();
-          reads = pending.readSet(0);
+          contentionKey = pending.hasRead() ? pending.contentionKey() : 0;
+          reads = commits.readsOf(pending);
         }
       }
       if (attempt == MAX_ATTEMPTS) {
@@ -60,7 +61,8 @@ final class Attempts {
       gate.lost(System.nanoTime());
       // Rivals on this gateway take turns. Those on others are avoided by chance.
       if (attempt == 1) {
-        Permits rivals = call.backend().admission().rivals(contentionKey);
+        Permits rivals =
+            call.backend().admission().rivals(contentionKey + Long.hashCode(reads.visible()));
         gate.queue(call, System.nanoTime(), () -> call.job().takeTurn(rivals));
       } else {
         long limit = Math.min(MAX_BACK_OFF_MICROS, 2000L * attempt);

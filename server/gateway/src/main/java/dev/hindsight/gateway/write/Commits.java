@@ -8,10 +8,12 @@ import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Outages;
+import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.access.Rights;
@@ -296,7 +298,30 @@ public final class Commits {
     return write
         .unless(() -> call.deadline().isCancelled() || call.stopIfAccessEnded())
         .withHomes(homes)
-        .withReads(pending.hasRead() ? pending.readSet(call.catalog().version()) : null);
+        .withReads(pending.hasRead() || isGuarded() ? readsOf(pending) : null);
+  }
+
+  /** Whether the ledger is told of the caller's token, and so has the last word on its end. */
+  private boolean isGuarded() {
+    return !call.caller().isAnonymous() && call.catalog().level() >= Release.SECOND_LEVEL;
+  }
+
+  /** All that must still hold when an attempt commits. */
+  ReadSet readsOf(Pending pending) {
+    Catalog catalog = call.catalog();
+    ReadSet reads = pending.readSet(catalog.version());
+    Rights rights = call.rights();
+    if (!rights.readsAll() && reads.entries().contains(ReadSet.GRAPH_NAMES)) {
+      reads =
+          reads.with(
+              Stream.concat(
+                      reads.entries().stream().filter(entry -> !entry.equals(ReadSet.GRAPH_NAMES)),
+                      Store.idsIn(rights.read()).mapToObj(ReadSet::graphNamesOf))
+                  .toList());
+    }
+    return isGuarded()
+        ? reads.under(rights.read(), call.backend().callers().grounds(call.caller(), catalog))
+        : reads;
   }
 
   private void requireWritable(long stores) {
@@ -422,7 +447,7 @@ public final class Commits {
         this,
         pending -> {
           if (!new Reads(call, pending).existed(graph)) {
-            throw new HindsightException(ErrorCode.NOT_FOUND, "there is no graph " + graph);
+            throw call.rights().noGraph(call.catalog(), graph);
           }
           return commit(Write.of(List.of(graph), List.of(), List.of()), pending);
         });

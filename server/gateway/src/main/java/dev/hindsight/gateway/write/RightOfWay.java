@@ -1,12 +1,17 @@
 package dev.hindsight.gateway.write;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -26,6 +31,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,14 +55,21 @@ final class RightOfWay implements AutoCloseable {
 
   /** Its time runs from when this process first saw it, so no clocks need agree. */
   private record Claim(
-      long owner, long endNanos, long stores, boolean graphNames, Predicate<CommitRecord> overlap) {
+      long owner,
+      long endNanos,
+      long visible,
+      long stores,
+      boolean graphNames,
+      Predicate<CommitRecord> overlap) {
     static Claim parse(String value) {
       Decoder in = new Decoder(Base64.getDecoder().decode(value));
       Lease lease = Lease.decode(in);
-      ReadSet reads = ReadSet.decode(in);
+      ReadSet plain = ReadSet.decode(in);
+      ReadSet reads = in.hasMore() ? plain.decodeAccess(in) : plain;
       return new Claim(
           lease.owner(),
           System.nanoTime() + lease.nanos(),
+          reads.visible(),
           reads.reach(),
           reads.entries().contains(ReadSet.GRAPH_NAMES) || reads.listedStores().length > 0,
           reads.overlap());
@@ -64,11 +77,17 @@ final class RightOfWay implements AutoCloseable {
   }
 
   private static final LoadingCache<String, Claim> SEEN =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(16).build(Claim::parse);
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(4L * Store.MAX_STORES)
+          .build(Claim::parse);
 
   private final Call call;
   private final long owner = ThreadLocalRandom.current().nextLong();
-  private boolean claimed;
+
+  /** The setting of its claim, once it has made one. */
+  private @Nullable String claimed;
+
   private int lossesSinceClaim;
 
   RightOfWay(Call call) {
@@ -88,8 +107,7 @@ final class RightOfWay implements AutoCloseable {
   private void giveWhile(BiPredicate<Claim, Catalog> inTheWay) {
     Catalog catalog = call.backend().ledger().latest();
     while (catalog != null) {
-      Claim claim = current(catalog);
-      if (claim == null || claim.owner == owner || !inTheWay.test(claim, catalog)) {
+      if (!mustYield(catalog, inTheWay)) {
         return;
       }
       Fiber.sleepNanos(POLL_NANOS);
@@ -98,55 +116,84 @@ final class RightOfWay implements AutoCloseable {
     }
   }
 
+  /** Of two claims that were made at once, only the later in the settings' order yields. */
+  private boolean mustYield(Catalog catalog, BiPredicate<Claim, Catalog> inTheWay) {
+    for (String setting : Lease.settingsOf(catalog)) {
+      Claim claim = current(catalog, setting);
+      if (claim != null && (claim.owner == owner || inTheWay.test(claim, catalog))) {
+        return claim.owner != owner;
+      }
+    }
+    return false;
+  }
+
   private static boolean isInTheWay(Write write, Claim claim, Catalog catalog) {
     int size = write.clearedGraphs().size() + write.deletes().size() + write.inserts().size();
+    ToIntFunction<Term> homes = graph -> homeOf(graph, write, catalog);
+    Predicate<Term> isSeen = graph -> (claim.visible >>> homes.applyAsInt(graph) & 1) != 0;
     if ((write.emptiedStores() & claim.stores) != 0
-        || (claim.graphNames && !write.homes().isEmpty())) {
+        || (claim.graphNames && write.homes().keySet().stream().anyMatch(isSeen))) {
       return true;
     }
+    Predicate<Term> isNew = isSeen.and(graph -> catalog.home(graph) < 0);
     if (size > MOST_COMPARED_QUADS) {
-      return Fiber.inOneGo(size, () -> mayReach(write, claim.stores, catalog));
+      Predicate<Term> reaches =
+          isNew.or(graph -> (claim.stores >>> homes.applyAsInt(graph) & 1) != 0);
+      return Fiber.inOneGo(
+          size,
+          () ->
+              Stream.concat(write.clearedGraphs().stream(), quadsOf(write).map(Quad::graph))
+                  .anyMatch(reaches));
     }
-    return (claim.graphNames
-            && write.inserts().stream().anyMatch(quad -> catalog.home(quad.graph()) < 0))
-        || claim.overlap.test(outline(write, catalog));
+    return (claim.graphNames && write.inserts().stream().map(Quad::graph).anyMatch(isNew))
+        || claim.overlap.test(outline(write, homes, catalog.layout()));
   }
 
-  /** A graph that has no home yet may get any. */
-  private static boolean mayReach(Write write, long stores, Catalog catalog) {
-    return Stream.concat(
-            write.clearedGraphs().stream(),
-            Stream.concat(write.deletes().stream(), write.inserts().stream()).map(Quad::graph))
-        .mapToInt(catalog::home)
-        .anyMatch(home -> home < 0 || (stores >>> home & 1) != 0);
+  private static Stream<Quad> quadsOf(Write write) {
+    return Stream.concat(write.deletes().stream(), write.inserts().stream());
   }
 
-  private static @Nullable Claim current(Catalog catalog) {
-    String value = catalog.settings().get(Lease.SETTING);
+  /** The store that a graph lives in, or will after the write. */
+  private static int homeOf(Term graph, Write write, Catalog catalog) {
+    int home = catalog.home(graph);
+    if (home >= 0) {
+      return home;
+    }
+    String name = write.homes().getOrDefault(graph, requireNonNullElse(write.stores().named(), ""));
+    Store store = catalog.layout().store(name);
+    return store == null ? 0 : store.id();
+  }
+
+  private static @Nullable Claim current(Catalog catalog, String setting) {
+    String value = catalog.settings().get(setting);
     Claim claim = value == null ? null : SEEN.get(value);
     return claim != null && System.nanoTime() - claim.endNanos < 0 ? claim : null;
   }
 
   /** A record that changes at least what the write will. */
-  private static CommitRecord outline(Write write, Catalog catalog) {
+  private static CommitRecord outline(Write write, ToIntFunction<Term> homes, Layout layout) {
     CommitRecordBuilder record = CommitRecord.builder();
     for (Term graph : write.clearedGraphs()) {
-      int home = Math.max(0, catalog.home(graph));
+      int home = homes.applyAsInt(graph);
       record.graph(graph, home).deleteAny(home);
     }
-    Stream.concat(write.deletes().stream(), write.inserts().stream())
-        .forEach(quad -> record.insert(catalog.layout().shard(0), quad));
+    Shard[] byStore = new Shard[layout.stores().size()];
+    layout.shards().forEach(shard -> byStore[shard.store()] = shard);
+    quadsOf(write).forEach(quad -> record.insert(byStore[homes.applyAsInt(quad.graph())], quad));
     return record.build(new WriteId(0, 0, 0));
   }
 
-  /** Waits for any other claim to end, and makes one for a few attempts of some length. */
+  /**
+   * Waits for other claims on its stores to end, and makes one for a few attempts of some length.
+   */
   void claim(ReadSet reads, long attemptNanos) {
-    if (isBetterOffTrying()) {
+    String setting = Lease.settingFor(reads.visible());
+    if (isBetterOffTrying(reads.visible())) {
       return;
     }
-    giveWhile((_, _) -> true);
+    giveWhile((other, _) -> (other.visible & reads.visible()) != 0);
     Catalog catalog = snapshot();
-    Claim standing = current(catalog);
+    Claim standing = current(catalog, setting);
     if (standing != null) {
       if (standing.owner == owner) {
         // It has yet to reach some gateway, and quick attempts would run out before it does.
@@ -157,24 +204,28 @@ final class RightOfWay implements AutoCloseable {
     Encoder out =
         new Lease(catalog.version(), owner, 2 * SPREAD_NANOS + ATTEMPTS_COVERED * attemptNanos)
             .encode();
-    new ReadSet(0, few(reads.entries()), reads.stores()).encode(out);
-    claimed = true;
-    call.exchange().await(set(catalog, Base64.getEncoder().encodeToString(out.toBytes())));
+    reads.with(few(reads.entries())).encode(out);
+    if (reads.hasAccess()) {
+      reads.under(reads.visible(), List.of()).encodeAccess(out);
+    }
+    claimed = setting;
+    call.exchange().await(set(catalog, setting, Base64.getEncoder().encodeToString(out.toBytes())));
     Fiber.sleepNanos(Math.min(SPREAD_NANOS, ATTEMPTS_COVERED * attemptNanos));
   }
 
   /**
-   * There is one claim in the cluster, and under overload making it takes seconds. An update with
-   * little time would spend it all on waiting for the claims of others, whatever those read.
+   * There is one claim at a time on a store, and under overload making it takes seconds. An update
+   * with little time would spend it all on waiting for the claims of others, whatever those read.
    */
-  private boolean isBetterOffTrying() {
-    Claim other = current(call.catalog());
+  private boolean isBetterOffTrying(long visible) {
+    long patienceNanos = (long) (Admission.WAIT_SHARE * (double) call.timeoutNanos());
     return call.timeoutNanos() < Lease.LONGEST_NANOS
         && (call.backend().admission().isStrained()
-            || (other != null
-                && other.owner != owner
-                && other.endNanos - System.nanoTime()
-                    > (long) (Admission.WAIT_SHARE * (double) call.timeoutNanos())));
+            || mustYield(
+                call.catalog(),
+                (other, _) ->
+                    (other.visible & visible) != 0
+                        && other.endNanos - System.nanoTime() > patienceNanos));
   }
 
   private static List<Region> few(List<Region> entries) {
@@ -190,26 +241,27 @@ final class RightOfWay implements AutoCloseable {
   }
 
   /** If the ledger does not take it, the update goes on without, or the claim runs out. */
-  private CompletableFuture<?> set(Catalog catalog, String value) {
+  private CompletableFuture<?> set(Catalog catalog, String setting, String value) {
     WriteId id = new WriteId(catalog.version(), ThreadLocalRandom.current().nextLong(), 0);
     return call.backend()
         .ledger()
-        .submit(new Command.Amend(id, new Change.Setting(Lease.SETTING, value)))
+        .submit(new Command.Amend(id, new Change.Setting(setting, value)))
         .handle((_, _) -> true);
   }
 
   /** Withdraws the claim, if it is still this one's. */
   @Override
   public void close() {
-    if (claimed) {
+    String setting = claimed;
+    if (setting != null) {
       call.backend()
           .ledger()
           .snapshot()
           .thenAccept(
               catalog -> {
-                String value = catalog.settings().get(Lease.SETTING);
+                String value = catalog.settings().get(setting);
                 if (value != null && SEEN.get(value).owner == owner) {
-                  set(catalog, "");
+                  set(catalog, setting, "");
                 }
               });
     }

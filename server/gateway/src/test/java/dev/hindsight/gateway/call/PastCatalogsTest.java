@@ -20,6 +20,6 @@ class PastCatalogsTest {
     PastCatalogs past = new PastCatalogs();
     past.jumped(before);
     past.jumped(now);
-    assertEquals(now.outages(), past.at(1, now).outages());
+    assertEquals(now.outages(), past.at(1, now, -1).outages());
   }
 }

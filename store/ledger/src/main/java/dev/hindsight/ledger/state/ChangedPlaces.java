@@ -67,6 +67,12 @@ final class ChangedPlaces {
     }
   }
 
+  /** Whether no store that the reader can see has been written since it read. */
+  boolean isUnchangedFor(ReadSet reads) {
+    return reads.version() >= since
+        && Store.idsIn(reads.visible()).allMatch(store -> byStore[store] <= reads.version());
+  }
+
   /** The entries that may have changed, without marks. */
   List<Region> doubtful(ReadSet reads) {
     long version = reads.version();

@@ -136,9 +136,14 @@ public final class Codec {
   private static void commit(Encoder out, Command.Commit commit) {
     commit.record().encode(out);
     ReadSet reads = commit.reads();
-    out.number(commit.epoch()).list(commit.holders(), Codec::holder).number(reads == null ? 0 : 2);
+    out.number(commit.epoch())
+        .list(commit.holders(), Codec::holder)
+        .number(reads == null ? 0 : reads.hasAccess() ? 3 : 2);
     if (reads != null) {
       reads.encode(out);
+      if (reads.hasAccess()) {
+        reads.encodeAccess(out);
+      }
     }
     out.string(commit.idempotencyKey()).list(commit.homeless(), Encoder::term);
   }
@@ -148,10 +153,11 @@ public final class Codec {
         record.carrying(carried),
         in.number(),
         in.list(Codec::holder),
-        switch (in.below(3)) {
+        switch (in.below(4)) {
           case 0 -> null;
           case 1 -> ReadSet.decodeFirstForm(in);
-          default -> ReadSet.decode(in);
+          case 2 -> ReadSet.decode(in);
+          default -> ReadSet.decode(in).decodeAccess(in);
         },
         in.string(),
         in.list(Decoder::term));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -123,9 +124,7 @@ public final class LedgerState {
     books.index = index;
     return switch (command) {
       case Command.Commit commit ->
-          rules.once(
-              commit.record().id(),
-              () -> rules.settle(commit, rules.commit(commit, MAX_CONTENT_BYTES)));
+          rules.once(commit.record().id(), () -> rules.settle(commit, commit(commit)));
       case Command.Abort(WriteId id) ->
           rules.once(
               id,
@@ -151,6 +150,13 @@ public final class LedgerState {
       case Command.Rejoin(int store) -> done(() -> recovery.rejoin(store));
       case Command.Fence fence -> done(() -> recovery.fence(fence));
     };
+  }
+
+  private Outcome commit(Command.Commit commit) {
+    ReadSet reads = commit.reads();
+    return reads == null || reads.settingsHoldIn(catalog())
+        ? rules.commit(commit, MAX_CONTENT_BYTES)
+        : new Outcome.Refused(Outcome.Reason.READ_CHANGED, "the writer's rights have changed");
   }
 
   private static Outcome done(Runnable effect) {

@@ -92,6 +92,9 @@ final class RecentWrites {
   }
 
   boolean changed(ReadSet reads) {
+    if (reads.hasAccess() && (reads.entries().isEmpty() || places().isUnchangedFor(reads))) {
+      return false;
+    }
     OptionalLong growth = reads.leastGrowth();
     if (growth.isEmpty()) {
       return changedAtAll(reads);
@@ -129,8 +132,7 @@ final class RecentWrites {
       return anyChanged(reads);
     }
     List<Region> doubtful = places().doubtful(reads);
-    return !doubtful.isEmpty()
-        && anyChanged(new ReadSet(reads.version(), doubtful, reads.stores()));
+    return !doubtful.isEmpty() && anyChanged(reads.with(doubtful));
   }
 
   private boolean anyChanged(ReadSet reads) {

@@ -316,4 +316,20 @@ class EndedAccessTest {
         .ok();
     assertTrue(gateway.get("/stores").json().get("stores").get(1).toString().contains("étude·漢1"));
   }
+
+  @Test
+  void aFullRevocationReachesWhatAnEndedMakerLeft() {
+    Client gateway = cluster.gateway(ROOT, List.of(), List.of());
+    Client root = gateway.token(ROOT);
+    Client ann = gateway.token(make(root, "ann", "admin", "a"));
+    Client made = gateway.token(make(ann, "made", "write", "a"));
+    ann.send("DELETE", "/tokens/ann?keep-made=true").ok();
+    made.query(ASK).ok();
+
+    make(root, "ann", "admin", "*");
+    Client narrow = gateway.token(make(root, "narrow", "admin", "a"));
+    assertEquals(404, narrow.send("DELETE", "/tokens/ann").status());
+    root.send("DELETE", "/tokens/ann").ok();
+    assertEquals(401, made.query(ASK).status());
+  }
 }

@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,6 +22,7 @@ class LastingWorkTest extends OnSmallCluster {
 
   private final Semaphore asked = new Semaphore(0);
   private final Semaphore answers = new Semaphore(0);
+  private final AtomicReference<Runnable> beforeCommit = new AtomicReference<>(() -> {});
   private MockServer source;
   private Client gateway;
   private Client root;
@@ -37,6 +40,8 @@ class LastingWorkTest extends OnSmallCluster {
               exchange.getResponseBody().write(TRIPLE.getBytes(UTF_8));
               exchange.close();
             });
+    cluster.toLedger =
+        network -> new BeforeCommits(network, () -> beforeCommit.getAndSet(() -> {}).run());
     gateway = cluster.gateway("root-token", List.of(), List.of(source.address()));
     root = gateway.token("root-token");
   }
@@ -97,5 +102,14 @@ class LastingWorkTest extends OnSmallCluster {
 
     assertEquals("401 UNAUTHENTICATED", update.join().problem());
     assertEquals(List.of("s,p,mended,g", "s,p,old,g"), root.quads());
+  }
+
+  @Test
+  void theLedgerRefusesAWriteThatARevocationOvertook() {
+    Client holder = issue(false);
+    beforeCommit.set(() -> client.send("DELETE", "/tokens/t" + tokens).ok());
+
+    assertEquals("401 UNAUTHENTICATED", holder.update("INSERT DATA { " + TRIPLE + " }").problem());
+    assertEquals(List.of(), root.quads());
   }
 }
