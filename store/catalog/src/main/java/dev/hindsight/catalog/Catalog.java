@@ -181,6 +181,7 @@ public final class Catalog {
                   case StoreOperation.Empty _,
                       StoreOperation.Tidy _,
                       StoreOperation.Survey _,
+                      StoreOperation.Rewind _,
                       Standby.Step _ ->
                       false;
                 });
@@ -274,9 +275,10 @@ public final class Catalog {
       case Change.RaiseLevel(int least) -> atLevel(least).skippedTo(version + 1, Map.of());
       case LayoutChange step ->
           relaid(
-              version + 1,
-              new LayoutEditor(layout, this::lastCommit).apply(step),
-              step instanceof LayoutChange.Guarded guarded ? guarded.moves() : Moves.of(this));
+                  version + 1,
+                  new LayoutEditor(layout, this::lastCommit).apply(step),
+                  step instanceof LayoutChange.Guarded guarded ? guarded.moves() : Moves.of(this))
+              .after(step);
       case Change.Setting(String key, String value) ->
           edited(
               draft -> {
@@ -299,6 +301,16 @@ public final class Catalog {
   /** This version with a later layout of the same cluster. */
   public Catalog relaid(Layout later) {
     return relaid(version, later, Moves.of(this));
+  }
+
+  /** A standby that has lost a store no longer holds any version of its primary. */
+  private Catalog after(LayoutChange change) {
+    Standby standby = change instanceof LayoutChange.DropStore ? Standby.of(this) : null;
+    return standby == null || !standby.following() || standby.equals(Standby.RETIRED)
+        ? this
+        : edited(
+            draft ->
+                draft.settings = settings.plus(Standby.SETTING, Standby.text(standby.emptied())));
   }
 
   /** This version with these settings and no others. */

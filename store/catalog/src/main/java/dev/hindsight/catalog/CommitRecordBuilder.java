@@ -125,6 +125,12 @@ public final class CommitRecordBuilder {
     return this;
   }
 
+  /** Notes that the write undoes those of a store after a version. */
+  public CommitRecordBuilder rewind(int store, long version) {
+    operations.add(new StoreOperation.Rewind(store, version));
+    return this;
+  }
+
   /** Has the record refused unless the store is still dropped. */
   public CommitRecordBuilder relyOnDrop(int store) {
     operations.add(new StoreOperation.RelyOnDrop(store));

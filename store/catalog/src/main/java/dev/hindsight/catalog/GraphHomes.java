@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
@@ -167,6 +168,13 @@ public final class GraphHomes {
         listedBytes + (listed.containsKey(graph) ? 0 : Catalog.bytes(graph)));
   }
 
+  /** Without some claims. */
+  public GraphHomes releasing(Predicate<Claim> released) {
+    NavigableMap<Term, Claim> kept = new TreeMap<>(claims);
+    kept.values().removeIf(released);
+    return new GraphHomes(listed, kept, listedBytes);
+  }
+
   /** With more claims, and without the names that they make needless. */
   public GraphHomes claiming(Collection<Claim> more) {
     return claiming(more, 0);
@@ -222,16 +230,14 @@ public final class GraphHomes {
     List<Claim> more = new ArrayList<>(0);
     for (StoreOperation operation : record.operations()) {
       switch (operation) {
-        case StoreOperation.Empty(int store) -> {
-          NavigableMap<Term, Claim> kept = new TreeMap<>(homes.claims);
-          kept.values().removeIf(claim -> claim.store == store);
-          homes = new GraphHomes(listed, kept, listedBytes);
-        }
+        case StoreOperation.Empty(int store) ->
+            homes = homes.releasing(claim -> claim.store == store);
         case StoreOperation.Survey(int store) -> yielding |= 1L << store;
         case Claim claim -> more.add(claim);
         case StoreOperation.Tidy _,
             StoreOperation.RelyOnHomes _,
             StoreOperation.RelyOnDrop _,
+            StoreOperation.Rewind _,
             Standby.Step _ -> {}
       }
     }

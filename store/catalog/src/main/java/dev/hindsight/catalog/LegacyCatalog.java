@@ -32,7 +32,8 @@ public final class LegacyCatalog {
       case StoreOperation.RelyOnDrop _ -> Term.of(TermKind.INTEGER, "1");
       case StoreOperation.Tidy _ -> Term.of(TermKind.INTEGER, "2");
       case GraphHomes.Claim claim -> Term.string(claim.prefix().toString());
-      case Standby.Step _ -> throw new IllegalArgumentException("earlier releases had no standby");
+      case Standby.Step _, StoreOperation.Rewind _ ->
+          throw new IllegalArgumentException("earlier releases had no " + operation);
     };
   }
 

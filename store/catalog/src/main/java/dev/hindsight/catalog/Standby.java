@@ -1,5 +1,7 @@
 package dev.hindsight.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.util.Objects;
@@ -19,8 +21,18 @@ import org.jspecify.annotations.Nullable;
 public record Standby(boolean following, long era, long version, long keysThrough, long millis) {
   public static final long NOTHING = -1;
   public static final String SETTING = "standby/v1";
+
+  /** The level from which a standby may lose a store, and a promoted cluster may be retired. */
+  public static final int LEVEL = 2;
+
   public static final String REFUSAL =
       "this cluster is a standby, and takes no writes until 'hindsight promote'";
+
+  /** The state of a primary whose standby takes its place. It refuses writes as a standby does. */
+  public static final Standby RETIRED = new Standby(true, -1, NOTHING, NOTHING, 0);
+
+  public static final String RETIREMENT =
+      "this cluster was retired when its standby was promoted, and takes no writes";
 
   /**
    * Marks a write as the follower's. It commits only in the state that it expects, so at most once,
@@ -49,12 +61,28 @@ public record Standby(boolean following, long era, long version, long keysThroug
   public static @Nullable String objection(Catalog catalog, @Nullable Step step) {
     Standby now = of(catalog);
     if (step == null) {
-      return now != null && now.following ? REFUSAL : null;
+      return now == null || !now.following ? null : now.equals(RETIRED) ? RETIREMENT : REFUSAL;
     }
-    if (now != null && !now.following) {
+    if (now != null && !now.following && !(step.to.equals(RETIRED) && catalog.level() >= LEVEL)) {
       return "this cluster has been promoted, and follows no backup any more";
     }
     return Objects.equals(now, step.from) ? null : "the standby is not where this step begins";
+  }
+
+  /** Whether it has given up data that it held, and waits to be given a whole version. */
+  public boolean awaitsRefill() {
+    return following && version == NOTHING && era > 0;
+  }
+
+  /** The same for a cluster. Every query asks, so this is quick for one that does not. */
+  public static boolean awaitsRefill(Catalog catalog) {
+    String text = catalog.settings().getOrDefault(SETTING, "");
+    return text.contains(" " + NOTHING + " ") && requireNonNull(parse(text)).awaitsRefill();
+  }
+
+  /** The state after it has given up data. It differs from this one, so no earlier step commits. */
+  public Standby emptied() {
+    return new Standby(true, era, NOTHING, NOTHING, millis + 1);
   }
 
   /** The stored form, which is empty for null. */

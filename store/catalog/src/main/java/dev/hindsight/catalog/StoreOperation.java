@@ -13,7 +13,8 @@ public sealed interface StoreOperation
         StoreOperation.Tidy,
         StoreOperation.Survey,
         StoreOperation.RelyOnHomes,
-        StoreOperation.RelyOnDrop {
+        StoreOperation.RelyOnDrop,
+        StoreOperation.Rewind {
   int store();
 
   /** All its graphs are cleared, and it gives up the prefixes that the record does not claim. */
@@ -31,6 +32,12 @@ public sealed interface StoreOperation
   /** It was taken to be dropped, so its graphs need no clearing. */
   record RelyOnDrop(int store) implements StoreOperation {}
 
+  /** It gets the content that it had at a version, which undoes its later writes. */
+  record Rewind(int store, long version) implements StoreOperation {
+    /** The first level that has this operation. */
+    public static final int LEVEL = 2;
+  }
+
   /** The tags are stored: never reuse one. */
   static Encoder encode(Encoder out, StoreOperation operation) {
     out.number(operation.store());
@@ -41,6 +48,7 @@ public sealed interface StoreOperation
       case RelyOnHomes _ -> out.number(3);
       case RelyOnDrop _ -> out.number(4);
       case GraphHomes.Claim claim -> out.number(5).term(claim.prefix().start());
+      case Rewind rewind -> out.number(7).number(rewind.version);
       case Standby.Step step ->
           out.number(6).string(Standby.text(step.from())).string(Standby.text(step.to()));
     };
@@ -57,6 +65,7 @@ public sealed interface StoreOperation
       case 5 -> new GraphHomes.Claim(new GraphPrefix(in.term()), store);
       case 6 ->
           new Standby.Step(Standby.parse(in.string()), requireNonNull(Standby.parse(in.string())));
+      case 7 -> new Rewind(store, in.number());
       default -> throw Decoder.malformed("unknown operation on a store");
     };
   }

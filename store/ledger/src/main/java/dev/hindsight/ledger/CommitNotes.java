@@ -15,6 +15,9 @@ import java.util.List;
  * @param keys a {@link KeyTable}, in no order
  */
 public record CommitNotes(long through, List<Time> times, List<HomeChange> homes, byte[] keys) {
+  /** So many of the latest versions have exact times. Others are rounded up within their second. */
+  public static final int EXACT_TIMES = 1 << 16;
+
   /** The leader's time of day for some versions up to this one. */
   public record Time(long through, long millis) {}
 

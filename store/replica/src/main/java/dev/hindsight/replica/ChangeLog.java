@@ -3,7 +3,6 @@ package dev.hindsight.replica;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Clock;
 import dev.hindsight.core.Decoder;
-import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
@@ -165,10 +164,7 @@ final class ChangeLog implements AutoCloseable {
         deletes.add(scan.quad());
       }
     }
-    Encoder listed = new Encoder();
-    ShardChange.of(List.of(), deletes, change.inserts()).encode(listed);
-    return new LoggedChange(
-        sent.version(), sent.previous(), listed.toBytes(), sent.subtracted(), sent.added());
+    return sent.spelledOut(change, deletes);
   }
 
   private void extractSoon(long version, ShardStore store, List<Term> graphs) {

@@ -149,9 +149,10 @@ class BackupKeysTest {
       String url = "--url=" + cluster.gateway();
       write(cluster, 1, "b");
       succeeds("backup", url, "--store=b", folder.resolve("b"));
-      String first = send(cluster, 2, "b").text();
+      write(cluster, 2, "b");
       succeeds("restore", url, "--store=b", folder.resolve("b"));
-      assertEquals(first, send(cluster, 2, "b").text());
+      write(cluster, 1, "b");
+      assertEquals(400, send(cluster, 2, "b").status());
       assertEquals(1, quads(cluster));
     }
   }
@@ -191,6 +192,7 @@ class BackupKeysTest {
       succeeds("restore", url, backup);
       write(fresh, 7, "a", "b");
       assertEquals(40, quads(fresh));
+      write(fresh, 1000, "a");
       Shell.failsWith("not empty", "restore", url, backup);
     }
   }

@@ -77,6 +77,7 @@ class BackupTest {
         succeeds("backup", "--url=" + proxy.url(), backup);
       }
       saved = quads(url);
+      succeeds("update", url, "INSERT DATA { <urn:s> <urn:p> <urn:later> }");
       failsWith("not empty", "restore", url, backup);
       failsWith("not empty", "backup", url, folder);
     }

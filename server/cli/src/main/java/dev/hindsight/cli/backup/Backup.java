@@ -1,6 +1,7 @@
 package dev.hindsight.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -20,16 +21,14 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
@@ -157,11 +156,6 @@ record Backup(
     return array.valueStream().map(JsonNode::asText).toList();
   }
 
-  /** A graph's name in a manifest, from its term in N-Quads. */
-  static String nameOf(String term) {
-    return term.startsWith("<") ? term.substring(1, term.length() - 1) : term;
-  }
-
   static Map<Long, Long> eras(JsonNode listing) {
     Usage.require(
         listing.has("eras"),
@@ -205,12 +199,7 @@ record Backup(
 
   /** From the answers of {@code /stores} and {@code /keys}. */
   static Backup of(
-      long version,
-      long millis,
-      long bytes,
-      @Nullable String only,
-      JsonNode listing,
-      JsonNode keyList)
+      long version, long millis, @Nullable String only, JsonNode listing, JsonNode keyList)
       throws IOException {
     Backup own = ofHomes(stores(listing, only));
     byte[] keys = keyList.required("keys").binaryValue();
@@ -224,7 +213,7 @@ record Backup(
         FORMAT,
         version,
         Instant.ofEpochMilli(millis).toString(),
-        bytes,
+        0,
         only,
         eras(listing),
         own.graphs,
@@ -237,7 +226,7 @@ record Backup(
 
   /** The names that its prefixes must leave to the other stores of a listing. */
   private Map<String, List<String>> othersIn(JsonNode listing) {
-    Function<String, @Nullable String> homes = homes();
+    Homes homes = homes();
     Map<String, List<String>> others = new LinkedHashMap<>();
     readable(listing)
         .forEach(
@@ -245,19 +234,30 @@ record Backup(
                 others.put(
                     name,
                     texts(other.required("graphs")).stream()
-                        .filter(graph -> !graphs.containsKey(name) && homes.apply(graph) != null)
+                        .filter(graph -> !graphs.containsKey(name) && homes.storeOf(graph) != null)
                         .toList()));
     others.values().removeIf(List::isEmpty);
     return others;
   }
 
+  Backup withBytes(long length) {
+    return new Backup(
+        format,
+        version,
+        time,
+        length,
+        store,
+        eras,
+        graphs,
+        prefixes,
+        keys,
+        keysOf,
+        othersUnder,
+        salts);
+  }
+
   /** The same for a later version. */
-  Backup at(
-      long later,
-      Map<String, List<String>> laterGraphs,
-      Map<String, List<String>> laterPrefixes,
-      byte[] laterKeys,
-      Map<String, byte[]> laterKeysOf) {
+  Backup at(long later, Homes homes, byte[] laterKeys, Map<String, byte[]> laterKeysOf) {
     return new Backup(
         format,
         later,
@@ -265,8 +265,8 @@ record Backup(
         bytes,
         store,
         eras,
-        laterGraphs,
-        laterPrefixes,
+        homes.graphs(),
+        homes.prefixes(),
         laterKeys,
         laterKeysOf,
         othersUnder,
@@ -296,27 +296,27 @@ record Backup(
     return KeyTable.select(counted, KeyTable.KEY_BYTES, unplaced.stream());
   }
 
-  /** Tells the store of a graph, by its name as it stands in this manifest; null for none. */
-  Function<String, @Nullable String> homes() {
-    Map<String, String> listed = new HashMap<>();
-    graphs.forEach((home, names) -> names.forEach(name -> listed.put(name, home)));
-    // No two prefixes overlap, so only the nearest before a name may cover it.
-    NavigableMap<String, String> claims = new TreeMap<>();
-    prefixes.forEach((home, starts) -> starts.forEach(start -> claims.put(start, home)));
-    return graph -> {
-      String home = listed.get(graph);
-      if (home != null) {
-        return home;
-      }
-      Map.Entry<String, String> claim = claims.floorEntry(graph);
-      if (claim != null && covers(claim.getKey(), graph)) {
-        return claim.getValue();
-      }
-      return covers("", graph) ? claims.get("") : null;
-    };
+  Homes homes() {
+    return Homes.of(graphs, prefixes);
   }
 
-  static boolean covers(String prefix, String graph) {
-    return graph.startsWith(prefix) && graph.startsWith("_:") == prefix.startsWith("_:");
+  /** The keys that name any store, by the stores of their writes. */
+  Map<List<String>, byte[]> keysByStores() {
+    Map<Integer, List<String>> storesOf = new TreeMap<>();
+    keysOf.forEach(
+        (name, places) ->
+            BitSet.valueOf(places).stream()
+                .forEach(key -> storesOf.computeIfAbsent(key, _ -> new ArrayList<>()).add(name)));
+    return storesOf.keySet().stream()
+        .collect(
+            Collectors.groupingBy(
+                key -> requireNonNull(storesOf.get(key)),
+                Collectors.collectingAndThen(
+                    Collectors.toList(),
+                    places ->
+                        KeyTable.select(
+                            keys,
+                            KeyTable.BARE_KEY_BYTES,
+                            places.stream().mapToInt(Integer::intValue)))));
   }
 }

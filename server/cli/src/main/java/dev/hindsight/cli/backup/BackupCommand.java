@@ -40,19 +40,21 @@ public final class BackupCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     BackupFolder folder = new BackupFolder(path);
     try (GatewayClient client = gateway.connect();
-        Closeable _ = folder.lock()) {
-      Saver saver =
-          new Saver(
-              client.givingUpAfter(follow ? FOLLOWING_SILENCE : Saver.LONG_SILENCE), folder, store);
+        Closeable _ = folder.lock();
+        Saver saver =
+            new Saver(
+                client.givingUpAfter(follow ? FOLLOWING_SILENCE : Saver.LONG_SILENCE),
+                folder,
+                store)) {
       if (follow) {
         System.out.println("Saving every write in " + folder + ", until stopped.");
         Following.run(
             () -> {
-              saver.save();
+              saver.saveRound();
               return true;
             },
             Transfers::mayPass);
-      } else if (Transfers.withRetries("Starting again", saver::save)) {
+      } else if (Transfers.withRetries("Starting again", saver::saveOnce)) {
         System.out.printf("Added the changes: %s has %s.%n", folder, folder.newest().span());
       }
     }

@@ -1,6 +1,8 @@
 package dev.hindsight.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hindsight.cli.client.ChangeLine;
+import dev.hindsight.cli.client.ChangesAnswer;
 import dev.hindsight.cli.client.Export;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.Progress;
@@ -37,6 +39,10 @@ record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> 
       backup = save(data);
     } catch (IOException | RuntimeException failure) {
       Files.deleteIfExists(data);
+      if (failure instanceof HindsightException known && known.code() == ErrorCode.VERSION_GONE) {
+        // Another try is of a later version.
+        throw new HindsightException(ErrorCode.NOT_READY, known.getMessage(), known);
+      }
       throw failure;
     }
     backup.write(folder);
@@ -44,15 +50,16 @@ record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> 
   }
 
   private Backup save(Path data) throws IOException {
-    long millis;
-    long version;
+    JsonNode before = listing(client);
+    long askedMillis = System.currentTimeMillis();
+    Backup manifest;
     // The file comes first, so that a disk which refuses it costs the cluster no export.
     try (OutputStream out =
             new Gzip(Channels.newOutputStream(BackupFolder.openPrivate(data).truncate(0)));
         Export export = Transfers.remote(() -> new Export(client, store));
         Progress progress = new Progress()) {
-      millis = System.currentTimeMillis();
-      version = export.version();
+      // Before the data, which may take hours, while the cluster still knows all about the version.
+      manifest = describe(export, before, askedMillis);
       byte[] buffer = new byte[Gzip.BUFFER_BYTES];
       IOSupplier<Integer> read = () -> export.read(buffer);
       for (int count = Transfers.remote(read); count >= 0; count = Transfers.remote(read)) {
@@ -60,26 +67,56 @@ record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> 
         progress.show(() -> "Saved %,.1f MB".formatted(data.toFile().length() / 1e6));
       }
     }
+    return manifest.withBytes(Files.size(data));
+  }
+
+  private Backup describe(Export export, JsonNode before, long askedMillis) throws IOException {
+    long answeredMillis = System.currentTimeMillis();
+    long version = export.version();
     JsonNode keys =
         Transfers.withRetries(
             "Asking again",
-            () ->
-                Transfers.remote(
-                    () ->
-                        client.json(client.request("/keys", "version", version, "store", store))));
-    // A later list covers every graph in the data, unless a store has left it or given up its
-    // prefixes.
+            () -> client.json(client.request("/keys", "version", version, "store", store)));
     JsonNode listing = Transfers.withRetries("Asking again", () -> listing(client));
+    Map<Long, Long> present = Backup.eras(listing);
     Usage.require(
-        Backup.areOfOneCluster(eras, Backup.eras(listing)),
+        Backup.areOfOneCluster(eras, present)
+            && export.era().stream().allMatch(present::containsKey),
         "another cluster has taken the address during the backup");
-    if (store == null && listing.path("lastDrop").asLong() > version) {
+    if (listing.path("lastDrop").asLong() > version) {
       throw new HindsightException(ErrorCode.NOT_READY, "a store was dropped during the backup");
     }
-    if (Backup.stores(listing, store).values().stream()
-        .anyMatch(each -> each.path("emptied").asLong() > version)) {
-      throw new HindsightException(ErrorCode.NOT_READY, "a store was emptied during the backup");
+    long millis =
+        listing.path("version").asLong() == version
+            ? answeredMillis
+            : Math.max(askedMillis, Math.min(answeredMillis, lastMillisOf(version)));
+    Backup later = Backup.of(version, millis, store, listing, keys);
+    // A later list covers every graph in the data, unless a store has given up its prefixes.
+    return Backup.stores(listing, store).values().stream()
+            .anyMatch(each -> each.path("emptied").asLong() > version)
+        ? later.at(version, homesAt(version, before), later.keys(), later.keysOf())
+        : later;
+  }
+
+  /** The last time of day at which no write had followed a version, or 0 if that is not known. */
+  private long lastMillisOf(long version) throws IOException {
+    try (ChangesAnswer stream = new ChangesAnswer(client, "since", version, "store", store)) {
+      for (ChangeLine line = stream.nextLine(); line != null; line = stream.nextLine()) {
+        if (line.kind() == ChangeLine.Kind.TIME) {
+          return line.time().toEpochMilli() - 1;
+        }
+      }
+      return stream.askedMillis();
+    } catch (HindsightException _) {
+      // A cluster that cannot give its changes must still be backed up.
+      return 0;
     }
-    return Backup.of(version, millis, Files.size(data), store, listing, keys);
+  }
+
+  /** From an earlier listing, and the writes since. */
+  private Homes homesAt(long version, JsonNode earlier) throws IOException {
+    ManifestEditor editor = new ManifestEditor(Backup.ofHomes(Backup.stores(earlier, store)));
+    new ClusterSource(client, store).read(earlier.path("version").asLong(), version, editor::take);
+    return editor.homes();
   }
 }

@@ -26,18 +26,12 @@ import java.util.regex.Pattern;
 record Chain(Path folder, Backup base) {
   static final String AFTER = "# After version ";
   static final String THROUGH = "# Through version ";
-  static final String VERSION = "H version ";
 
   private static final int DIGITS = 20;
   private static final String SUFFIX = ".rdfp.gz";
 
   static Path changesIn(Path folder) {
     return folder.resolve("changes");
-  }
-
-  /** The number in a line that begins with {@link #VERSION}. */
-  static long versionIn(String line) {
-    return Long.parseLong(line, VERSION.length(), line.length() - " .".length(), 10);
   }
 
   Path headFile() {
@@ -100,6 +94,22 @@ record Chain(Path folder, Backup base) {
         < head.earlierBytes()) {
       throw new Damaged("a file of " + changesIn(folder) + " is missing or cut short", -1);
     }
+  }
+
+  /** Reads the base and all changes, and throws {@link Damaged} if any checksum is wrong. */
+  void verify() throws IOException {
+    Backup.read(folder);
+    Backup.checkedData(folder);
+    verifyChangesAfter(base.version());
+  }
+
+  /** The same for the last file of changes, which is what a standby needs next. */
+  void verifyLastFile() throws IOException {
+    verifyChangesAfter(head().file());
+  }
+
+  private void verifyChangesAfter(long version) throws IOException {
+    new ChainReader(this).read(version, head().through(), _ -> {});
   }
 
   private static void requireLength(Path file, long bytes) {

@@ -2,10 +2,10 @@ package dev.hindsight.cli.backup;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.hindsight.cli.client.ChangeLine;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -15,19 +15,9 @@ import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the writes of a {@link Chain}, and checks that none is missing. */
-final class ChainReader {
-  private static final String TIME = "H time \"";
-
-  /** Takes writes in order. After a failure, whatever it got must be thrown away. */
-  interface Visitor {
-    /** Whether to go on with a write that was committed at this time. */
-    default boolean takes(Instant time) {
-      return true;
-    }
-
-    /** Takes any other line of a write. */
-    void line(String line) throws IOException;
-  }
+final class ChainReader implements Source {
+  /** The first two bytes of a gzip member. */
+  private static final int MEMBER_START = 0x1f8b;
 
   /** Knows how far its reader has come, and not only how far it has read ahead. */
   private static final class Batches extends BufferedInputStream {
@@ -55,12 +45,9 @@ final class ChainReader {
     this.chain = chain;
   }
 
-  /**
-   * Reads the writes after one version, up to another. Going on from the last call is quick.
-   *
-   * @return the version that the visitor has reached, which is lower if it has declined a write
-   */
-  long read(long after, long through, Visitor visitor) throws IOException {
+  /** Going on from the last call is quick. Damage to writes that are not wanted is passed over. */
+  @Override
+  public long read(long after, long through, Visitor visitor) throws IOException {
     if (after < through && after != reached) {
       long nearest = requireNonNullElse(chain.files().floor(after), chain.base().version());
       if (reached > after || reached < nearest) {
@@ -81,24 +68,86 @@ final class ChainReader {
             reached);
       }
       try (FileChannel channel = FileChannel.open(chain.file(file))) {
-        Batches batches = new Batches(channel.position(offset));
-        Batch batch = new Batch(batches);
-        long wanted = batch.visit(after, through, visitor);
-        if (batch.through > wanted) {
-          return wanted;
+        if (reached < after && skipsBatch(channel, after)) {
+          continue;
         }
-        reached = batch.through;
-        offset = batches.offset();
+        Selection selection = new Selection(after, through, visitor);
+        Batch batch = new Batch(channel, offset);
+        batch.visit(selection);
+        if (batch.through > selection.wanted()) {
+          return selection.wanted();
+        }
+        pass(batch);
       }
     }
     return through;
   }
 
+  @Override
+  public SavedVersion whole(long version) throws IOException {
+    return new SavedVersion(chain, version, Instant.MAX);
+  }
+
+  private void pass(Batch batch) throws IOException {
+    reached = batch.through;
+    offset = batch.packed.offset();
+  }
+
+  /** Moves past the next batch, unless that may have a write after this version. */
+  private boolean skipsBatch(FileChannel channel, long after) throws IOException {
+    try {
+      Batch batch = new Batch(channel, offset);
+      batch.visit(new Selection(after, after, _ -> {}));
+      if (batch.through <= after) {
+        pass(batch);
+      }
+      return batch.through <= after;
+    } catch (Damaged damage) {
+      if (!findsLaterBatch(channel, after)) {
+        throw damage;
+      }
+      return true;
+    }
+  }
+
+  /** A damaged batch does not say where it ends, so this looks for the start of the next. */
+  private boolean findsLaterBatch(FileChannel channel, long after) throws IOException {
+    try (Batches rest = new Batches(FileChannel.open(chain.file(file)).position(offset + 1))) {
+      for (int pair = 0, next = rest.read(); next >= 0; next = rest.read()) {
+        pair = (pair << Byte.SIZE | next) & 0xffff;
+        if (pair == MEMBER_START) {
+          long start = rest.offset() - Short.BYTES;
+          long follows = versionBefore(channel, start);
+          if (follows > reached && follows <= after) {
+            reached = follows;
+            offset = start;
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /** The version that the batch at an offset follows, or -1 if none begins there. */
+  private long versionBefore(FileChannel channel, long start) throws IOException {
+    try {
+      Batch batch = new Batch(channel, start);
+      try (batch.lines) {
+        return batch.readStart();
+      }
+    } catch (Damaged _) {
+      return -1;
+    }
+  }
+
   private final class Batch {
+    private final Batches packed;
     private final BufferedReader lines;
     private long through = -1;
 
-    Batch(InputStream packed) {
+    Batch(FileChannel channel, long start) throws IOException {
+      packed = new Batches(channel.position(start));
       try {
         lines = Gzip.reader(new GzipCompressorInputStream(CloseShieldInputStream.wrap(packed)));
       } catch (IOException _) {
@@ -106,11 +155,11 @@ final class ChainReader {
       }
     }
 
-    /** Gives the last version that is wanted. It reads on to the end, where the checksum is. */
-    long visit(long after, long wanted, Visitor visitor) throws IOException {
+    /** It reads on to the end, where the checksum is. */
+    void visit(Selection selection) throws IOException {
       try (lines) {
         try {
-          return visitLines(after, wanted, visitor);
+          visitLines(selection);
         } catch (RuntimeException failure) {
           // A line that makes no sense may be the first sign of damage.
           while (!(failure instanceof Damaged) && next() != null) {}
@@ -119,30 +168,28 @@ final class ChainReader {
       }
     }
 
-    private long visitLines(long after, long last, Visitor visitor) throws IOException {
-      if (!(Chain.AFTER + reached).equals(next())) {
+    /** The version that its first line names, or -1. */
+    long readStart() {
+      String line = next();
+      return line != null && line.matches(Chain.AFTER + "\\d{1,18}")
+          ? Long.parseLong(line.substring(Chain.AFTER.length()))
+          : -1;
+    }
+
+    private void visitLines(Selection selection) throws IOException {
+      if (readStart() != reached) {
         throw damaged();
       }
-      long wanted = last;
-      long version = reached;
       for (String line = next(); line != null; line = next()) {
         if (line.startsWith(Chain.THROUGH)) {
           through = Long.parseLong(line.substring(Chain.THROUGH.length()));
-        } else if (line.startsWith(Chain.VERSION)) {
-          version = Chain.versionIn(line);
-        } else if (version > after && version <= wanted) {
-          if (!line.startsWith(TIME)) {
-            visitor.line(line);
-          } else if (!visitor.takes(
-              Instant.parse(line.substring(TIME.length(), line.lastIndexOf('"'))))) {
-            wanted = version - 1;
-          }
+        } else {
+          selection.take(ChangeLine.of(line));
         }
       }
       if (through <= reached) {
         throw damaged();
       }
-      return wanted;
     }
 
     private @Nullable String next() {

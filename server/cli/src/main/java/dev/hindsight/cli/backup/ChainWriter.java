@@ -1,5 +1,6 @@
 package dev.hindsight.cli.backup;
 
+import dev.hindsight.cli.client.ChangeLine;
 import dev.hindsight.cli.client.ChangesAnswer;
 import dev.hindsight.core.Folders;
 import java.io.BufferedWriter;
@@ -17,7 +18,7 @@ final class ChainWriter {
   /** A long answer is saved in parts, so that one which breaks off has not been in vain. */
   private static final long BATCH_CHARACTERS = 32 << 20;
 
-  private final Chain chain;
+  final Chain chain;
   private Head head;
 
   /** It adds nothing to a chain that has lost files, now or later, but throws {@link Damaged}. */
@@ -41,7 +42,7 @@ final class ChainWriter {
   /** Saves an answer to its end. */
   void append(ChangesAnswer stream) throws IOException {
     chain.requireFiles(head);
-    String line = stream.nextLine();
+    ChangeLine line = stream.nextLine();
     while (line != null || head.through() < stream.through()) {
       appendBatch(line, stream);
       line = stream.nextLine();
@@ -51,7 +52,7 @@ final class ChainWriter {
     }
   }
 
-  private void appendBatch(@Nullable String first, ChangesAnswer stream) throws IOException {
+  private void appendBatch(@Nullable ChangeLine first, ChangesAnswer stream) throws IOException {
     boolean full = head.bytes() >= FILE_BYTES;
     long file = full ? head.through() : head.file();
     long start = full ? 0 : head.bytes();
@@ -79,16 +80,16 @@ final class ChainWriter {
   }
 
   /** Copies whole writes, and gives the version that they reach. */
-  private static long copy(@Nullable String first, ChangesAnswer stream, BufferedWriter out)
+  private static long copy(@Nullable ChangeLine first, ChangesAnswer stream, BufferedWriter out)
       throws IOException {
     long version = 0;
     long characters = 0;
-    for (String line = first; line != null; line = stream.nextLine()) {
-      out.append(line).append('\n');
-      characters += line.length();
-      if (line.startsWith(Chain.VERSION)) {
-        version = Chain.versionIn(line);
-      } else if (characters >= BATCH_CHARACTERS && line.equals("TC .")) {
+    for (ChangeLine line = first; line != null; line = stream.nextLine()) {
+      out.append(line.text()).append('\n');
+      characters += line.text().length();
+      if (line.kind() == ChangeLine.Kind.VERSION) {
+        version = line.version();
+      } else if (characters >= BATCH_CHARACTERS && line.kind() == ChangeLine.Kind.COMMIT) {
         return version;
       }
     }

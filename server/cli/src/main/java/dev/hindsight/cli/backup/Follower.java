@@ -3,10 +3,16 @@ package dev.hindsight.cli.backup;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.Progress;
+import dev.hindsight.cli.client.Transfers;
+import dev.hindsight.core.Clock;
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.config.Usage;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Set;
+import org.apache.commons.io.function.Uncheck;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a standby up with a backup. Each step reads the standby's state, and writes only if that
@@ -16,10 +22,22 @@ final class Follower {
   /** While the primary has no writes, the standby hears so often that it is up to date. */
   private static final long IDLE_MILLIS = 5_000;
 
+  /** How long a failure that waiting does not mend may last, as while a new base is begun. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
   private final GatewayClient client;
   private final StandbyClient standby;
   private final BackupFolder folder;
   private final StandbySteps steps;
+  private @Nullable ChainReader reader;
+
+  /** The standby's version at the last look. */
+  private long heldVersion;
+
+  private @Nullable Stall stall;
+
+  /** How far the standby and a new base had come when such a failure was first seen. */
+  private record Stall(long version, long baseBytes, long sinceNanos) {}
 
   Follower(GatewayClient client, BackupFolder folder) {
     this.client = client;
@@ -30,20 +48,40 @@ final class Follower {
 
   /** Returns once the standby has been promoted. */
   void follow() throws IOException, InterruptedException {
-    attach();
+    Following.run(
+        () -> {
+          attach();
+          return false;
+        },
+        Transfers::mayPass);
     System.out.println("Following " + folder + ", until 'hindsight promote'.");
     try (Progress progress = new Progress()) {
       Following.run(
           () -> {
             Standby state = catchUp();
+            stall = null;
             progress.show(() -> "The standby holds " + StandbyClient.holding(state));
             return state.following();
           },
-          failure ->
-              !(failure instanceof HindsightException known
-                  && Set.of(401, 403).contains(known.code().httpStatus())));
+          this::mayPass);
     }
     System.out.println("The standby has been promoted.");
+  }
+
+  /** It waits for a store that the primary has added, since the operator adds it here next. */
+  private boolean mayPass(Exception failure) {
+    ErrorCode code =
+        failure instanceof HindsightException known ? known.code() : ErrorCode.INTERNAL;
+    if (Transfers.mayPass(failure) || code == ErrorCode.UNKNOWN_STORE) {
+      stall = null;
+      return true;
+    }
+    long baseBytes = Uncheck.get(folder::bytesOfNextBase);
+    if (stall == null || stall.version != heldVersion || stall.baseBytes != baseBytes) {
+      stall = new Stall(heldVersion, baseBytes, Clock.nanos());
+    }
+    return !Set.of(401, 403).contains(code.httpStatus())
+        && Clock.nanos() - stall.sinceNanos < PATIENCE.toNanos();
   }
 
   /** The newest chain. One store's would leave the others behind, or empty them. */
@@ -57,17 +95,19 @@ final class Follower {
 
   private void attach() throws IOException {
     Backup base = followed().base();
-    if (standby.state() == null) {
+    if (standby.status().state() == null) {
       try {
         makeStandby(base);
       } catch (HindsightException failure) {
         // Otherwise another follower was first.
-        if (standby.state() == null) {
+        if (standby.status().state() == null) {
           throw failure;
         }
       }
     }
-    Standby state = state();
+    Standby state = standby.status().required();
+    Usage.require(
+        !state.equals(Standby.RETIRED), Standby.RETIREMENT + "; only a new one can be a standby");
     Usage.require(
         state.following(), "this cluster has been promoted; only a new one can be a standby");
     requireSamePrimary(state);
@@ -75,7 +115,7 @@ final class Follower {
 
   private void makeStandby(Backup base) throws IOException {
     Restore restore = new Restore(client, null, new Progress());
-    restore.requireStores(base);
+    restore.requireStores(base.graphs().keySet());
     StandbySteps.requireEmpty(restore);
     Usage.require(
         !Backup.areOfOneCluster(
@@ -86,8 +126,7 @@ final class Follower {
 
   private void requireSamePrimary(Standby state) throws IOException {
     for (Chain chain : folder.chains()) {
-      if (state.version() == Standby.NOTHING
-          || (chain.hasHead() && chain.head().eras().containsKey(state.era()))) {
+      if (state.era() == 0 || (chain.hasHead() && chain.head().eras().containsKey(state.era()))) {
         return;
       }
     }
@@ -98,30 +137,27 @@ final class Follower {
   /** Applies all that the backup has now, and gives the standby's state. */
   Standby catchUp() throws IOException {
     Head goal = followed().head();
-    for (Standby state = state(); ; state = state()) {
-      try {
-        if (!state.following() || !step(state, goal)) {
-          return state;
-        }
-      } catch (HindsightException failure) {
-        // Otherwise the step has been made after all, or another follower's, or a promotion.
-        if (state.equals(state())) {
-          throw failure;
-        }
-      }
-    }
+    String primary = folder.primary();
+    return standby.advance(
+        status -> {
+          status.requireAvailable();
+          Standby state = status.required();
+          heldVersion = state.version();
+          if (step(state, goal)) {
+            return true;
+          }
+          if (primary != null && !primary.equals(status.primary())) {
+            standby.notePrimary(state, primary);
+          }
+          return false;
+        });
   }
 
-  boolean isInLastFile(Damaged damage) throws IOException {
-    return damage.intactThrough >= 0 && damage.intactThrough >= folder.newest().head().file();
-  }
-
-  private Standby state() throws IOException {
-    Standby state = standby.state();
-    if (state == null) {
-      throw Usage.error("the cluster at this address is no standby");
+  private ChainReader readerOf(Chain chain) {
+    if (reader == null || !reader.chain.equals(chain)) {
+      reader = new ChainReader(chain);
     }
-    return state;
+    return reader;
   }
 
   /** Says whether there was anything to do. */
@@ -141,14 +177,9 @@ final class Follower {
       Head head = chain.head();
       if (head.includes(state.era(), state.version())
           && chain.base().version() <= state.version()
-          && state.version() <= head.through()) {
-        if (state.keysThrough() != state.version()) {
-          steps.addMissingKeys(chain, state);
-          return true;
-        }
-        if (state.version() < head.through() && applyIntact(chain, head, state)) {
-          return true;
-        }
+          && state.version() <= head.through()
+          && stepsAlong(chain, head, state)) {
+        return true;
       }
     }
     requireSamePrimary(state);
@@ -157,19 +188,30 @@ final class Follower {
     if (head.includes(state.era(), state.version()) && newest.base().version() <= state.version()) {
       return false;
     }
+    if (state.awaitsRefill()) {
+      // Its readers have seen later versions than the base.
+      steps.giveWhole(readerOf(newest), head, state, head.through(), head.millis());
+      return true;
+    }
     if (state.version() != Standby.NOTHING) {
       System.err.printf(
           "The backup has a gap after version %d. The standby is given version %d whole.%n",
           state.version(), newest.base().version());
     }
-    steps.giveBase(newest, head, state);
+    steps.giveWhole(readerOf(newest), head, state, newest.base().version(), newest.base().millis());
     return true;
   }
 
-  /** Says no if the next write is damaged, and a later base leads past it. */
-  private boolean applyIntact(Chain chain, Head head, Standby state) throws IOException {
+  /** Says no at the chain's end, or if its next write is damaged and a later base leads past it. */
+  private boolean stepsAlong(Chain chain, Head head, Standby state) throws IOException {
     try {
-      steps.apply(chain, head, state, head.through());
+      if (state.keysThrough() != state.version()) {
+        steps.finishStep(readerOf(chain), chain.base().version(), state);
+      } else if (state.version() < head.through()) {
+        steps.apply(readerOf(chain), head, state, head.through());
+      } else {
+        return false;
+      }
     } catch (Damaged damage) {
       if (damage.intactThrough <= state.version()) {
         if (folder.newest().base().version() > state.version()) {
@@ -177,7 +219,7 @@ final class Follower {
         }
         throw damage;
       }
-      steps.apply(chain, head, state, damage.intactThrough);
+      steps.apply(readerOf(chain), head, state, damage.intactThrough);
     }
     return true;
   }

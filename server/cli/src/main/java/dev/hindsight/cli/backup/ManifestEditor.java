@@ -1,12 +1,12 @@
 package dev.hindsight.cli.backup;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Store;
+import dev.hindsight.cli.client.ChangeLine;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.KeyTable;
-import dev.hindsight.rdf.TermRules;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -29,99 +30,105 @@ final class ManifestEditor {
   private static final int MOST_KEYS = 250_000;
 
   private final Backup start;
-  private final List<String> stores = new ArrayList<>();
-
-  /** With their stores. */
-  private final Map<String, String> graphs = new HashMap<>();
-
-  private final Map<String, String> prefixes = new HashMap<>();
+  private Homes homes;
 
   /** Oldest first, each with a mask of places in the list of stores. */
   private final SequencedMap<ByteBuffer, Long> keys = new LinkedHashMap<>();
 
-  /** The one that the present write's headers are about. */
-  private @Nullable String store;
+  /** Those that the present write has named. Its next headers are about the last. */
+  private final List<String> written = new ArrayList<>();
 
-  private boolean changedHomes;
+  /** The prefixes that it has given up, with their stores. */
+  private final Map<String, String> released = new HashMap<>();
 
-  /** The prefixes that were given up, other than for a shorter one. */
-  private final Set<String> freed = new HashSet<>();
+  private Homes beforeWrite;
+  private @Nullable Homes beforeFreeing;
+  private final Set<String> homeless = new HashSet<>();
+  private String lastGraph = "";
 
   ManifestEditor(Backup start) {
+    this(start, start.homes());
+  }
+
+  /** One that begins with no keys. */
+  ManifestEditor(Homes homes) {
+    this(Backup.ofHomes(Map.of()), homes);
+  }
+
+  private ManifestEditor(Backup start, Homes homes) {
     this.start = start;
-    start
-        .graphs()
-        .forEach(
-            (name, own) -> {
-              stores.add(name);
-              own.forEach(graph -> graphs.put(graph, name));
-            });
-    start.prefixes().forEach((name, own) -> own.forEach(prefix -> prefixes.put(prefix, name)));
+    this.homes = homes;
+    beforeWrite = homes;
     addKeys(start.keys(), null);
     start.keysOf().keySet().forEach(name -> addKeys(start.keys(name), name));
   }
 
-  /** Takes a line of a write, and says whether it is other than a quad. */
-  boolean takes(String line) {
-    if (line.startsWith("H ")) {
-      int space = line.indexOf(' ', "H ".length());
-      header(
-          line.substring("H ".length(), space),
-          text(line.substring(space + 1, line.length() - " .".length())));
-    } else if (line.startsWith("T")) {
-      store = null;
-    } else {
-      return false;
-    }
-    return true;
-  }
-
-  private static String text(String term) {
-    return term.startsWith("\"") ? TermRules.term("a header", term).text() : Backup.nameOf(term);
-  }
-
-  private void header(String name, String value) {
-    if (name.equals("key")) {
-      addKeys(Base64.getDecoder().decode(value), store);
-      return;
-    }
-    store = name.equals("store") ? value : store;
-    String home = requireNonNull(store);
-    if (!stores.contains(home)) {
-      stores.add(home);
-      graphs.put(Store.GRAPH_PREFIX + home, home);
-    }
-    changedHomes |= !name.equals("store");
-    switch (name) {
-      case "store" -> {}
-      case "graph" -> graphs.put(value, home);
-      case "prefix" -> {
-        // It takes the place of its store's names and longer prefixes.
-        for (Map<String, String> homes : List.of(graphs, prefixes)) {
-          homes
-              .entrySet()
-              .removeIf(
-                  each ->
-                      each.getValue().equals(home)
-                          && Backup.covers(value, each.getKey())
-                          && !each.getKey().startsWith(Store.GRAPH_PREFIX));
-        }
-        prefixes.put(value, home);
-        freed.removeIf(prefix -> Backup.covers(value, prefix));
+  /** Takes the next line of a write. */
+  void take(ChangeLine line) {
+    switch (line.kind()) {
+      case STORE -> {
+        written.add(line.value());
+        homes = homes.withStore(written.getLast());
       }
-      case "released" -> {
-        prefixes.remove(value, home);
-        freed.add(value);
+      case KEY ->
+          addKeys(
+              Base64.getDecoder().decode(line.value()),
+              written.isEmpty() ? null : written.getLast());
+      case GRAPH -> list(line.value(), written.getLast());
+      case PREFIX -> {
+        noteFreeingIf(!homes.allows(line.value(), written.getLast()));
+        homes = homes.claiming(line.value(), written.getLast());
       }
-      default ->
+      case RELEASED -> {
+        released.put(line.value(), written.getLast());
+        homes = homes.releasing(line.value(), written.getLast());
+      }
+      case ADD -> requireHome(line.graph());
+      case COMMIT -> endWrite();
+      case VERSION, TIME, CLEARED, EMPTIED, BEGIN, DELETE -> {}
+      case UNKNOWN ->
           throw new HindsightException(
               ErrorCode.TOO_NEW,
-              "the backup has a header '%.40s': use a newer Hindsight".formatted(name));
+              "the backup has a line '%.40s': use a newer Hindsight".formatted(line.text()));
+    }
+  }
+
+  private void list(String graph, String store) {
+    noteFreeingIf(!store.equals(requireNonNullElse(homes.storeOf(graph), store)));
+    homes = homes.listing(graph, store);
+  }
+
+  /**
+   * Below level 2, the stream does not say which names a dropped store has when it is added again.
+   * But a write to one store can only have added to that one's graphs.
+   */
+  private void requireHome(String graph) {
+    if (!graph.equals(lastGraph) && homes.storeOf(graph) == null) {
+      if (written.size() == 1) {
+        homes = homes.listing(graph, written.getFirst());
+      } else {
+        homeless.add(graph);
+      }
+    }
+    lastGraph = graph;
+  }
+
+  private void endWrite() {
+    released.forEach((prefix, store) -> noteFreeingIf(!homes.hasClaimed(prefix, store)));
+    released.clear();
+    written.clear();
+    lastGraph = "";
+    beforeWrite = homes;
+  }
+
+  private void noteFreeingIf(boolean freed) {
+    if (freed && beforeFreeing == null) {
+      beforeFreeing = beforeWrite;
     }
   }
 
   private void addKeys(byte[] bare, @Nullable String of) {
-    long mask = of == null ? 0 : 1L << stores.indexOf(of);
+    long mask = of == null ? 0 : 1L << homes.stores().indexOf(of);
     for (int at = 0; at < bare.length; at += KeyTable.BARE_KEY_BYTES) {
       keys.merge(ByteBuffer.wrap(bare, at, KeyTable.BARE_KEY_BYTES), mask, (a, b) -> a | b);
       if (keys.size() > MOST_KEYS) {
@@ -130,17 +137,35 @@ final class ManifestEditor {
     }
   }
 
-  boolean hasChangedHomes() {
-    return changedHomes;
+  Homes homes() {
+    return homes;
   }
 
-  /** Whether some names of graphs have lost their home. */
-  boolean hasFreedNames() {
-    return !freed.isEmpty();
+  /** The homes just before the first write that took a name from its store, if any has. */
+  @Nullable Homes beforeFreeing() {
+    return beforeFreeing;
+  }
+
+  /** A graph that has got quads, and whose store the writes do not tell. */
+  Optional<String> homeless() {
+    return homeless.stream().filter(graph -> homes.storeOf(graph) == null).findAny();
   }
 
   /** The manifest as it now stands. */
   Backup at(long version) {
+    return manifest(version, homes);
+  }
+
+  boolean hasKeys() {
+    return !keys.isEmpty();
+  }
+
+  /** The manifest without the homes, which may be many. */
+  Backup keysAt(long version) {
+    return manifest(version, Homes.of(Map.of(), Map.of()));
+  }
+
+  private Backup manifest(long version, Homes listed) {
     ByteBuffer bare = ByteBuffer.allocate(keys.size() * KeyTable.BARE_KEY_BYTES);
     Map<String, BitSet> places = new LinkedHashMap<>();
     keys.forEach(
@@ -149,19 +174,12 @@ final class ManifestEditor {
               .forEach(
                   id ->
                       places
-                          .computeIfAbsent(stores.get(id), _ -> new BitSet())
+                          .computeIfAbsent(homes.stores().get(id), _ -> new BitSet())
                           .set(bare.position() / KeyTable.BARE_KEY_BYTES));
           bare.put(key.duplicate());
         });
     Map<String, byte[]> keysOf = new LinkedHashMap<>();
     places.forEach((name, own) -> keysOf.put(name, own.toByteArray()));
-    return start.at(version, byStore(graphs), byStore(prefixes), bare.array(), keysOf);
-  }
-
-  private Map<String, List<String>> byStore(Map<String, String> homes) {
-    Map<String, List<String>> names = new LinkedHashMap<>();
-    stores.forEach(name -> names.put(name, new ArrayList<>()));
-    homes.forEach((name, home) -> requireNonNull(names.get(home)).add(name));
-    return names;
+    return start.at(version, listed, bare.array(), keysOf);
   }
 }

@@ -5,22 +5,25 @@ import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.GatewayOptions;
 import dev.hindsight.cli.client.Transfers;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.node.config.TextFiles;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code hindsight promote}. */
 @Command(
     name = "promote",
     description =
-        "Make a standby a primary, for good: it takes writes, and follows its backup no more.")
+        "Make a standby a primary, for good. If the old primary answers, stop its writes and fetch its last ones first.")
 public final class PromoteCommand implements Callable<Integer> {
   private static final int TRIES_FOR_KEYS = 50;
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -33,8 +36,38 @@ public final class PromoteCommand implements Callable<Integer> {
       description = "The backup that it follows. What is left of that is applied first.")
   @Nullable Path path;
 
+  @Option(
+      names = "--primary",
+      paramLabel = "URL",
+      description = "The old primary's address. Default: the one that the backup was taken from.")
+  @Nullable String primaryUrl;
+
+  @Option(
+      names = "--primary-token-file",
+      paramLabel = "FILE",
+      description = "A file that holds a token of the old primary, with admin on '*'.")
+  @Nullable Path primaryTokenFile;
+
+  @Option(
+      names = "--primary-authority",
+      paramLabel = "FILE",
+      description = "The old primary's authority.pem. Default: that of --authority.")
+  @Nullable Path primaryAuthority;
+
+  @Option(
+      names = "--leave-primary",
+      description = "Do not contact the old primary, as in a drill. It goes on taking writes.")
+  boolean leavePrimary;
+
+  @Option(
+      names = "--force",
+      description =
+          "Only let the cluster take writes, as it is: even with a store down or missing, or retired.")
+  boolean force;
+
   @Override
   public Integer call() throws IOException {
+    Usage.require(!force || path == null, "--force applies nothing; leave out the folder");
     try (GatewayClient client = gateway.connect().givingUpAfter(StandbyClient.FIRST_SILENCE)) {
       Standby state =
           Transfers.withRetries("Trying again", () -> promote(new StandbyClient(client)));
@@ -51,42 +84,94 @@ public final class PromoteCommand implements Callable<Integer> {
   }
 
   private Standby promote(StandbyClient standby) throws IOException {
-    Follower follower =
-        path == null ? null : new Follower(standby.client(), new BackupFolder(path));
-    for (int tries = 0; ; tries++) {
-      Standby state = standby.state();
-      if (state == null) {
-        throw Usage.error("this cluster is no standby");
+    Standby first = standby.status().required();
+    if (!force) {
+      Usage.require(
+          !first.equals(Standby.RETIRED), Standby.RETIREMENT + "; --force lets it take them again");
+      if (first.following()) {
+        catchUp(standby);
       }
+      if (!leavePrimary) {
+        takeOver(standby);
+      }
+    }
+    AtomicInteger tries = new AtomicInteger();
+    return standby.advance(
+        status -> {
+          Standby state = status.required();
+          Usage.require(
+              force || !state.awaitsRefill(),
+              "the standby has given up data, and has not been refilled; give its backup's folder, or --force to promote it as it is");
+          if (state.keysThrough() != state.version() && tries.incrementAndGet() < TRIES_FOR_KEYS) {
+            // A follower that is alive sends them next.
+            Fiber.sleepNanos(PAUSE_NANOS);
+          } else {
+            standby.move(
+                state,
+                new Standby(
+                    false, state.era(), state.version(), state.keysThrough(), state.millis()));
+          }
+          return true;
+        });
+  }
+
+  /** It fails before the old primary is stopped, if the standby cannot take its place. */
+  private void catchUp(StandbyClient standby) throws IOException {
+    standby.status().requireAvailable();
+    if (path == null) {
+      return;
+    }
+    BackupFolder folder = new BackupFolder(path);
+    try {
+      new Follower(standby.client(), folder).catchUp();
+    } catch (Damaged damage) {
+      throw Usage.error(
+          "%s. The standby holds %s, and would lack the later ones%s. Mend the folder, or leave it out to promote without them"
+              .formatted(
+                  damage.getMessage(),
+                  StandbyClient.holding(standby.status().required()),
+                  damage.intactThrough < 0
+                      ? ""
+                      : " through version " + folder.newest().head().through()));
+    }
+  }
+
+  /** Stops the old primary if it answers, and fetches its last writes unless it is too late. */
+  private void takeOver(StandbyClient standby) throws IOException {
+    StandbyClient.Status status = standby.status();
+    Standby state = status.required();
+    String url = primaryUrl == null ? status.primary() : primaryUrl;
+    if (url == null) {
+      System.err.println(
+          "The old primary is not stopped, since its address is not known; give --primary.");
+      return;
+    }
+    try (GatewayClient client =
+        new GatewayClient(
+                url,
+                primaryTokenFile == null ? null : TextFiles.read(primaryTokenFile),
+                primaryAuthority == null ? gateway.authority() : primaryAuthority)
+            .givingUpAfter(StandbyClient.FIRST_SILENCE)) {
+      OldPrimary primary = new OldPrimary(client);
+      if (!primary.answersFor(state)) {
+        return;
+      }
+      Transfers.withRetries(
+          "Trying again",
+          () -> {
+            primary.retire();
+            primary.handOver(standby);
+            return true;
+          });
       if (!state.following()) {
-        return state;
+        System.err.printf(
+            "If it has writes that this cluster lacks, 'hindsight changes --url %s --since %d' prints them.%n",
+            url, state.version());
       }
-      try {
-        if (follower != null) {
-          follower.catchUp();
-          follower = null;
-        } else if (state.keysThrough() != state.version() && tries < TRIES_FOR_KEYS) {
-          // A follower that is alive sends them next.
-          Fiber.sleepNanos(PAUSE_NANOS);
-        } else {
-          standby.move(
-              state,
-              new Standby(
-                  false, state.era(), state.version(), state.keysThrough(), state.millis()));
-        }
-      } catch (Damaged damage) {
-        // A lost site leaves a copy with a cut end. Other damage may hide much more.
-        if (follower == null || !follower.isInLastFile(damage)) {
-          throw Usage.error(
-              damage.getMessage() + "; leave out the folder to promote the standby as it is");
-        }
-        System.err.println("The rest of the backup is left out: " + damage.getMessage());
-        follower = null;
-      } catch (HindsightException failure) {
-        if (state.equals(standby.state())) {
-          throw failure;
-        }
-      }
+    } catch (IOException | HindsightException failure) {
+      throw Usage.error(
+          "cannot take over from the old primary at %s: %s. Run this again, with --primary-token-file if it needs a token, or with --leave-primary to do without its writes after version %d"
+              .formatted(url, Usage.describe(failure), state.version()));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.hindsight.cli.backup;
 
+import dev.hindsight.cli.client.ChangeLine;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.Progress;
 import dev.hindsight.cli.client.Upload;
@@ -11,7 +12,9 @@ import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -29,14 +32,22 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress) 
   record Data(Upload.Part file, long bytes) {}
 
   /** Gives the names of the cluster's stores. */
-  Set<String> requireStores(Backup backup) throws IOException {
+  Set<String> requireStores(Collection<String> saved) throws IOException {
     Set<String> present = Backup.stores(client, store).keySet();
-    Set<String> saved = backup.graphs().keySet();
-    Usage.require(
-        store != null || present.containsAll(saved),
-        "the cluster needs the backup's stores: " + String.join(",", saved));
+
+    if (store == null) {
+      requireAll(saved, present);
+    }
     Usage.require(store == null || saved.contains(store), "the backup has no store " + store);
     return present;
+  }
+
+  static void requireAll(Collection<String> saved, Collection<String> present) {
+    if (!present.containsAll(saved)) {
+      throw new HindsightException(
+          ErrorCode.UNKNOWN_STORE,
+          "the cluster needs the backup's stores: " + String.join(",", saved));
+    }
   }
 
   boolean findsData() throws IOException {
@@ -52,10 +63,7 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress) 
     Path whole = store != null && saved.manifest().graphs().size() > 1 ? null : saved.file();
     saved.quads(
         line -> {
-          // A backup's lines end in their graph, and no graph's name holds a space.
-          int end = line.length() - " .".length();
-          if (homes.takes(Backup.nameOf(line.substring(line.lastIndexOf(' ', end - 1) + 1, end)))
-              && whole == null) {
+          if (homes.takes(ChangeLine.graphOf(line)) && whole == null) {
             spool.add(line);
           }
         });
@@ -90,16 +98,18 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress) 
   void keys(Backup backup) throws IOException {
     if (store == null) {
       postSalts(backup.salts());
-      post(backup.keys(), null);
-      for (String each : backup.keysOf().keySet()) {
-        post(backup.keys(each), each);
+      // All at first, in the order of their age. Then each gets all its stores at once, since the
+      // repeat of a write that is known in only some is refused.
+      post(backup.keys(), List.of());
+      for (Map.Entry<List<String>, byte[]> group : backup.keysByStores().entrySet()) {
+        post(group.getValue(), group.getKey());
       }
       return;
     }
     try {
       postSalts(backup.salts());
-      post(backup.keys(store), store);
-      post(backup.unplacedKeys(), store);
+      post(backup.keys(store), List.of(store));
+      post(backup.unplacedKeys(), List.of(store));
     } catch (HindsightException failure) {
       if (failure.code() != ErrorCode.FORBIDDEN) {
         throw failure;
@@ -118,11 +128,12 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress) 
     }
   }
 
-  private void post(byte[] keys, @Nullable String of) throws IOException {
+  private void post(byte[] keys, List<String> stores) throws IOException {
+    Object[] parameters = stores.stream().flatMap(name -> Stream.of("store", name)).toArray();
     for (int from = 0; from < keys.length; from += KEY_BYTES_AT_ONCE) {
       client.json(
           client
-              .request("/keys", "store", of)
+              .request("/keys", parameters)
               .header("Content-Type", "application/octet-stream")
               .POST(
                   HttpRequest.BodyPublishers.ofByteArray(

@@ -3,6 +3,7 @@ package dev.hindsight.cli.backup;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.GatewayOptions;
 import dev.hindsight.cli.client.Progress;
+import dev.hindsight.gateway.write.Rewinds;
 import dev.hindsight.node.config.Usage;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -119,11 +121,12 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private void restore(Restore restore, SavedVersion saved) throws IOException {
     Backup backup = saved.manifest();
-    restore.requireStores(backup);
+    restore.requireStores(backup.graphs().keySet());
     if (store == null && restore.findsData()) {
       Usage.require(
           UnfinishedRestore.isIn(restore.client(), saved),
           "the cluster is not empty; --store replaces one store");
+      new RestoredHomes(backup, restore.client(), null, restore.progress()).give();
       restore.keys(backup);
       System.out.printf(
           "The quads of version %d were in place. Restored their keys.%n", backup.version());
@@ -131,14 +134,24 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     try (Spool spool = new Spool("nq")) {
       long quads =
-          restore.load(
-              restore.prepare(saved, spool),
-              store == null
-                  ? List.of("restore", true)
-                  : List.of("restore", true, "store", store, "replace", true));
+          rewinding(restore, saved)
+              .load(
+                  restore.prepare(saved, spool),
+                  store == null
+                      ? List.of("restore", true)
+                      : List.of("restore", true, "store", store, "replace", true));
       restore.keys(backup);
       restore.progress().close();
       System.out.printf("Restored the %,d quads of version %d.%n", quads, backup.version());
     }
+  }
+
+  /** One whose load says which of the cluster's own writes it undoes. */
+  private Restore rewinding(Restore restore, SavedVersion saved) throws IOException {
+    long shared = saved.lastVersionSharedWith(Backup.eras(BaseBackup.listing(restore.client())));
+    return new Restore(
+        restore.client().with(Map.of(Rewinds.RESTORES.toString(), Long.toString(shared))),
+        store,
+        restore.progress());
   }
 }

@@ -14,26 +14,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sees to it that each graph of a restore gets the store that it has in the backup. */
 final class RestoredHomes {
   private static final int UPDATE_CHARACTERS = 128 << 10;
+  private static final int TAKEN_AT_ONCE = 256;
 
   private final Backup backup;
   private final GatewayClient client;
   private final @Nullable String only;
   private final Progress progress;
 
-  /** The cluster's own list of homes. */
-  private final Backup present;
-
-  private final Function<String, @Nullable String> savedHomes;
-  private final Function<String, @Nullable String> presentHomes;
+  private final Homes savedHomes;
+  private final Homes presentHomes;
 
   /** By store, the names that must be given their home before the data is loaded. */
   private final Map<String, Set<String>> toPlace = new LinkedHashMap<>();
+
+  /** The graphs of the one store that is restored whose names are now of another. */
+  private final Set<String> toTake = new LinkedHashSet<>();
+
+  /** The last graph that was asked about, and the answer. */
+  private String lastGraph = "";
+
+  private boolean lastTaken;
 
   /**
    * @param only the one store that is restored, or null for all
@@ -44,24 +51,41 @@ final class RestoredHomes {
     this.client = client;
     this.only = only;
     this.progress = progress;
-    present = listHomes(client);
+
     savedHomes = backup.homes();
-    presentHomes = present.homes();
+    presentHomes = listHomes(client);
   }
 
-  private static Backup listHomes(GatewayClient client) throws IOException {
-    return Backup.ofHomes(Backup.readable(client.json(client.request("/stores"))));
+  /** The cluster's own. */
+  static Homes listHomes(GatewayClient client) throws IOException {
+    return Backup.ofHomes(Backup.readable(client.json(client.request("/stores")))).homes();
   }
 
   /** Whether a graph of the data is restored. It refuses one that would get another home. */
   boolean takes(String graph) {
-    String home = savedHomes.apply(graph);
+    if (!graph.equals(lastGraph)) {
+      lastTaken = decide(graph);
+      lastGraph = graph;
+    }
+    return lastTaken;
+  }
+
+  private boolean decide(String graph) {
+    String home = savedHomes.storeOf(graph);
     if (home == null) {
       home = unsavedHome(graph);
     }
     boolean taken = only == null || only.equals(home);
+    String other = presentHomes.storeOf(graph);
+    if (home.equals(only)
+        && other != null
+        && !other.equals(home)
+        && (savedHomes.lists(graph) || presentHomes.lists(graph))) {
+      toTake.add(graph);
+      return true;
+    }
     // One that is left out must not be of the replaced store, where it would be deleted.
-    if (taken || Objects.equals(only, presentHomes.apply(graph))) {
+    if (taken || Objects.equals(only, presentHomes.storeOf(graph))) {
       requireNotElsewhere(graph, home);
     }
     return taken;
@@ -72,7 +96,7 @@ final class RestoredHomes {
     if (only != null && backup.graphs().size() == 1) {
       return only;
     }
-    String home = presentHomes.apply(graph);
+    String home = presentHomes.storeOf(graph);
     if (home == null) {
       throw Usage.error(
           ("the backup does not say in which store the graph %s lives; give it one by CREATE GRAPH"
@@ -83,7 +107,7 @@ final class RestoredHomes {
   }
 
   private void requireNotElsewhere(String graph, String home) {
-    String other = presentHomes.apply(graph);
+    String other = presentHomes.storeOf(graph);
     if (other != null && !other.equals(home)) {
       throw Usage.error(
           "the graph %s is of store %s in the backup, and in this cluster its name is of store %s"
@@ -99,44 +123,24 @@ final class RestoredHomes {
         .forEach(
             (store, prefixes) ->
                 prefixes.stream()
-                    .filter(_ -> only == null || only.equals(store))
                     .filter(
-                        start -> !present.prefixes().getOrDefault(store, List.of()).contains(start))
+                        start ->
+                            (only == null || only.equals(store))
+                                && !presentHomes.hasClaimed(start, store))
                     .forEach(start -> claims.add(Map.entry(store, start))));
-    backup
-        .graphs()
-        .forEach(
-            (store, graphs) ->
-                graphs.stream()
-                    // A prefix must not take in the names that other stores have under it.
-                    .filter(
-                        graph ->
-                            only == null
-                                || (only.equals(store)
-                                    && !graph.startsWith("_:")
-                                    && presentHomes.apply(graph) == null)
-                                || (present.graphs().containsKey(store)
-                                    && presentHomes.apply(graph) == null
-                                    && claims.stream()
-                                        .anyMatch(claim -> Backup.covers(claim.getValue(), graph))))
-                    .forEach(graph -> want(graph, store)));
-    backup
-        .othersUnder()
-        .forEach(
-            (store, graphs) ->
-                graphs.stream()
-                    .filter(_ -> present.graphs().containsKey(store))
-                    .filter(graph -> presentHomes.apply(graph) == null)
-                    .forEach(graph -> want(graph, store)));
+    if (only == null) {
+      Restore.requireAll(savedHomes.stores(), presentHomes.stores());
+      backup.graphs().forEach((store, graphs) -> graphs.forEach(graph -> want(graph, store)));
+    } else {
+      wantNamesFor(only, claims.stream().map(Map.Entry::getValue).toList());
+      takeNames(only);
+    }
     try {
       for (Map.Entry<String, Set<String>> each : toPlace.entrySet()) {
         placeAll(each.getKey(), each.getValue());
       }
       for (Map.Entry<String, String> claim : claims) {
-        client.json(
-            client
-                .request("/claim", "store", claim.getKey(), "prefix", claim.getValue())
-                .POST(HttpRequest.BodyPublishers.noBody()));
+        claim(client, claim.getKey(), claim.getValue());
       }
     } catch (HindsightException refusal) {
       if (only == null || refusal.code() != ErrorCode.FORBIDDEN) {
@@ -148,9 +152,56 @@ final class RestoredHomes {
     }
   }
 
+  static void claim(GatewayClient client, String store, String prefix) throws IOException {
+    client.json(
+        client
+            .request("/claim", "store", store, "prefix", prefix)
+            .POST(HttpRequest.BodyPublishers.noBody()));
+  }
+
+  /** Its own, and those of other stores that the prefixes which it is to claim must not take in. */
+  private void wantNamesFor(String restored, List<String> prefixes) {
+    Homes claimed = Homes.of(Map.of(restored, List.of()), Map.of(restored, prefixes));
+    backup
+        .graphs()
+        .forEach(
+            (store, graphs) ->
+                wantIfFree(
+                    store,
+                    graphs.stream()
+                        .filter(
+                            graph ->
+                                (store.equals(restored) && !graph.startsWith("_:"))
+                                    || claimed.storeOf(graph) != null)));
+    backup.othersUnder().forEach((store, graphs) -> wantIfFree(store, graphs.stream()));
+  }
+
+  private void wantIfFree(String store, Stream<String> graphs) {
+    if (presentHomes.stores().contains(store)) {
+      graphs
+          .filter(graph -> presentHomes.storeOf(graph) == null)
+          .forEach(graph -> want(graph, store));
+    }
+  }
+
+  /** The gateway refuses a name under which its present store has triples. */
+  private void takeNames(String store) throws IOException {
+    for (List<String> names :
+        toTake.stream().gather(Gatherers.windowFixed(TAKEN_AT_ONCE)).toList()) {
+      client.json(
+          client
+              .request("/claim", "store", store, "take", true)
+              .header("Content-Type", "text/plain")
+              .POST(HttpRequest.BodyPublishers.ofString(String.join("\n", names))));
+      System.err.printf(
+          "Store %s has taken the names of %,d empty graphs from other stores, such as %s.%n",
+          store, names.size(), names.getFirst());
+    }
+  }
+
   private void want(String graph, String store) {
     requireNotElsewhere(graph, store);
-    if (presentHomes.apply(graph) == null) {
+    if (presentHomes.storeOf(graph) == null) {
       toPlace.computeIfAbsent(store, _ -> new LinkedHashSet<>()).add(graph);
     }
   }
@@ -170,8 +221,8 @@ final class RestoredHomes {
             || failure.code() != ErrorCode.WRITE_OUTCOME_UNKNOWN) {
           throw failure;
         }
-        Function<String, @Nullable String> homes = listHomes(client).homes();
-        if (!graphs.removeIf(graph -> store.equals(homes.apply(graph)))) {
+        Homes homes = listHomes(client);
+        if (!graphs.removeIf(graph -> store.equals(homes.storeOf(graph)))) {
           throw failure;
         }
       }

@@ -2,7 +2,10 @@ package dev.hindsight.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hindsight.cli.client.ChangeLine;
 import dev.hindsight.core.Slice;
+import dev.hindsight.ledger.CommitNotes;
+import dev.hindsight.node.config.Usage;
 import dev.hindsight.rdf.LastRows;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -10,7 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.BitSet;
-import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.function.IOConsumer;
@@ -23,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class SavedVersion implements AutoCloseable {
   private static final int FILTER_BITS = 1 << 27;
 
+  private final Chain chain;
   private final Path data;
   private final Backup manifest;
 
@@ -37,6 +42,7 @@ final class SavedVersion implements AutoCloseable {
 
   /** The last version up to one that was committed by some time. It checks all that it needs. */
   SavedVersion(Chain chain, long through, Instant latest) throws IOException {
+    this.chain = chain;
     data = Backup.checkedData(chain.folder());
     ManifestEditor editor = new ManifestEditor(chain.base());
     long version =
@@ -44,43 +50,40 @@ final class SavedVersion implements AutoCloseable {
             .read(
                 chain.base().version(),
                 through,
-                new ChainReader.Visitor() {
+                new Source.Visitor() {
+                  private Instant previous = Instant.MIN;
+
                   @Override
-                  public boolean takes(Instant time) {
+                  public boolean takes(long next, Instant time) {
+                    if (time.isAfter(latest) && through - next >= CommitNotes.EXACT_TIMES) {
+                      requireUnrounded(previous, latest, time);
+                    }
+                    previous = time;
                     return !time.isAfter(latest);
                   }
 
                   @Override
-                  public void line(String line) {
-                    if (!editor.takes(line)) {
-                      String quad = asExported(line.substring("A ".length()));
+                  public void line(ChangeLine line) {
+                    editor.take(line);
+                    if (line.isQuad()) {
+                      String quad = line.quad();
                       named.set(bitOf(quad));
-                      add(quad, ++count << 1 | (line.startsWith("D") ? 1 : 0));
+                      add(quad, ++count << 1 | (line.kind() == ChangeLine.Kind.DELETE ? 1 : 0));
                     }
                   }
                 });
     manifest = version == chain.base().version() ? chain.base() : editor.at(version);
   }
 
-  /**
-   * The change stream has blank nodes in brackets. Only a literal, which is an object, may hold a
-   * space.
-   */
-  private static String asExported(String quad) {
-    if (!quad.contains("<_:")) {
-      return quad;
-    }
-    int predicate = quad.indexOf(' ') + 1;
-    int object = quad.indexOf(' ', predicate) + 1;
-    int end = quad.length() - " .".length();
-    int graph = quad.lastIndexOf(' ', end - 1) + 1;
-    return Stream.of(
-            quad.substring(0, predicate - 1),
-            quad.substring(predicate, object - 1),
-            quad.substring(object, graph - 1),
-            quad.substring(graph, end))
-        .map(term -> term.startsWith("<_:") ? Backup.nameOf(term) : term)
-        .collect(Collectors.joining(" ", "", " ."));
+  /** Writes that were old when they were saved all have the last time of their second. */
+  private static void requireUnrounded(Instant lastTaken, Instant wanted, Instant firstLeft) {
+    long second = wanted.getEpochSecond();
+    Usage.require(
+        wanted.getNano() == 0
+            || firstLeft.getEpochSecond() > second
+            || lastTaken.getEpochSecond() == second,
+        "the backup may have the times of that second's writes only rounded; give --to %s or %s"
+            .formatted(Instant.ofEpochSecond(second), Instant.ofEpochSecond(second + 1)));
   }
 
   private static int bitOf(String quad) {
@@ -94,6 +97,20 @@ final class SavedVersion implements AutoCloseable {
 
   Backup manifest() {
     return manifest;
+  }
+
+  /** Up to which version a cluster with these eras has had the same writes; 0 for another one. */
+  long lastVersionSharedWith(Map<Long, Long> others) throws IOException {
+    Map<Long, Long> own = chain.hasHead() ? chain.head().eras() : manifest.eras();
+    OptionalLong common =
+        own.keySet().stream().filter(others::containsKey).mapToLong(Long::longValue).max();
+    return common.isEmpty()
+        ? 0
+        : Stream.of(own, others)
+            .flatMap(eras -> eras.entrySet().stream())
+            .filter(era -> era.getKey() > common.getAsLong())
+            .mapToLong(Map.Entry::getValue)
+            .reduce(manifest.version(), Math::min);
   }
 
   /** The file that has exactly its quads, if there is one. */

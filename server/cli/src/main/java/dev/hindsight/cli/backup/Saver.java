@@ -14,21 +14,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Brings a locked {@link BackupFolder} up to its cluster's present. */
-final class Saver {
+final class Saver implements AutoCloseable {
   /** For what is dear to repeat, or is tried only a few times. */
   static final Duration LONG_SILENCE = Duration.ofMinutes(2);
 
-  /** A cluster that keeps no changes would otherwise have the disk filled with bases. */
-  private static final int MOST_BASES_AN_HOUR = 3;
+  /**
+   * A cluster that keeps no changes would have the disk filled with bases. So after this many in an
+   * hour, each waits twice as long as the last. Those that an operator's step causes do not count.
+   */
+  private static final int PROMPT_BASES_AN_HOUR = 3;
+
+  private static final Duration FIRST_WAIT_FOR_BASE = Duration.ofSeconds(2);
 
   private final GatewayClient client;
   private final BackupFolder folder;
   private final @Nullable String store;
   private final List<Long> basesNanos = new ArrayList<>();
   private @Nullable ChainWriter writer;
+  private @Nullable Scrubber scrubber;
 
   /** Of one store, or for null of all. */
   Saver(GatewayClient client, BackupFolder folder, @Nullable String store) {
@@ -37,8 +44,21 @@ final class Saver {
     this.store = store;
   }
 
-  /** Saves what is new. It says whether that was changes, and not a base. */
-  boolean save() throws IOException {
+  /** Saves what is new, and verifies the rest. It says whether that was changes, and not a base. */
+  boolean saveOnce() throws IOException {
+    return save(Chain::verify);
+  }
+
+  /** One of many rounds, which leave the verifying to the background. */
+  void saveRound() throws IOException {
+    save(
+        chain -> {
+          scrubber = scrubber == null ? new Scrubber(chain) : scrubber;
+          scrubber.requireNoDamage();
+        });
+  }
+
+  private boolean save(IOConsumer<Chain> check) throws IOException {
     if (writer == null && folder.isNew()) {
       takeBase(presentEras());
       return false;
@@ -53,23 +73,49 @@ final class Saver {
                     ? " is a backup of all stores; leave out --store"
                     : " is a backup of one store; give --store " + saved));
         erasOfOwnCluster();
+        folder.notePrimary(client.url());
         writer = new ChainWriter(folder.newest());
       }
       addChanges(writer);
+      check.accept(writer.chain);
       return true;
     } catch (HindsightException gap) {
       if (gap.code() != ErrorCode.VERSION_GONE && !(gap instanceof Damaged)) {
         throw gap;
       }
       Map<Long, Long> eras = erasOfOwnCluster();
-      basesNanos.removeIf(nanos -> System.nanoTime() - nanos > TimeUnit.HOURS.toNanos(1));
-      Usage.require(
-          basesNanos.size() < MOST_BASES_AN_HOUR,
-          "gave up after %d bases in an hour: %s".formatted(MOST_BASES_AN_HOUR, gap.getMessage()));
+      boolean counted = !isOperatorsGap();
+      if (counted) {
+        pace(gap);
+      }
       System.err.println(
           "The backup has a gap, and gets a new base beside what it has: " + gap.getMessage());
       takeBase(eras);
+      if (counted) {
+        basesNanos.add(System.nanoTime());
+      }
       return false;
+    }
+  }
+
+  /** Whether a store has been dropped or salvaged, or the ledger started, since the last round. */
+  private boolean isOperatorsGap() {
+    JsonNode listing = BaseBackup.listing(client);
+    return writer != null
+        && (listing.path("lastDrop").asLong() > writer.head().through()
+            || !Backup.eras(listing).equals(writer.head().eras()));
+  }
+
+  private void pace(HindsightException gap) {
+    basesNanos.removeIf(nanos -> System.nanoTime() - nanos > TimeUnit.HOURS.toNanos(1));
+    int surplus = basesNanos.size() - PROMPT_BASES_AN_HOUR;
+    if (surplus >= 0
+        && System.nanoTime() - basesNanos.getLast() < FIRST_WAIT_FOR_BASE.toNanos() << surplus) {
+      throw new HindsightException(
+          ErrorCode.NOT_READY,
+          "after %d bases in an hour, the next comes %d s after the last: %s"
+              .formatted(
+                  basesNanos.size(), FIRST_WAIT_FOR_BASE.toSeconds() << surplus, gap.getMessage()));
     }
   }
 
@@ -85,7 +131,6 @@ final class Saver {
               "all-stores",
               store == null)) {
         if (stream.era() == chain.head().era()) {
-
           chain.append(stream);
           return;
         }
@@ -131,11 +176,21 @@ final class Saver {
 
   private void takeBase(Map<Long, Long> eras) throws IOException {
     Path place = folder.nextPlace();
+    folder.notePrimary(client.url());
     Backup base = new BaseBackup(client.givingUpAfter(LONG_SILENCE), store, eras).takeInto(place);
-    writer = null;
-    basesNanos.add(System.nanoTime());
+    close();
     System.out.printf(
         "Saved version %d of %s in %s (%,.1f MB).%n",
         base.version(), String.join(", ", base.graphs().keySet()), place, base.bytes() / 1e6);
+  }
+
+  /** Lets go of the present chain. */
+  @Override
+  public void close() {
+    if (scrubber != null) {
+      scrubber.close();
+    }
+    scrubber = null;
+    writer = null;
   }
 }

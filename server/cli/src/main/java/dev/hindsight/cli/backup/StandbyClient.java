@@ -1,13 +1,19 @@
 package dev.hindsight.cli.backup;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.cli.client.GatewayClient;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.write.StandbyGate;
+import dev.hindsight.node.config.Usage;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import org.apache.commons.io.function.IOPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and changes a cluster's {@link Standby} state. */
@@ -15,9 +21,67 @@ record StandbyClient(GatewayClient client) {
   /** A load may wait ten seconds for the serving copies. No step commits twice. */
   static final Duration FIRST_SILENCE = Duration.ofSeconds(15);
 
-  /** Null if it has never been a standby. */
-  @Nullable Standby state() throws IOException {
-    return Standby.parse(client.json(client.request("/standby")).required("state").asText());
+  /**
+   * What {@code /standby} says.
+   *
+   * @param state null if it has never been a standby
+   * @param primary the address of its primary, if it has been told
+   * @param unavailable the stores that have lost their majority
+   */
+  record Status(@Nullable Standby state, @Nullable String primary, List<String> unavailable) {
+    /** Its state, which it must have. */
+    Standby required() {
+      if (state == null) {
+        throw Usage.error("this cluster is no standby");
+      }
+      return state;
+    }
+
+    /**
+     * The ledger takes a small write that no replica can apply, so the state alone proves little.
+     */
+    void requireAvailable() {
+      if (!unavailable.isEmpty()) {
+        throw new HindsightException(
+            ErrorCode.STORE_UNREACHABLE,
+            "the standby cannot serve store %s; start its replicas, or drop the store and add it again"
+                .formatted(String.join(", ", unavailable)));
+      }
+    }
+  }
+
+  Status status() throws IOException {
+    JsonNode answer = client.json(client.request("/standby"));
+    return new Status(
+        Standby.parse(answer.required("state").asText()),
+        answer.path("primary").textValue(),
+        Backup.texts(answer.path("unavailable")));
+  }
+
+  /** Tells it where a promotion finds its primary. */
+  void notePrimary(Standby state, String url) throws IOException {
+    client.json(step(state, state).header(StandbyGate.PRIMARY.toString(), url));
+  }
+
+  /**
+   * Makes steps until one says that there is no more to do, or the standby is promoted, and gives
+   * its state then. Others may make steps meanwhile.
+   */
+  Standby advance(IOPredicate<Status> step) throws IOException {
+    while (true) {
+      Status status = status();
+      Standby state = status.required();
+      try {
+        if (!state.following() || !step.test(status)) {
+          return state;
+        }
+      } catch (HindsightException failure) {
+        // Otherwise the step has been made after all, or another follower's, or a promotion.
+        if (state.equals(status().state())) {
+          throw failure;
+        }
+      }
+    }
   }
 
   /** A client whose writes commit only in one state, and leave another. */
@@ -34,7 +98,11 @@ record StandbyClient(GatewayClient client) {
 
   /** A step with no data. */
   void move(@Nullable Standby from, Standby to) throws IOException {
-    client.json(stepping(from, to).request("/standby").POST(HttpRequest.BodyPublishers.noBody()));
+    client.json(step(from, to));
+  }
+
+  private HttpRequest.Builder step(@Nullable Standby from, Standby to) {
+    return stepping(from, to).request("/standby").POST(HttpRequest.BodyPublishers.noBody());
   }
 
   /** What it has of its primary, in words. */

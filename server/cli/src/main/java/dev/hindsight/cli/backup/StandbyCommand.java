@@ -18,15 +18,19 @@ public final class StandbyCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (GatewayClient client = gateway.connect()) {
-      Standby state = new StandbyClient(client).state();
+      StandbyClient.Status status = new StandbyClient(client).status();
+      status.requireAvailable();
+      Standby state = status.state();
       System.out.println(
           state == null
               ? "This cluster is no standby."
-              : (state.following()
-                      ? "This standby holds "
-                      : "This cluster was promoted when it held ")
-                  + StandbyClient.holding(state)
-                  + ".");
+              : state.equals(Standby.RETIRED)
+                  ? "This cluster was retired when its standby was promoted."
+                  : (state.following()
+                          ? "This standby holds "
+                          : "This cluster was promoted when it held ")
+                      + StandbyClient.holding(state)
+                      + ".");
     }
     return 0;
   }

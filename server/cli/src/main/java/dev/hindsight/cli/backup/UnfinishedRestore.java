@@ -4,21 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.cli.client.Export;
 import dev.hindsight.cli.client.GatewayClient;
-import dev.hindsight.ledger.KeyTable;
 import java.io.IOException;
 import java.math.BigInteger;
-import java.nio.ByteBuffer;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.commons.codec.digest.DigestUtils;
 
-/** Recognises a restore that was cut off between its data and its idempotency keys. */
+/** Recognises a restore that was cut off after its data had been committed, or that has ended. */
 final class UnfinishedRestore {
-
-  /** The part of a key that names it. */
-  private static final int NAME_BYTES = 16;
 
   /** Of lines, in any order. */
   private record Sum(long lines, BigInteger digests) {
@@ -35,34 +27,19 @@ final class UnfinishedRestore {
 
   private UnfinishedRestore() {}
 
-  /** Whether the cluster has exactly the backup's quads, and lacks some of its keys. */
+  /** Whether the cluster has exactly the backup's quads. */
   static boolean isIn(GatewayClient client, SavedVersion saved) throws IOException {
-    Backup backup = saved.manifest();
-    if (backup.keys().length == 0) {
-      return false;
-    }
+
     AtomicReference<Sum> sum = new AtomicReference<>(Sum.NONE);
     saved.quads(line -> sum.accumulateAndGet(Sum.of(line), Sum::plus));
     Sum wanted = requireNonNull(sum.get());
     try (Export present = new Export(client, null)) {
       return wanted.equals(
-              Gzip.reader(present)
-                  .lines()
-                  .limit(wanted.lines + 1)
-                  .map(Sum::of)
-                  .reduce(Sum.NONE, Sum::plus))
-          && !names(
-                  client
-                      .json(client.request("/keys", "version", present.version()))
-                      .required("keys")
-                      .binaryValue())
-              .containsAll(names(backup.keys()));
+          Gzip.reader(present)
+              .lines()
+              .limit(wanted.lines + 1)
+              .map(Sum::of)
+              .reduce(Sum.NONE, Sum::plus));
     }
-  }
-
-  private static Set<ByteBuffer> names(byte[] keys) {
-    return IntStream.range(0, keys.length / KeyTable.BARE_KEY_BYTES)
-        .mapToObj(key -> ByteBuffer.wrap(keys, key * KeyTable.BARE_KEY_BYTES, NAME_BYTES))
-        .collect(Collectors.toSet());
   }
 }

@@ -3,7 +3,8 @@
  *
  * <p>A {@link dev.hindsight.cli.backup.BackupFolder} has one writer, and any readers. Nothing that
  * has been finished there is changed again, so a crash or a gap spoils nothing. A standby's
- * position is kept by its cluster, and its follower keeps nothing. Each command runs on one thread.
+ * position is kept by its cluster, and its follower keeps nothing. Each command runs on one thread,
+ * apart from a growing backup's checks of its files.
  */
 @NullMarked
 package dev.hindsight.cli.backup;

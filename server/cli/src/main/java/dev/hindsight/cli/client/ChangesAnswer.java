@@ -2,6 +2,7 @@ package dev.hindsight.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hindsight.gateway.results.PatchAnswer;
 import dev.hindsight.rdf.EndMark;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -36,15 +37,15 @@ public final class ChangesAnswer implements AutoCloseable {
 
   /** That of the cluster which has answered. */
   public long era() {
-    return response.headers().firstValueAsLong("Hindsight-Era").orElseThrow();
+    return response.headers().firstValueAsLong(PatchAnswer.ERA).orElse(0);
   }
 
   /** Null at the end. */
-  public @Nullable String nextLine() {
+  public @Nullable ChangeLine nextLine() {
     try {
       String line = ended ? null : lines.readLine();
       if (ended || (line != null && !line.startsWith("#"))) {
-        return line;
+        return line == null ? null : ChangeLine.of(line);
       }
       if (!EndMark.ofChanges(through()).equals(line + "\n") || lines.read() >= 0) {
         throw new IOException("the changes lack the gateway's end mark");

@@ -3,14 +3,17 @@ package dev.hindsight.cli.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.node.config.Usage;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,10 +32,30 @@ public final class ChangesCommand implements Callable<Integer> {
 
   @Option(
       names = "--since",
-      required = true,
       paramLabel = "VERSION",
       description = "The last version that you have.")
-  long since;
+  @Nullable Long start;
+
+  @Option(
+      names = "--undelete",
+      paramLabel = "VERSION",
+      description =
+          "Instead, a patch that adds what this write deleted, unless a later one overrides it.")
+  @Nullable Long undelete;
+
+  @Option(
+      names = "--replay-after",
+      paramLabel = "VERSION",
+      description =
+          "Instead, the later writes, for a store that is taken back to just before this one.")
+  @Nullable Long replayAfter;
+
+  @Option(
+      names = "--era",
+      paramLabel = "ERA",
+      description =
+          "The era that came with that version. Fails if the cluster has another history.")
+  @Nullable Long era;
 
   @Option(names = "--until", paramLabel = "VERSION", description = "Stop at this version.")
   @Nullable Long until;
@@ -52,20 +75,29 @@ public final class ChangesCommand implements Callable<Integer> {
 
   private boolean printedPart;
   private boolean answered;
+  private long since;
 
   @Override
   public Integer call() throws IOException {
+    Usage.require(
+        Stream.of(start, undelete, replayAfter).filter(Objects::nonNull).count() == 1,
+        "give --since VERSION, or else either --undelete or --replay-after");
     try (GatewayClient client =
         gateway
             .connect()
             .givingUpAfter(
                 follow ? Duration.ofSeconds(WAIT_SECONDS + 10) : Duration.ofMinutes(5))) {
+      if (start == null) {
+        printRepair(client);
+        return 0;
+      }
+      since = start;
       do {
         try {
           read(client);
         } catch (HindsightException failure) {
           abandonWrite();
-          if (!follow || !answered || !mayPass(failure)) {
+          if (!follow || !answered || !Transfers.mayPass(failure)) {
             throw new IOException(
                 (answered ? "stopped after version " + since + ": " : "") + failure.getMessage(),
                 failure);
@@ -77,25 +109,47 @@ public final class ChangesCommand implements Callable<Integer> {
     } catch (UncheckedIOException failure) {
       throw requireNonNull(failure.getCause());
     }
+    System.err.println("To go on from here, give --since " + since + " --era " + era + ".");
     System.err.println("These are the changes through version " + since + ".");
     return 0;
   }
 
-  private static boolean mayPass(HindsightException failure) {
-    return failure.code() != ErrorCode.VERSION_GONE && Transfers.mayPass(failure);
+  private void printRepair(GatewayClient client) throws IOException {
+    Usage.require(
+        !follow && until == null && era == null,
+        "--follow, --until and --era go only with --since");
+    Consumer<String> out = line -> add(ChangeLine.of(line), since);
+    if (undelete != null) {
+      new RepairPatch(client, store, undelete, out).undelete();
+    } else {
+      new RepairPatch(client, store, requireNonNull(replayAfter), out).replay();
+    }
+    print(whole);
+  }
+
+  /** An answer from another era than the last is taken only if the gateway has checked that. */
+  private ChangesAnswer ask(GatewayClient client) throws IOException {
+    ChangesAnswer answer = ask(client, answered ? null : era);
+    if (answered && !Objects.equals(era, answer.era())) {
+      answer.close();
+      return ask(client, era);
+    }
+    return answer;
+  }
+
+  private ChangesAnswer ask(GatewayClient client, @Nullable Long checkedEra) {
+    int wait = follow && answered ? WAIT_SECONDS : 0;
+    return new ChangesAnswer(
+        client, "since", since, "era", checkedEra, "until", until, "store", store, "wait", wait);
   }
 
   private void read(GatewayClient client) throws IOException {
-    int wait = follow && answered ? WAIT_SECONDS : 0;
-    try (ChangesAnswer stream =
-        new ChangesAnswer(client, "since", since, "until", until, "store", store, "wait", wait)) {
+    try (ChangesAnswer stream = ask(client)) {
       answered = true;
+      era = stream.era();
       long version = since;
-      for (String line = stream.nextLine(); line != null; line = stream.nextLine()) {
-        version =
-            line.startsWith("H version ")
-                ? Long.parseLong("0" + line.replaceAll("\\D", ""))
-                : version;
+      for (ChangeLine line = stream.nextLine(); line != null; line = stream.nextLine()) {
+        version = line.kind() == ChangeLine.Kind.VERSION ? line.version() : version;
         add(line, version);
       }
       print(whole);
@@ -104,13 +158,14 @@ public final class ChangesCommand implements Callable<Integer> {
   }
 
   /** The line itself is held, since a cut may have shortened it. */
-  private void add(String line, long version) {
-    if (unprinted.length() >= HELD_CHARACTERS && !line.startsWith("H") && !line.startsWith("TX")) {
+  private void add(ChangeLine line, long version) {
+    boolean commits = line.kind() == ChangeLine.Kind.COMMIT;
+    if (unprinted.length() >= HELD_CHARACTERS && (line.isQuad() || commits)) {
       printedPart = whole == 0;
       print(printedPart ? unprinted.length() : whole);
     }
-    unprinted.append(line).append('\n');
-    if (line.equals("TC .")) {
+    unprinted.append(line.text()).append('\n');
+    if (commits) {
       whole = unprinted.length();
       printedPart = false;
       since = version;

@@ -2,11 +2,13 @@ package dev.hindsight.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hindsight.gateway.results.PatchAnswer;
 import dev.hindsight.rdf.EndMark;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpResponse;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The quads of one version. Reading fails unless they end with their {@link EndMark}. */
@@ -29,6 +31,11 @@ public final class Export extends InputStream {
 
   public long version() {
     return response.headers().firstValueAsLong("Hindsight-Version").orElseThrow();
+  }
+
+  /** That of the cluster which has answered. A gateway of release 0.4.0 does not say. */
+  public OptionalLong era() {
+    return response.headers().firstValueAsLong(PatchAnswer.ERA);
   }
 
   @Override

@@ -124,22 +124,21 @@ public final class GatewayClient implements AutoCloseable {
                       BodySubscribers.ofInputStream(),
                       body -> silence == null ? body : silence.watch(path, body)));
     } catch (ConnectException | HttpConnectTimeoutException failure) {
-      throw new IOException("no gateway answers at " + base, failure);
+      throw new BrokenRequest("no gateway answers at " + base, failure);
     } catch (SSLHandshakeException failure) {
-      String problem =
-          Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
-                  .anyMatch(CertificateException.class::isInstance)
-              ? "cannot trust %s (is --authority right?): %s"
-              : "the handshake with %s failed: %s";
-      throw new IOException(problem.formatted(base, failure.getMessage()), failure);
+      if (Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+          .anyMatch(CertificateException.class::isInstance)) {
+        throw new IOException(
+            "cannot trust %s (is --authority right?): %s".formatted(base, failure.getMessage()),
+            failure);
+      }
+      throw new BrokenRequest(
+          "the handshake with %s failed: %s".formatted(base, failure.getMessage()), failure);
     } catch (IOException failure) {
       if (silence != null && failure instanceof HttpTimeoutException) {
         throw silence.passed(path);
       }
-      throw new IOException(
-          "the request to %s broke off, with its outcome unknown: %s"
-              .formatted(base, failure.getMessage()),
-          failure);
+      throw brokeOff(failure);
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
       throw new IOException("interrupted", interrupted);
@@ -167,8 +166,28 @@ public final class GatewayClient implements AutoCloseable {
   public JsonNode json(HttpRequest.Builder request, long bytes) throws IOException {
     try (InputStream body = send(request.setHeader("Accept", "application/json"), bytes).body()) {
       // Closing a body before its end would close a connection that the next request may have.
-      return ConfigJson.MAPPER.readTree(body.readAllBytes());
+      return ConfigJson.MAPPER.readTree(readAll(body));
     }
+  }
+
+  private byte[] readAll(InputStream body) throws BrokenRequest {
+    try {
+      return body.readAllBytes();
+    } catch (IOException failure) {
+      throw brokeOff(failure);
+    }
+  }
+
+  private BrokenRequest brokeOff(IOException failure) {
+    return new BrokenRequest(
+        "the request to %s broke off, with its outcome unknown: %s"
+            .formatted(base, failure.getMessage()),
+        failure);
+  }
+
+  /** The gateway's base address. */
+  public String url() {
+    return base;
   }
 
   private HindsightException problem(HttpResponse<?> response, byte[] body) throws IOException {

@@ -40,6 +40,10 @@ public final class GatewayOptions {
     }
   }
 
+  public @Nullable Path authority() {
+    return authority;
+  }
+
   public GatewayClient connect() throws IOException {
     String token = tokenFile == null ? System.getenv("HINDSIGHT_TOKEN") : TextFiles.read(tokenFile);
     return new GatewayClient(url, token, authority);

@@ -1,10 +1,13 @@
 package dev.hindsight.cli.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.http.HttpTimeoutException;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -31,10 +34,16 @@ public final class Transfers {
         ErrorCode.STORE_UNREACHABLE, "the transfer broke off: " + Usage.describe(cause), cause);
   }
 
+  /** Whether the same request may succeed later, with nobody's help. A gap never closes. */
   public static boolean mayPass(Exception failure) {
-    return failure instanceof HttpTimeoutException
-        || (failure instanceof HindsightException known
-            && Set.of(429, 502, 503, 504).contains(known.code().httpStatus()));
+    return switch (failure) {
+      case HttpTimeoutException _, BrokenRequest _ -> true;
+      case UncheckedIOException wrapper -> mayPass(requireNonNull(wrapper.getCause()));
+      case HindsightException known ->
+          known.code() != ErrorCode.VERSION_GONE
+              && Set.of(429, 502, 503, 504).contains(known.code().httpStatus());
+      default -> false;
+    };
   }
 
   /** Repeats a step a few times while its fault may pass. */
@@ -42,7 +51,7 @@ public final class Transfers {
     for (int attempt = 1; ; attempt++) {
       try {
         return step.get();
-      } catch (HindsightException | HttpTimeoutException failure) {
+      } catch (HindsightException | IOException failure) {
         if (attempt == ATTEMPTS || !mayPass(failure)) {
           throw failure;
         }

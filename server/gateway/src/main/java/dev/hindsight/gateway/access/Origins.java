@@ -20,9 +20,11 @@ public final class Origins {
 
   private static final Pattern LOOPBACK =
       Pattern.compile("(?i)(localhost\\.?|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?");
+
+  /** No answer allows credentials, so the star covers any header. Old browsers need the names. */
   private static final String EXPOSED =
-      "Hindsight-Version, Hindsight-Shape, Hindsight-Plan, Hindsight-Plan-Source, Retry-After,"
-          + " Location";
+      "Hindsight-Version, Hindsight-Era, Hindsight-Served, Hindsight-Shape, Hindsight-Plan,"
+          + " Hindsight-Plan-Source, Retry-After, Location, *";
 
   private final Set<String> allowed;
   private final boolean open;

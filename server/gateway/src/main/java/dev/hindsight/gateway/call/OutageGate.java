@@ -1,6 +1,7 @@
 package dev.hindsight.gateway.call;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -25,6 +26,11 @@ public record OutageGate(QueryRunner next) implements QueryRunner {
   /** The query, if it may run. */
   public static Query checked(Query query) {
     Catalog catalog = query.catalog();
+    if (Standby.awaitsRefill(catalog)) {
+      throw new HindsightException(
+          ErrorCode.NOT_READY,
+          "this standby answers again once 'hindsight restore --follow' has refilled it");
+    }
     long out = catalog.outages().stores();
     long unrepaired = Strays.putOff(catalog);
     if ((out | unrepaired) != 0) {

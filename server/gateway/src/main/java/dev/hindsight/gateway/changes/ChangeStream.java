@@ -30,7 +30,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** Answers {@code GET /changes}. One serves a gateway. */
 public final class ChangeStream {
   private static final List<String> PARAMETERS =
-      List.of("since", "until", "store", "all-stores", "wait", "end-mark", "timeout");
+      List.of(
+          "since", "era", "clears", "until", "store", "all-stores", "wait", "end-mark", "timeout");
   private static final long LONGEST_WAIT_MILLIS = 300_000;
 
   /** A reader who waits is answered no more often, so that each answer has many writes. */
@@ -83,7 +84,10 @@ public final class ChangeStream {
     if (!text.matches("\\d{1,18}")) {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST,
-          "'" + name + "' must be a number, as in the header Hindsight-Version");
+          "'"
+              + name
+              + "' must be a number, as in the header "
+              + (name.equals("era") ? PatchAnswer.ERA : Call.VERSION));
     }
     return Long.parseLong(text);
   }
@@ -93,6 +97,13 @@ public final class ChangeStream {
       call.rights().require(call.rights().read() == Rights.ALL, "read every store");
     }
     Catalog catalog = call.catalog();
+    String era = call.parameters().one("era");
+    if (era != null && !catalog.history().includes(version("era", era), since)) {
+      throw new HindsightException(
+          ErrorCode.VERSION_GONE,
+          "version %d of era %s is not in this cluster's history: it is another cluster, or has lost writes"
+              .formatted(since, era));
+    }
     return new Range(
             catalog,
             since,
@@ -142,7 +153,7 @@ public final class ChangeStream {
           cursors.getLast().take(new LoggedChange.Page(range.through(), atHand.get(shard.id())));
         }
       }
-      Merger merger = new Merger(range, cursors, answer);
+      Merger merger = new Merger(range, cursors, answer, exchange.parameters().flag("clears"));
       for (long reached = range.since(); reached < range.through(); ) {
         CommitNotes notes =
             exchange.await(

@@ -1,14 +1,18 @@
 package dev.hindsight.gateway.changes;
 
+import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Term;
 import dev.hindsight.gateway.results.PatchAnswer;
 import dev.hindsight.ledger.CommitNotes;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 
 /** Puts the shards' commits of one request together as whole writes, in order. */
 final class Merger {
@@ -20,14 +24,16 @@ final class Merger {
 
   private final Range range;
   private final PatchAnswer answer;
+  private final boolean namesClears;
   private final int pageBytes;
   private final PriorityQueue<ShardCursor> cursors =
       new PriorityQueue<>(
           Comparator.<ShardCursor>comparingLong(cursor -> cursor.head().version())
               .thenComparingInt(cursor -> cursor.shard().id()));
 
-  Merger(Range range, List<ShardCursor> shards, PatchAnswer answer) {
+  Merger(Range range, List<ShardCursor> shards, PatchAnswer answer, boolean namesClears) {
     this.range = range;
+    this.namesClears = namesClears;
     this.answer = answer;
     pageBytes = Math.clamp(PAGES_BYTES / (shards.size() + 1), LEAST_PAGE_BYTES, MOST_PAGE_BYTES);
     queue(shards);
@@ -55,6 +61,9 @@ final class Merger {
         stores |= 1L << parts.getLast().shard().store();
       }
       headers.write(version, stores, answer);
+      if (namesClears) {
+        writeClears(parts);
+      }
       writeQuads(parts);
       parts.forEach(ShardCursor::pop);
       queue(parts);
@@ -63,6 +72,21 @@ final class Merger {
 
   private long nextCommit() {
     return cursors.isEmpty() ? Long.MAX_VALUE : cursors.element().head().version();
+  }
+
+  /** Every shard of a store clears the same graphs, so one speaks for all. */
+  private void writeClears(List<ShardCursor> parts) {
+    Set<Store> stores = new HashSet<>();
+    for (ShardCursor part : parts) {
+      Store store = range.catalog().layout().store(part.shard().store());
+      for (Term graph : stores.add(store) ? part.head().clearedGraphs() : List.<Term>of()) {
+        if (graph.equals(ShardChange.EVERY_GRAPH)) {
+          answer.header("emptied", Term.string(store.name()));
+        } else {
+          answer.header("cleared", graph);
+        }
+      }
+    }
   }
 
   /** All deletes come first, since a graph that changes its home leaves one store for another. */

@@ -10,6 +10,9 @@ import dev.hindsight.rdf.EndMark;
 
 /** Writes, as RDF Patch text. */
 public final class PatchAnswer extends Answer {
+  /** The header that says in which history an answer's version lies. */
+  public static final String ERA = "Hindsight-Era";
+
   private static final byte[] BEGIN = Output.encode("TX .\n");
   private static final byte[] COMMIT = Output.encode("TC .\n");
 
@@ -69,7 +72,7 @@ public final class PatchAnswer extends Answer {
   /** An error has no version, since a client that went on from it would skip writes. */
   @Override
   Response response() {
-    return super.response().header("Hindsight-Version", through).header("Hindsight-Era", era);
+    return super.response().header("Hindsight-Version", through).header(ERA, era);
   }
 
   @Override

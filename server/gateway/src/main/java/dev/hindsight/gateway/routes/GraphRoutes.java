@@ -19,6 +19,7 @@ import dev.hindsight.gateway.http.Parameters;
 import dev.hindsight.gateway.results.Answer;
 import dev.hindsight.gateway.results.Format;
 import dev.hindsight.gateway.results.GraphAnswer;
+import dev.hindsight.gateway.results.PatchAnswer;
 import dev.hindsight.gateway.results.QuadAnswer;
 import dev.hindsight.gateway.write.Commits;
 import dev.hindsight.gateway.write.GraphClaim;
@@ -101,6 +102,10 @@ final class GraphRoutes {
     Route.segments(exchange, 0);
     exchange.allow("POST");
     String prefix = call.parameters().one("prefix");
+    if (call.parameters().flag("take")) {
+      take(call);
+      return;
+    }
     // A label may be too long for an address.
     String label = prefix == null ? new String(exchange.bytes(), UTF_8) : "";
     if (call.parameters().one("store") == null
@@ -119,6 +124,23 @@ final class GraphRoutes {
             ? GraphClaim.run(call, commits, blank(label))
             : commits.claim(GraphPrefix.parse(prefix));
     exchange.response().json(200, Map.of("version", version));
+  }
+
+  private void take(Call call) {
+    List<Term> graphs =
+        new String(call.exchange().bytes(), UTF_8)
+            .lines()
+            .map(name -> BLANK.matcher(name).matches() ? blank(name) : TermRules.iri(name))
+            .toList();
+    if (graphs.isEmpty()
+        || call.parameters().one("store") == null
+        || call.parameters().one("prefix") != null) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          "take=true needs store=NAME, no prefix, and a graph's name on each line of the body");
+    }
+    long version = GraphClaim.take(call, beginUpload(call, WriteKind.CLAIM), graphs);
+    call.exchange().response().json(200, Map.of("version", version));
   }
 
   /**
@@ -227,7 +249,10 @@ final class GraphRoutes {
     ParsedQuery all = graph == null ? Lookups.allQuads() : Lookups.allTriples();
     Dataset dataset = graph == null ? Dataset.EVERYTHING : Lookups.only(graph);
     Query query = runs ? call.admit(all, dataset) : call.query(all, dataset, null);
-    exchange.response().header(Call.VERSION, query.catalog().version());
+    exchange
+        .response()
+        .header(Call.VERSION, query.catalog().version())
+        .header(PatchAnswer.ERA, call.catalog().history().era());
     if (graph != null) {
       requireExisting(call, graph);
     }

@@ -96,9 +96,11 @@ final class KeyRoutes {
   private static Map<String, Long> remember(Call call) {
     WriteKind.KEYS.check(call.exchange());
     StandbyGate.pass(call);
-    String store = call.parameters().one("store");
     long stores =
-        store == null ? 0 : call.rights().writableStore(call.catalog().layout(), store).mask();
+        Store.maskOf(
+            call.parameters().all("store").stream()
+                .map(name -> call.rights().writableStore(call.catalog().layout(), name).id())
+                .toList());
     byte[] keys = call.exchange().bytes();
     if (keys.length % KeyTable.BARE_KEY_BYTES != 0) {
       throw new HindsightException(

@@ -164,7 +164,7 @@ public final class Router implements Consumer<Exchange> {
       }
       case STANDBY -> {
         Route.segments(call.exchange(), 0);
-        StandbyGate.serve(call);
+        StandbyGate.serve(call, readiness::unwritable);
       }
       case SHAPES -> admin.shapes(call);
       case QUERIES -> running.serve(call);

@@ -19,7 +19,7 @@ enum WriteKind {
       "graph store default format name base skip-bad keep-labels delete replace restore empty"),
   REPLACE_BY_FILES("graph store default format name base skip-bad keep-labels replace restore"),
   ROLLBACK("store to"),
-  CLAIM("store prefix"),
+  CLAIM("store prefix take"),
   REPLACE_GRAPH("graph store default format name base skip-bad keep-labels"),
   DELETE_GRAPH("graph store default"),
   PIN("plan class"),

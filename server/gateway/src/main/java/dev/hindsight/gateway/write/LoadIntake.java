@@ -173,6 +173,8 @@ final class LoadIntake {
   long commit(Pending pending) {
     List<Quad> found = inAnyGraph(pending);
     if (bulk != null) {
+      Rewinds.noteRestore(
+          call, bulk, mode == UploadedFiles.Mode.REPLACE_STORE ? commits.store() : null);
       RequestEvents.note(rest, graphs, count(false), count(true), call.exchange());
       return mode == UploadedFiles.Mode.REPLACE_STORE
           ? commits.replaceStore(bulk, rest.homes(), pending)

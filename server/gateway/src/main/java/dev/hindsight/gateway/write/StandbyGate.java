@@ -1,10 +1,12 @@
 package dev.hindsight.gateway.write;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
@@ -14,6 +16,8 @@ import io.netty.util.AsciiString;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,11 @@ public final class StandbyGate {
   public static final AsciiString FROM = AsciiString.cached("Hindsight-Standby-From");
 
   public static final AsciiString TO = AsciiString.cached("Hindsight-Standby-To");
+
+  /** With a step that has no data, the address at which a promotion looks for the primary. */
+  public static final AsciiString PRIMARY = AsciiString.cached("Hindsight-Standby-Primary");
+
+  private static final String PRIMARY_SETTING = Standby.SETTING + "/primary";
 
   private StandbyGate() {}
 
@@ -67,12 +76,30 @@ public final class StandbyGate {
             .toList());
   }
 
-  /** Answers {@code /standby}: a GET with the state, and a POST by a step that has no data. */
-  public static void serve(Call call) {
+  /**
+   * Answers {@code /standby}: a GET with the state, and a POST by a step that has no data.
+   *
+   * @param unwritable gives the mask of the stores that take no writes
+   */
+  public static void serve(Call call, Supplier<CompletableFuture<Long>> unwritable) {
     Exchange exchange = call.exchange();
     exchange.allow("GET", "POST");
     if (exchange.method().equals("GET")) {
-      exchange.response().json(200, describe(Standby.of(call.catalog())));
+      Map<String, Object> answer = describe(Standby.of(call.catalog()));
+      String primary = call.catalog().settings().get(PRIMARY_SETTING);
+      if (primary != null && call.rights().admin() == Rights.ALL) {
+        answer.put("primary", primary);
+      }
+      if (Standby.isFollowing(call.catalog())) {
+        long down = exchange.await(unwritable.get()) & call.rights().read();
+        answer.put(
+            "unavailable",
+            call.catalog().layout().liveStores().stream()
+                .filter(store -> (down & store.mask()) != 0)
+                .map(Store::name)
+                .toList());
+      }
+      exchange.response().json(200, answer);
       return;
     }
     Standby.Step step = state(call, TO) == null ? null : pass(call);
@@ -83,6 +110,11 @@ public final class StandbyGate {
     exchange.notes().put("standby", Standby.text(step.to()));
     exchange.outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
     Fiber.await(call.backend().writer().write(Write.EMPTY.asStep(step)));
+    String primary = exchange.header(PRIMARY);
+    if (primary != null) {
+      exchange.notes().put("primary", primary);
+      Fiber.await(call.backend().ledger().amend(new Change.Setting(PRIMARY_SETTING, primary)));
+    }
     exchange.response().json(200, describe(step.to()));
   }
 

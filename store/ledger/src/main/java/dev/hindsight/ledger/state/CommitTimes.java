@@ -12,7 +12,7 @@ import java.util.List;
  * of each second. They are limited by number, so no wrong clock ends one early.
  */
 final class CommitTimes {
-  static final int LEAST_EXACT = 1 << 16;
+  static final int LEAST_EXACT = CommitNotes.EXACT_TIMES;
 
   /** A little more than the seconds of the seven days for which replicas keep changes. */
   static final int MOST_THINNED = 640_000;

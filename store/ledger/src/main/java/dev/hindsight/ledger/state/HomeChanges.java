@@ -46,6 +46,23 @@ final class HomeChanges {
         changes.add(new HomeChange(version, store, HomeChange.Kind.GRAPH, home.graph()));
       }
     }
+    addWithinLimits(changes);
+  }
+
+  /** Notes that a dropped store is back, with the names and prefixes that were reserved for it. */
+  void addReturn(long version, int store, GraphHomes homes) {
+    GraphHomes own = homes.only(id -> id == store);
+    List<HomeChange> changes =
+        new ArrayList<>(claimsOnlyIn(own, GraphHomes.EMPTY, version, HomeChange.Kind.PREFIX));
+    own.listed().keySet().stream()
+        .filter(graph -> !GraphHomes.isOwn(graph))
+        .sorted()
+        .forEach(
+            graph -> changes.add(new HomeChange(version, store, HomeChange.Kind.GRAPH, graph)));
+    addWithinLimits(changes);
+  }
+
+  private void addWithinLimits(List<HomeChange> changes) {
     add(changes);
     dropWhile(_ -> byVersion.size() > 1 && (count > MOST || bytes > LedgerState.MAX_CONTENT_BYTES));
   }

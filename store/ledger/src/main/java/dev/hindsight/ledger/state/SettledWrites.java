@@ -75,6 +75,16 @@ final class SettledWrites {
       return new KeyUse(marked, otherFingerprint, stores);
     }
 
+    /** With no store left, it would pass for one that a whole cluster's restore has brought. */
+    KeyUse without(long store, long live) {
+      return new KeyUse(
+          marked,
+          stores == store
+              ? SharedKeys.withCount(fingerprint, SharedKeys.DOUBTFUL)
+              : SharedKeys.counted(fingerprint, stores & live),
+          stores & ~store);
+    }
+
     KeyUse and(long more) {
       return new KeyUse(marked, fingerprint, stores | more);
     }
@@ -168,7 +178,7 @@ final class SettledWrites {
     }
     if (stores == SharedKeys.DOUBTFUL) {
       return Outcome.Refused.invalid(
-          "the write with this Idempotency-Key was applied, but its store has since lost data;"
+          "the write with this Idempotency-Key was applied, but its store has since lost data or been taken back;"
               + " look at what is left of it, and send the rest with a new key");
     }
     // Only the restore of a whole cluster gives a key no stores.
@@ -246,18 +256,19 @@ final class SettledWrites {
 
   /** Adds the keys of a {@link KeyTable} that are not known, each under a version of its own. */
   void remember(byte[] table, LongUnaryOperator version) {
-    Decoder in = new Decoder(table);
-    for (int left = table.length / KeyTable.KEY_BYTES; left > 0; left--) {
-      KeyHash key = new KeyHash(in.fixed(), in.fixed());
-      KeyUse use = new KeyUse(version.applyAsLong(in.fixed()), in.fixed(), in.fixed());
-      KeyUse known = Objects.requireNonNullElse(find(key), use);
-      // A backup of one store only supposes that a key with no stores is of that one.
-      boolean supposed = known.stores == 0 && known.fingerprint != use.fingerprint;
-      boolean doubted =
-          use.fingerprint == SharedKeys.withCount(known.fingerprint, SharedKeys.DOUBTFUL);
-      KeyUse merged = doubted ? known.with(use.fingerprint) : known;
-      used(key, supposed ? known : merged.and(use.stores));
-    }
+    forEachIn(
+        table,
+        (key, given) -> {
+          KeyUse use =
+              new KeyUse(version.applyAsLong(given.marked), given.fingerprint, given.stores);
+          KeyUse known = Objects.requireNonNullElse(find(key), use);
+          // A backup of one store only supposes that a key with no stores is of that one.
+          boolean supposed = known.stores == 0 && known.fingerprint != use.fingerprint;
+          boolean doubted =
+              use.fingerprint == SharedKeys.withCount(known.fingerprint, SharedKeys.DOUBTFUL);
+          KeyUse merged = doubted ? known.with(use.fingerprint) : known;
+          used(key, supposed ? known : merged.and(use.stores));
+        });
   }
 
   /**
@@ -275,12 +286,46 @@ final class SettledWrites {
               return use;
             }
             return use.version() > export.noneAfter()
-                ? new KeyUse(
-                    use.marked,
-                    SharedKeys.counted(use.fingerprint, use.stores & live),
-                    use.stores & ~store)
+                ? use.without(store, live)
                 : use.with(export.judge(use.version(), use.fingerprint));
           });
+    }
+  }
+
+  /**
+   * Has the repeat of a write refused that a store has been taken back from. It must not be
+   * acknowledged, since it is gone, nor be applied, since someone has chosen to undo it.
+   */
+  void rewound(long store, long live, long version) {
+    for (PackedMap<KeyHash, KeyUse> table : List.of(restored, own)) {
+      table.rewrite(
+          use ->
+              use.version() > version && (use.stores & store) != 0
+                  ? use.without(store, live)
+                  : use);
+    }
+  }
+
+  /** Lifts that refusal for the keys of a {@link KeyTable}, whose writes have been restored. */
+  void reinstate(byte[] table) {
+    forEachIn(
+        table,
+        (key, use) -> {
+          KeyUse known = find(key);
+          if (known != null
+              && known.stores == 0
+              && use.stores != 0
+              && known.fingerprint == SharedKeys.withCount(use.fingerprint, SharedKeys.DOUBTFUL)) {
+            used(key, known.with(use.fingerprint).and(use.stores));
+          }
+        });
+  }
+
+  private static void forEachIn(byte[] table, BiConsumer<KeyHash, KeyUse> action) {
+    Decoder in = new Decoder(table);
+    for (int left = table.length / KeyTable.KEY_BYTES; left > 0; left--) {
+      action.accept(
+          new KeyHash(in.fixed(), in.fixed()), new KeyUse(in.fixed(), in.fixed(), in.fixed()));
     }
   }
 

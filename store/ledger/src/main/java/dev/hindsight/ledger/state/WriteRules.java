@@ -32,10 +32,12 @@ final class WriteRules {
   private final Books books;
 
   private final KeeperRules handovers;
+  private final StoreLosses losses;
 
   WriteRules(Books books, KeeperRules handovers) {
     this.handovers = handovers;
     this.books = books;
+    losses = new StoreLosses(books);
   }
 
   Outcome once(WriteId id, Supplier<Outcome> firstTime) {
@@ -149,6 +151,7 @@ final class WriteRules {
       }
     }
     books.recent.add(version, record);
+    losses.after(record);
     long written = next.layout().storesOf(record.shards());
     books.settled.committed(record.id(), commit.idempotencyKey(), version, written);
     if (salvages) {
@@ -209,7 +212,9 @@ final class WriteRules {
         && key.length() + value.length() > MAX_SETTING_CHARACTERS) {
       return Refused.invalid("a setting has at most " + MAX_SETTING_CHARACTERS + " characters");
     }
-    if (change instanceof LayoutChange.DropStore && Standby.isFollowing(books.catalog)) {
+    if (change instanceof LayoutChange.DropStore
+        && books.catalog.level() < Standby.LEVEL
+        && Standby.isFollowing(books.catalog)) {
       return abort(id, Refused.invalid(Standby.REFUSAL));
     }
     Catalog next;
@@ -254,6 +259,7 @@ final class WriteRules {
     if (change instanceof LayoutChange) {
       books.followLayout();
       handovers.begin(before);
+      losses.afterChangeOf(before);
     }
     books.settled.committed(id, "", books.catalog.version(), 0);
     return new Outcome.Committed(books.catalog.version(), List.of());
@@ -268,6 +274,9 @@ final class WriteRules {
 
   Outcome remember(byte[] keys) {
     long version = books.takeVersion();
+    if (losses.apply()) {
+      books.settled.reinstate(keys);
+    }
     // Earlier releases logged keys without the mark, and those still count as the cluster's own.
     books.settled.remember(keys, given -> given < 0 ? ~version : version);
 

@@ -12,7 +12,7 @@ public record BulkMark(long leastCleared) {
   public static final BulkMark ALWAYS = new BulkMark(0);
   public static final BulkMark NEVER = new BulkMark(Long.MAX_VALUE);
 
-  /** Nothing may follow it. */
+  /** {@link #NEVER} takes no bytes, so nothing may follow that. */
   public void encode(Encoder out) {
     if (equals(ALWAYS)) {
       out.bool(true);

@@ -2,6 +2,9 @@ package dev.hindsight.writer.protocol;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.storage.ShardChange;
 import java.util.List;
 
 /**
@@ -65,6 +68,26 @@ public record LoggedChange(long version, long previous, byte[] change, int subtr
   /** A change begins with the number of graphs that it clears. */
   public boolean clears() {
     return change[0] != 0;
+  }
+
+  /**
+   * The same commit with the quads that it clears among its deletes. The names of their graphs
+   * follow the change, after a mark, where a reader of the quads does not look.
+   */
+  public LoggedChange spelledOut(ShardChange sent, List<Quad> deletes) {
+    Encoder out = new Encoder();
+    ShardChange.of(List.of(), deletes, sent.inserts()).encode(out);
+    BulkMark.ALWAYS.encode(out);
+    out.list(sent.clearedGraphs(), Encoder::term);
+    return new LoggedChange(version, previous, out.toBytes(), subtracted, added);
+  }
+
+  /** The graphs that it clears. Release 0.4.0 kept no names of those that it spelled out. */
+  public List<Term> clearedGraphs() {
+    Decoder in = new Decoder(change);
+    List<Term> named = ShardChange.decode(in).clearedGraphs();
+    BulkMark.decode(in);
+    return in.hasMore() ? in.list(Decoder::term) : named;
   }
 
   /** Whether it has quads that are not in {@code change}. */

@@ -41,7 +41,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Graphs keep their stores through replacements, drops, backups and old catalogs. */
 @Timeout(180)
@@ -495,7 +494,6 @@ class GraphHomesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void soAreThoseOfATokenThatCannotSeeTheOthersGraph() throws Exception {
     insert(client, "store=a", "urn:doc:ofA").ok();
     client.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
@@ -514,6 +512,8 @@ class GraphHomesTest {
         statuses.add(run(target.url(), "restore", "--store", store, saved));
       }
       assertEquals(List.of(0, 0, 0, 0), statuses);
+      insert(target, "", "urn:doc:later").ok();
+      assertEquals(List.of(1L, 2L), List.of(quadsOf(target, "a"), quadsOf(target, "b")));
     }
   }
 

@@ -10,6 +10,7 @@ import dev.hindsight.core.Folders;
 import dev.hindsight.gateway.access.Grant;
 import dev.hindsight.gateway.access.Policy;
 import dev.hindsight.gateway.access.SignOn;
+import dev.hindsight.node.config.ConfigJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +21,9 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -221,5 +224,81 @@ class GrowingBackupTest extends OnTwoClusters {
     }
     assertEquals(0, run(other, "restore", saved));
     assertEquals(List.of(), export(other));
+  }
+
+  /** Takes a base, and does something while the answer to each export is on its way. */
+  private void saveDuring(Runnable meanwhile) throws IOException {
+    try (Relay relay =
+        new Relay(
+            primary,
+            bytes -> {
+              if (bytes.startsWith("HTTP/1.1 200") && bytes.contains("application/n-quads")) {
+                meanwhile.run();
+              }
+              return true;
+            })) {
+      assertEquals(0, run(new Client(relay.url(), List.of()), "backup", saved));
+    }
+  }
+
+  @Test
+  void aBaseIsDatedBeforeTheFirstWriteThatItLacks() throws IOException {
+    List<Instant> acknowledged = new CopyOnWriteArrayList<>();
+    saveDuring(
+        () -> {
+          write(primary, 1).ok();
+          acknowledged.add(Instant.now());
+          SmallCluster.await(() -> Instant.now().isAfter(acknowledged.getFirst().plusMillis(2)));
+        });
+    String time =
+        ConfigJson.MAPPER.readTree(saved.resolve("backup.json").toFile()).get("time").asText();
+    assertTrue(Instant.parse(time).isBefore(acknowledged.getFirst()));
+  }
+
+  @Test
+  void aBaseHasTheHomesOfItsVersionThoughAStoreIsReplacedMeanwhile() throws IOException {
+    AtomicInteger round = new AtomicInteger();
+    Runnable refresh =
+        () -> {
+          primary.update("CLEAR ALL").ok();
+          primary
+              .send("POST", "/claim?store=b&prefix=urn:%d:".formatted(round.incrementAndGet()))
+              .ok();
+          insert(primary, "b", "urn:%d:g".formatted(round.get())).ok();
+        };
+    refresh.run();
+    List<String> then = export(primary);
+    saveDuring(refresh);
+    assertEquals(0, run(other, "restore", saved));
+    assertEquals(then, export(other));
+    assertEquals(
+        "[[], [\"urn:1:\"]]", other.get("/stores").json().findValues("prefixes").toString());
+  }
+
+  @Test
+  void aFollowerTakesABaseAfterEachOfManyDrops() {
+    FutureTask<Integer> follower = follow(primary, "backup");
+    SmallCluster.await(() -> Files.exists(saved.resolve("changes")));
+    for (int base = 2; base <= 5; base++) {
+      dropStoreB(first);
+      Path changes = saved.resolve("base-" + base + "/changes");
+      SmallCluster.await(() -> follower.isDone() || Files.exists(changes));
+      assertFalse(follower.isDone());
+      addStoreB(first, primary);
+    }
+  }
+
+  @Test
+  void aStoreIsRestoredWithAGraphWhoseNameAnotherHasOnlyIfThatIsEmpty() {
+    insert(primary, "b", "urn:g").ok();
+    save();
+    insert(other, "a", "urn:g").ok();
+    List<String> own = export(other);
+    assertEquals(1, run(other, "restore", "--store=b", saved));
+    assertEquals(own, export(other));
+    other.update("DROP GRAPH <urn:g>").ok();
+    assertEquals(0, run(other, "restore", "--store=b", saved));
+    assertEquals(export(primary), export(other));
+    assertSameHomes();
   }
 }

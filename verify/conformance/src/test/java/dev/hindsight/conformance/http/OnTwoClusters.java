@@ -2,9 +2,11 @@ package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.cli.Main;
 import dev.hindsight.core.Folders;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -95,6 +97,47 @@ abstract class OnTwoClusters {
     assertEquals(0, run(primary, "backup", saved));
   }
 
+  /** Promotes the standby with what the folder has, as if the primary were lost. */
+  int promoteAlone() {
+    return run(other, "promote", saved, "--leave-primary");
+  }
+
+  static void flipABit(Path file, int at) throws IOException {
+    try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
+      open.seek(at);
+      int flipped = open.read() ^ 1;
+      open.seek(at);
+      open.write(flipped);
+    }
+  }
+
+  static Client.Reply insert(Client client, String store, String graph) {
+    return client.send(
+        "POST",
+        "/update?store=" + store,
+        "application/sparql-update",
+        "INSERT DATA { GRAPH <%s> { [] <urn:p> 1 } }".formatted(graph));
+  }
+
+  static void dropStoreB(SmallCluster cluster) {
+    cluster.ledger().amend(new LayoutChange.DropStore("b")).join();
+  }
+
+  static void addStoreB(SmallCluster cluster, Client gateway) {
+    cluster.ledger().amend(new LayoutChange.AddStore("b", List.of(List.of("b")))).join();
+    awaitWritable(gateway);
+  }
+
+  static void awaitWritable(Client gateway) {
+    SmallCluster.await(
+        () ->
+            gateway
+                .get("/stores")
+                .json()
+                .findValuesAsText("writable")
+                .equals(List.of("true", "true")));
+  }
+
   Path firstChanges() throws IOException {
     return Folders.list(saved.resolve("changes")).getFirst();
   }
@@ -117,7 +160,7 @@ abstract class OnTwoClusters {
   void attach() throws InterruptedException {
     save();
     Thread follower = Thread.ofPlatform().start(() -> run(other, "restore", "--follow", saved));
-    SmallCluster.await(() -> other.get("/standby").json().has("through"));
+    SmallCluster.await(() -> other.get("/standby").json().has("primary"));
     follower.interrupt();
     follower.join();
   }

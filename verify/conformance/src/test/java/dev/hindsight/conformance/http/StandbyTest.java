@@ -1,10 +1,10 @@
 package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.Term;
@@ -17,8 +17,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby that follows a growing backup. */
 class StandbyTest extends OnTwoClusters {
@@ -41,7 +41,7 @@ class StandbyTest extends OnTwoClusters {
     assertTrue(Files.exists(saved.resolve("base-2/SHA256SUMS")));
     write(primary, 3).ok();
     save();
-    assertEquals(0, run(other, "promote", saved));
+    assertEquals(0, promoteAlone());
     assertEquals(export(primary), export(other));
     other.update("CLEAR ALL").ok();
     assertEquals(0, run(other, "restore", saved, "--to", early));
@@ -102,7 +102,7 @@ class StandbyTest extends OnTwoClusters {
 
       write(primary, 2).ok();
       save();
-      assertEquals(0, run(other, "promote", saved));
+      assertEquals(0, promoteAlone());
       assertLedgerRefuses("promoted", unaware, clear.asStep(new Standby.Step(later, later)));
     }
     write(other, 1).ok();
@@ -130,9 +130,9 @@ class StandbyTest extends OnTwoClusters {
     Path changes = firstChanges();
     Path aside = Files.move(changes, folder.resolve("aside"));
     assertEquals(1, run(primary, "restore", "--store=a", saved));
-    assertEquals(1, run(other, "promote", saved));
+    assertEquals(1, promoteAlone());
     Files.move(aside, changes);
-    assertEquals(0, run(other, "promote", saved));
+    assertEquals(0, promoteAlone());
 
     assertEquals(primary.rows(DIGESTS), other.rows(DIGESTS));
   }
@@ -151,13 +151,12 @@ class StandbyTest extends OnTwoClusters {
             Standby.text(new Standby(true, state.era(), version, state.keysThrough(), 0)))
         .send("POST", "/load", PATCH, primary.get("/changes?since=" + state.version()).ok().body())
         .ok();
-    assertEquals(0, run(other, "promote", saved));
+    assertEquals(0, promoteAlone());
     write(other, 1).ok();
     assertEquals(export(primary), export(other));
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aStandbyFollowsAPrefixThatWentToAnotherStoreDuringAGap() throws Exception {
     String insert = "INSERT DATA { GRAPH <urn:doc:1> { <urn:s> <urn:p> 1 } }";
     primary.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
@@ -167,12 +166,12 @@ class StandbyTest extends OnTwoClusters {
     primary.update(insert).ok();
     saved = folder.resolve("later");
     save();
-    assertEquals(0, run(other, "promote", saved));
+    assertEquals(0, promoteAlone());
     assertSameHomes();
   }
 
   @Test
-  void aPromotionTakesWhatIsWholeOfACopyThatBrokeOff() throws Exception {
+  void aPromotionStopsAfterWhatIsWholeOfACopyThatBrokeOff() throws Exception {
     attach();
     write(primary, 1).ok();
     save();
@@ -181,22 +180,51 @@ class StandbyTest extends OnTwoClusters {
     save();
     byte[] whole = Files.readAllBytes(firstChanges());
     Files.write(firstChanges(), Arrays.copyOf(whole, whole.length - 3));
-    assertEquals(0, run(other, "promote", saved));
+    assertEquals(1, promoteAlone());
+    assertEquals("409 STANDBY", write(other, 3).problem());
+    assertEquals(0, run(other, "promote", "--leave-primary"));
     assertEquals(then, export(other));
   }
 
   @Test
-  void aStoreIsDroppedOnlyAfterThePromotion() throws Exception {
-    write(primary, 1).ok();
+  void aStoreThatIsAddedAgainKeepsItsGraphsAndPrefixes() throws Exception {
+    insert(primary, "b", "urn:g").ok();
+    primary.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
+    dropStoreB(first);
     attach();
-    LayoutChange drop = new LayoutChange.DropStore("b");
-    String reason =
-        assertThrows(CompletionException.class, second.ledger().amend(drop)::join).getMessage();
-    assertTrue(reason.contains("is a standby"), reason);
+    addStoreB(first, primary);
+    primary
+        .update(
+            "INSERT DATA { <urn:s> <urn:p> 1 GRAPH <urn:g> { <urn:s> <urn:p> 2 } GRAPH <urn:doc:1> { <urn:s> <urn:p> 3 } }")
+        .ok();
+    save();
+    assertEquals(0, promoteAlone());
+    assertSameHomes();
+  }
+
+  @Test
+  void aClaimThatIsReleasedWithinOneStepStillFreesItsNames() throws Exception {
+    insert(primary, "a", "urn:doc:1").ok();
+    attach();
+    primary.send("POST", "/claim?store=a&prefix=urn:doc:").ok();
+    primary.update("CLEAR ALL").ok();
+    insert(primary, "b", "urn:doc:1").ok();
+    save();
+    assertEquals(0, promoteAlone());
     assertEquals(export(primary), export(other));
-    assertEquals(0, run(other, "promote"));
-    second.ledger().amend(drop).join();
-    assertEquals(1, export(other).size());
+    assertSameHomes();
+  }
+
+  @Test
+  void aFollowerWaitsForAGatewayThatIsDownWhenItStarts() throws Exception {
+    write(primary, 1).ok();
+    save();
+    AtomicInteger pieces = new AtomicInteger();
+    try (Relay relay = new Relay(other, _ -> pieces.incrementAndGet() > 2)) {
+      FutureTask<Integer> follower = follow("restore", "--url=" + relay.url());
+      SmallCluster.await(() -> follower.isDone() || export(primary).equals(export(other)));
+      assertFalse(follower.isDone());
+    }
   }
 
   @Test
@@ -219,7 +247,7 @@ class StandbyTest extends OnTwoClusters {
     save();
     Files.writeString(saved.resolve("changes/head"), "damaged");
     save();
-    assertEquals(0, run(other, "promote", saved));
+    assertEquals(0, promoteAlone());
     assertEquals(export(primary), export(other));
   }
 

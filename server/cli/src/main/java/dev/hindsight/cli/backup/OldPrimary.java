@@ -1,0 +1,96 @@
+package dev.hindsight.cli.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hindsight.catalog.Standby;
+import dev.hindsight.cli.client.GatewayClient;
+import dev.hindsight.cli.client.Transfers;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The cluster whose place a standby takes, if it still answers. */
+final class OldPrimary {
+  private final GatewayClient client;
+
+  OldPrimary(GatewayClient client) {
+    this.client = client;
+  }
+
+  /** Whether it answers at its address. If not, this says why. It throws if it is refused there. */
+  boolean answersFor(Standby standby) throws IOException {
+    String absence;
+    try {
+      if (Backup.eras(client.json(client.request("/stores"))).containsKey(standby.era())) {
+        return true;
+      }
+      absence = "another cluster has its address";
+    } catch (IOException | HindsightException failure) {
+      if (!Transfers.mayPass(failure)
+          || (failure instanceof HindsightException known
+              && known.code() == ErrorCode.OVERLOADED)) {
+        throw failure;
+      }
+      absence = failure.getMessage();
+    }
+    System.err.printf(
+        "The old primary cannot be stopped: %s. If it returns, run this command again.%n", absence);
+    return false;
+  }
+
+  /** Makes its ledger refuse all later writes. One that is a standby itself refuses them anyway. */
+  void retire() throws IOException {
+    StandbyClient own = new StandbyClient(client);
+    Standby state = own.status().state();
+    if (state == null || !state.following()) {
+      own.move(state, Standby.RETIRED);
+    }
+    System.err.println("The old primary at " + client.url() + " takes no more writes.");
+  }
+
+  /** Gives the standby all that it lacks of the retired primary. */
+  void handOver(StandbyClient standby) throws IOException {
+    long millis = System.currentTimeMillis();
+    JsonNode listing = BaseBackup.listing(client);
+    Head head =
+        new Head(listing.required("version").asLong(), millis, 0, 0, 0, Backup.eras(listing));
+    try {
+      standby.advance(status -> step(standby, status.required(), head));
+    } catch (HindsightException gap) {
+      if (gap.code() != ErrorCode.VERSION_GONE) {
+        throw gap;
+      }
+      handOverWhole(standby);
+    }
+  }
+
+  /** Says whether there may be more to do. */
+  private boolean step(StandbyClient standby, Standby state, Head head) throws IOException {
+    if (state.version() == Standby.NOTHING || !head.includes(state.era(), state.version())) {
+      throw new HindsightException(
+          ErrorCode.VERSION_GONE, "the standby holds no version of the primary's history");
+    }
+    StandbySteps steps = new StandbySteps(standby);
+    Source source = new ClusterSource(client, null);
+    if (state.keysThrough() != state.version()) {
+      steps.finishStep(source, 0, state);
+      return true;
+    }
+    steps.apply(source, head, state, Math.max(state.version(), head.through()));
+    steps.noteTime(standby.status().required(), head);
+    return false;
+  }
+
+  private void handOverWhole(StandbyClient standby) throws IOException {
+    Path path = Files.createTempDirectory("hindsight-");
+    BackupFolder folder = new BackupFolder(path);
+    try (Saver saver = new Saver(client, folder, null)) {
+      saver.saveOnce();
+      new Follower(standby.client(), folder).catchUp();
+    } finally {
+      Folders.delete(path);
+    }
+  }
+}

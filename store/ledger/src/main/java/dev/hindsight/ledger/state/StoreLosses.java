@@ -1,0 +1,67 @@
+package dev.hindsight.ledger.state;
+
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Standby;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.StoreOperation;
+import dev.hindsight.ledger.Coverage;
+
+/**
+ * The rules for a store that is dropped, added again or taken back to an earlier content. No
+ * idempotency key may go on vouching for a write that is gone.
+ */
+final class StoreLosses {
+  /** The first level that has these rules. */
+  private static final int LEVEL = 2;
+
+  private final Books books;
+
+  StoreLosses(Books books) {
+    this.books = books;
+  }
+
+  boolean apply() {
+    return books.catalog.level() >= LEVEL;
+  }
+
+  /** Follows the change of the layout that has just been made. */
+  void afterChangeOf(Layout before) {
+    if (apply()) {
+      long lived = liveIn(before);
+      long live = liveIn(books.catalog.layout());
+      Store.idsIn(lived & ~live)
+          .forEach(store -> books.settled.replaced(1L << store, lived, new Coverage(0, 0)));
+      Store.idsIn(live & ~lived).forEach(this::added);
+    }
+  }
+
+  private static long liveIn(Layout layout) {
+    return layout.liveStores().stream().mapToLong(Store::mask).sum();
+  }
+
+  /** A reader of the changes who began while a store was dropped has not heard of its names. */
+  private void added(int store) {
+    long version = books.catalog.version();
+    if (books.times.covers(version - 1)) {
+      books.homeChanges.addReturn(version, store, books.catalog.homes());
+    }
+  }
+
+  /** Follows a write that has just been made, before its own key is noted. */
+  void after(CommitRecord record) {
+    for (StoreOperation operation : record.operations()) {
+      if (operation instanceof StoreOperation.Rewind(int store, long version)) {
+        books.settled.rewound(1L << store, liveIn(books.catalog.layout()), version);
+      } else if (operation instanceof Standby.Step(Standby from, Standby to)
+          && apply()
+          && from != null
+          && from.version() != to.version()
+          && to.keysThrough() == Standby.NOTHING
+          && !to.equals(Standby.RETIRED)) {
+        // It leaves a history that its primary may have lost.
+        books.settled.forgetKeys();
+      }
+    }
+  }
+}

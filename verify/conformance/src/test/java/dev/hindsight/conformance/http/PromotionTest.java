@@ -1,0 +1,84 @@
+package dev.hindsight.conformance.http;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A promotion leaves one cluster that takes writes, and that one has them all. */
+class PromotionTest extends OnTwoClusters {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPrimaryThatAnswersIsRetiredAndHandsOverItsLastWrites(boolean gap) throws Exception {
+    attach();
+    if (gap) {
+      dropStoreB(first);
+      addStoreB(first, primary);
+    }
+    insert(primary, "b", "urn:g").ok();
+    write(primary, 0).ok();
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int number = 1;
+                  number < 2000 && write(primary, number).status() == 200;
+                  number++) {}
+            });
+    assertEquals(0, run(other, "promote"));
+    writer.join();
+    assertEquals("409 STANDBY", write(primary, -1).problem());
+    write(other, 0).ok();
+    assertEquals(export(primary), export(other));
+    assertSameHomes();
+
+    assertEquals(1, run(primary, "promote"));
+    assertEquals(0, run(primary, "promote", "--force"));
+    write(primary, -1).ok();
+    // As for one that returns after the promotion.
+    assertEquals(0, run(other, "promote"));
+    assertEquals("409 STANDBY", write(primary, -2).problem());
+  }
+
+  @Test
+  void aPrimaryThatAnswersButCannotBeStoppedHoldsThePromotionUp() throws Exception {
+    attach();
+    String guarded = "--primary=" + first.gateway("root-token", List.of(), List.of()).url();
+    assertEquals(1, run(other, "promote", guarded));
+    write(primary, 1).ok();
+    assertEquals("409 STANDBY", write(other, 2).problem());
+    Path token = Files.writeString(folder.resolve("token"), "root-token");
+    assertEquals(0, run(other, "promote", guarded, "--primary-token-file", token));
+    assertEquals(export(primary), export(other));
+  }
+
+  @Test
+  void aStoreThatIsRecreatedIsRefilledAndUntilThenTheStandbyClaimsNothing() throws Exception {
+    write(primary, 1).ok();
+    attach();
+    dropStoreB(second);
+    assertFalse(other.get("/standby").json().has("through"));
+    assertEquals("503 NOT_READY", other.query("ASK { ?s ?p ?o }").problem());
+    assertEquals(1, run(other, "promote", "--leave-primary"));
+    addStoreB(second, other);
+    write(primary, 2).ok();
+    save();
+    assertEquals(0, promoteAlone());
+    write(other, 1).ok();
+    assertEquals(export(primary), export(other));
+  }
+
+  @Test
+  void aStandbyWithAStoreDownDoesNotSayThatItHoldsEverything() throws Exception {
+    write(primary, 1).ok();
+    attach();
+    second.stopReplica("b");
+    SmallCluster.await(() -> other.get("/ready").status() != 200);
+    assertEquals(1, run(other, "standby"));
+  }
+}

@@ -1,0 +1,77 @@
+package dev.hindsight.conformance.http;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A key is acknowledged exactly while its write is there, and a restore can always be finished. */
+class RestoredKeysTest extends OnTwoClusters {
+  private static Client.Reply keyed(Client client, int number) {
+    return insert(client.with("Idempotency-Key", "b" + number), "b", "urn:store:b");
+  }
+
+  @Test
+  void aWriteThatIsLostWithItsStoreAppliesWhenItIsSentAgain() throws Exception {
+    long kept = version(write(primary, 1));
+    save();
+    keyed(primary, 2).ok();
+    write(primary, 3).ok();
+    attach();
+    dropStoreB(first);
+    addStoreB(first, primary);
+    assertEquals(0, run(primary, "restore", "--store=b", saved, "--to", kept));
+    save();
+    assertEquals(0, promoteAlone());
+    for (Client cluster : List.of(primary, other)) {
+      write(cluster, 1).ok();
+      keyed(cluster, 2).ok();
+      assertEquals(4, export(cluster).size());
+      assertEquals(400, write(cluster, 3).status(), "half of it is left");
+    }
+  }
+
+  @Test
+  void aWriteThatIsRolledBackIsNotAcknowledgedUntilItIsRestored() {
+    long before = version(keyed(primary, 1));
+    primary
+        .send(
+            "POST",
+            "/load?store=b&replace=true",
+            "application/n-triples",
+            OnSmallCluster.numbered(2))
+        .ok();
+    long undone = version(keyed(primary, 2));
+    write(primary, 3).ok();
+    List<String> all = export(primary);
+    save();
+    primary.send("POST", "/rollback?store=b&to=" + before).ok();
+    assertEquals(before, version(keyed(primary, 1)));
+    assertEquals(400, keyed(primary, 2).status());
+    assertEquals(400, write(primary, 3).status());
+
+    assertEquals(0, run(primary, "restore", "--store=b", saved));
+    assertEquals(undone, version(keyed(primary, 2)));
+    write(primary, 3).ok();
+    assertEquals(all, export(primary));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"POST /load", "POST /keys?store=a"})
+  void aRestoreThatIsCutOffAfterARequestIsFinishedByAnother(String last) throws Exception {
+    boolean hasKeys = last.contains("keys");
+    (hasKeys ? write(primary, 1) : insert(primary, "b", "urn:g")).ok();
+    save();
+    try (BreakingProxy proxy =
+        new BreakingProxy(other, request -> request.startsWith(last), true)) {
+      assertEquals(1, run(proxy.client(), "restore", saved));
+    }
+    assertEquals(0, run(other, "restore", saved));
+    if (hasKeys) {
+      write(other, 1).ok();
+    }
+    assertEquals(export(primary), export(other));
+  }
+}

@@ -1,0 +1,109 @@
+package dev.hindsight.conformance.http;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.hindsight.conformance.Shell;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the commands of docs/runbooks/undo-delete.md as they are printed. */
+class UndoRunbookTest extends OnTwoClusters {
+  private static final List<String> GRAPHS =
+      List.of("urn:put", "urn:dropped", "urn:cleared", "urn:copied", "urn:kept");
+
+  private static void fill(Client client) {
+    StringBuilder quads = new StringBuilder("<urn:s> <urn:note> \"n\" <urn:source> .\n");
+    for (String graph : GRAPHS) {
+      quads.append("<urn:s> <urn:note> \"n\" <%s> .\n".formatted(graph));
+      for (int drug = 0; drug < 500; drug++) {
+        quads.append("<urn:drug:%d> <urn:dose> \"old\" <%s> .\n".formatted(drug, graph));
+      }
+    }
+    client.send("POST", "/load", "application/n-quads", quads.toString()).ok();
+  }
+
+  private static void writeLater(Client client) {
+    client
+        .send(
+            "PUT",
+            "/data?graph=urn:put",
+            "application/n-triples",
+            "<urn:drug:1> <urn:dose> \"new\" .\n<urn:drug:2> <urn:dose> \"old\" .")
+        .ok();
+    client.update("DROP GRAPH <urn:dropped>").ok();
+    client.update("CLEAR GRAPH <urn:cleared>; COPY <urn:source> TO <urn:copied>").ok();
+    client.update("DELETE DATA { GRAPH <urn:kept> { <urn:drug:1> <urn:dose> 'old' } }").ok();
+    client
+        .update("INSERT DATA { <urn:s> <urn:p> 1 GRAPH <urn:store:b> { <urn:s> <urn:p> 2 } }")
+        .ok();
+  }
+
+  private void runSection(String heading, long bad) throws IOException {
+    String section =
+        Files.readString(Path.of("../../docs/runbooks/undo-delete.md"))
+            .split("### " + heading, -1)[1]
+            .split("\n#", -1)[0];
+    for (String line :
+        section.lines().filter(each -> each.matches("(\\$ )?hindsight .*")).toList()) {
+      String[] parts =
+          line.replaceFirst(".*?hindsight ", "")
+              .replace("$((BAD - 1))", Long.toString(bad - 1))
+              .replace("$BAD", Long.toString(bad))
+              .replace("drugs", "a")
+              .split(" > ", -1);
+      Shell shell =
+          Shell.run(
+              Stream.concat(
+                      Stream.of(parts[0].split(" "))
+                          .map(
+                              word ->
+                                  word.matches("saved|.*\\.rdfp") ? folder.resolve(word) : word),
+                      Stream.of("--url", primary.url()))
+                  .toArray());
+      assertEquals(0, shell.status(), shell::error);
+      if (parts.length > 1) {
+        Files.writeString(folder.resolve(parts[1]), shell.out());
+      }
+    }
+  }
+
+  /** The other cluster gets every write but the bad one. */
+  private void assertUndone(String heading, Consumer<Client> later) throws IOException {
+    List.of(primary, other).forEach(UndoRunbookTest::fill);
+    save();
+    long bad = version(primary.update("DELETE WHERE { ?drug <urn:dose> ?dose }"));
+    List.of(primary, other).forEach(later);
+    runSection(heading, bad);
+    assertEquals(export(other).size(), export(primary).size());
+    assertEquals(export(other), export(primary));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Add the deleted quads again",
+        "Roll the store back",
+        "Restore the store from a backup"
+      })
+  void whatLaterWritesHaveClearedStaysAway(String heading) throws IOException {
+    assertUndone(heading, UndoRunbookTest::writeLater);
+    assertUndone(
+        heading,
+        client -> {
+          client.send("POST", "/claim?store=a&prefix=urn:doc:").ok();
+          client
+              .send(
+                  "POST",
+                  "/load?store=a&replace=true",
+                  "application/n-triples",
+                  OnSmallCluster.numbered(2))
+              .ok();
+        });
+  }
+}
