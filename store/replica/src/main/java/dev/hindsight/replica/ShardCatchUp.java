@@ -277,6 +277,7 @@ final class ShardCatchUp {
           advance(
               urgent
                   && (truncated
+                      || backlog.applied() > after
                       || (!knewNext && backlog.knowsNextLink())
                       || backlog.next() != null));
           backlog.orphans(state).forEach(listener::orphaned);

@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Knows all that any member has committed, and checks each step that members and replicas take. */
 final class Chronicle implements SimulatedRaft.Observer, SimulatedNode.Observer {
@@ -173,10 +174,43 @@ final class Chronicle implements SimulatedRaft.Observer, SimulatedNode.Observer 
             .computeIfAbsent(store.name(), _ -> new LinkedHashSet<>())
             .add(Roster.keepersOf(after.layout(), store.id()));
       }
-      if (command instanceof Command.Fence && cluster.costs.isFenceNeedless()) {
+      if (command instanceof Command.Fence fence && isNeedless(fence, branch, before)) {
         failed("a store was fenced, though nothing was lost: " + command);
       }
     }
+  }
+
+  /**
+   * A fence needs an entry that names the store and that this branch lacks, or else a majority of
+   * keepers that have lost or given up their logs.
+   */
+  private boolean isNeedless(Command.Fence fence, Branch branch, Catalog before) {
+    String store = before.layout().store(fence.store()).name();
+    if (cluster.costs.isFenceNeedless()) {
+      return true;
+    }
+    if (fence.lost().equals(Position.NONE)
+        && keeperSets.get(store).stream()
+            .anyMatch(keepers -> isMost(keepers, cluster.costs::hasLostData))) {
+      return false;
+    }
+    return entries.values().stream()
+        .filter(entry -> entry.index() >= fence.lost().index())
+        .filter(entry -> !branch.outline().lineage().contains(entry.position()))
+        .noneMatch(entry -> names(entry, store));
+  }
+
+  private boolean names(Entry entry, String store) {
+    List<Store> stores = branches.get(entry.position().era()).layout().stores();
+    // An entry that was never executed may name a store that it would have added.
+    return Store.idsIn(entry.content().stores())
+        .anyMatch(id -> id >= stores.size() || stores.get(id).name().equals(store));
+  }
+
+  Stream<String> keepersThatHeld(String store, Written written) {
+    return keeperSets.get(store).stream()
+        .flatMap(List::stream)
+        .filter(keeper -> hasHeld(keeper, written.position()));
   }
 
   void wrote(String name, Written written) {

@@ -13,6 +13,7 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.RootHashes;
 import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.ledger.keeper.Notes;
 import dev.hindsight.ledger.log.Lineage;
 import dev.hindsight.simulation.Branch.Written;
 import dev.hindsight.writer.Write;
@@ -186,15 +187,33 @@ final class Clients {
               boolean excused =
                   !served
                       || isAccountedFor(name, write.written)
-                      || costs.mayHaveForked()
-                      || costs.mayHaveTrusted(
-                          chronicle.keeperSets.get(name).stream().flatMap(List::stream));
+                      || ((costs.mayHaveForked()
+                              || costs.mayHaveTrusted(
+                                  chronicle.keepersThatHeld(name, write.written)))
+                          && isYetToBeHeard(name, write.written, catalog));
               if (!leftBehind || !excused) {
                 chronicle.failed(
                     "a read of version %d lacks the acknowledged %s in store %s"
                         .formatted(catalog.version(), write.name, name));
               }
             });
+  }
+
+  /**
+   * Whether a node has the write, and either has not met this history or has fenced the store. An
+   * excuse for the write's absence ends once no node is left that will raise it.
+   */
+  private boolean isYetToBeHeard(String store, Written written, Catalog catalog) {
+    return cluster.nodes.keySet().stream()
+        .filter(
+            node -> {
+              Notes notes = cluster.node(node).notes();
+              return notes.equals(Notes.NONE)
+                  || notes.ancestry().name() != catalog.history().name()
+                  || notes.isFenced(store);
+            })
+        .flatMap(node -> chronicle.inspect(node).stream())
+        .anyMatch(log -> log.lineage().contains(written.position()));
   }
 
   private boolean isAccountedFor(String store, Written written) {
@@ -256,28 +275,11 @@ final class Clients {
     for (Request request : requests) {
       if (request.isRefused()
           && chronicle.branches.values().stream()
-              .anyMatch(
-                  branch ->
-                      branch.writes.containsKey(request.name())
-                          && !isRefusalLeftBehind(branch.writes.get(request.name())))) {
+              .anyMatch(branch -> branch.writes.containsKey(request.name()))) {
         chronicle.failed(
             request.name() + " was applied, and answered with " + request.failure().getMessage());
       }
     }
-  }
-
-  /**
-   * A refusal is an entry too. A forced start on an old log's tail leaves that branch, and runs the
-   * write.
-   */
-  private boolean isRefusalLeftBehind(Written written) {
-    return costs.mayLeaveWritesBehind()
-        && chronicle.branches.values().stream()
-            .anyMatch(
-                other ->
-                    other.refused.contains(written.id())
-                        && other.outline().ancestry().name() != written.history()
-                        && !other.outline().lineage().contains(written.position()));
   }
 
   /** A store that the last history does not have cannot be fenced, but its log must stay. */

@@ -10,6 +10,10 @@ final class Costs {
   private final int minority;
   private final Set<String> failedMembers = new HashSet<>();
   private final Set<String> nodesThatLostData = new HashSet<>();
+
+  /** Those among them that could not know it, since they still had a log. */
+  private final Set<String> nodesOnOldLogs = new HashSet<>();
+
   private boolean ledgerLost;
   private boolean majorityIsEnough;
   private boolean forced;
@@ -38,8 +42,11 @@ final class Costs {
     nextStartMayFork &= nextStartMayLose;
   }
 
-  void nodeLostData(String node) {
+  void nodeLostData(String node, boolean hasLog) {
     nodesThatLostData.add(node);
+    if (hasLog) {
+      nodesOnOldLogs.add(node);
+    }
   }
 
   void storeLostData() {
@@ -85,7 +92,7 @@ final class Costs {
     return forced;
   }
 
-  /** Their stores are then waived or fenced. */
+  /** Whether a forced start may lack acknowledged writes, as P2 allows until a salvage. */
   boolean mayLeaveWritesBehind() {
     return forced && ledgerLost;
   }
@@ -104,8 +111,11 @@ final class Costs {
     return nodesThatLostData.contains(node);
   }
 
-  /** Whether a start without some nodes may have trusted a keeper that had lost data. */
+  /**
+   * Whether a start without some nodes may have trusted a keeper on an old log. That is more than
+   * the minority of failures that P1 allows.
+   */
   boolean mayHaveTrusted(Stream<String> keepers) {
-    return nodesExcused && keepers.anyMatch(this::hasLostData);
+    return nodesExcused && keepers.anyMatch(nodesOnOldLogs::contains);
   }
 }

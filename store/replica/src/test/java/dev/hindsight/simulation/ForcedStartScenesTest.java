@@ -459,7 +459,7 @@ class ForcedStartScenesTest extends Scene {
             List.of(),
             0,
             0,
-            new Keep.Refill(),
+            new Keep.Refill(List.of()),
             0);
     assertTrue(
         cluster
@@ -532,69 +532,6 @@ class ForcedStartScenesTest extends Scene {
     waive("BC");
 
     assertTrue(catalog().history().era() > unheard);
-  }
-
-  @Test
-  void anExcusedNodeFencesItsStoreWhenItReturnsWithAWriteThatTheOthersLost() {
-    begin("abc");
-    SimulatedNode.Disk old = cluster.copyOf("a");
-    starve("c");
-    write("A");
-    kill("b");
-    cluster.putBack("a", old);
-    loseLedger();
-    starve("");
-    assertEquals("", force("", "b"));
-    assertServes();
-    write("A");
-    start("b");
-
-    assertFenced("A");
-  }
-
-  /** The write reaches only c, which keeps A and C, and never settles. */
-  @ParameterizedTest
-  @CsvSource({"ABC, 1, AC", "ABC, 2, AC", "A, 2, A", "B, 2, ''", "ABC, 0, ''"})
-  void anExcusedNodeFencesJustItsStoresThatALostEntryNames(
-      String written, int losses, String fenced) {
-    begin("abc dea cde");
-    starve("abde");
-    Request unsettled = attempt(GATEWAY, written);
-    assertFalse(isExecuted(unsettled));
-    kill("c");
-    for (int start = 0; start < Math.max(1, losses); start++) {
-      if (start < losses) {
-        loseLedger();
-      }
-      starve("");
-      assertEquals("", force("", "c"));
-      assertServes();
-      write("ABC");
-    }
-    start("c");
-
-    assertFenced(fenced);
-    Plan.letters(fenced).forEach(store -> salvage(store, false));
-    assertFenced("");
-    write("ABC");
-  }
-
-  @Test
-  void aFencedMinorityOfKeepersMayBeReplacedInstead() {
-    begin("abc");
-    starve("bc");
-    attempt(GATEWAY, "A");
-    kill("a");
-    loseLedger();
-    starve("");
-    assertEquals("", force("", "a"));
-    assertServes();
-    write("A");
-    start("a");
-    assertFenced("A");
-    wipe("a");
-
-    assertFenced("");
   }
 
   @Test
@@ -696,6 +633,26 @@ class ForcedStartScenesTest extends Scene {
 
     assertTrue(isExecuted(request));
     assertFalse(answered(request).isRefused());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {GATEWAY, STAGING})
+  void aWriteThatALostLogMayStillHaveIsNotSaidToHaveFailed(String gateway) {
+    begin("a b c");
+    starve("abc");
+    Request request = attempt(gateway, "B");
+    Map<String, SimulatedRaft.Disk> withTail = cluster.copyOfLedger();
+    kill("b");
+    cluster.putBack(cluster.emptyLedger());
+    starve("");
+    answered(request);
+    kill("ac");
+    start("b");
+    cluster.putBack(withTail);
+    waive("AC");
+
+    assertTrue(isExecuted(request));
+    assertEquals(ErrorCode.WRITE_OUTCOME_UNKNOWN, request.failure().code());
   }
 
   @Test

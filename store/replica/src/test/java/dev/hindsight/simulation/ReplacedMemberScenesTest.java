@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Members are started anew on other machines, while their old processes are only cut off. */
 class ReplacedMemberScenesTest extends Scene {
@@ -64,6 +65,18 @@ class ReplacedMemberScenesTest extends Scene {
     replace("2");
     write(OPERATOR, "A");
     revoke(token);
+
+    assertFalse(takesASnapshot());
+  }
+
+  @Test
+  @ExpectedToFail("To the old members, this looks as if the stores were down")
+  void norDoesAWholeLedgerThatWasStartedAnewElsewhere() {
+    begin("a b c");
+    cutOff("123G");
+    cluster.replaceMembers(cluster.emptyLedger(), List.of(GATEWAY));
+    assertServes();
+    write(OPERATOR, "A");
 
     assertFalse(takesASnapshot());
   }

@@ -190,8 +190,8 @@ final class SimulatedCluster {
   /** Starts a node on an empty, old or damaged disk. */
   void putBack(String node, SimulatedNode.Disk disk) {
     chronicle.inspect(node);
-    costs.nodeLostData(node);
     startNode(node, disk);
+    costs.nodeLostData(node, !chronicle.inspect(node).isEmpty());
   }
 
   /** Starts members on empty or old disks. */

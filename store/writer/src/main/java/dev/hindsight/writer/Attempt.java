@@ -81,6 +81,12 @@ final class Attempt {
    */
   private @Nullable History refusedIn;
 
+  /**
+   * Whether a leader that never answered may have logged a round. The abort keeps that out of this
+   * history, but a forced start may go on from the log that has it.
+   */
+  private boolean mayBeInLostLog;
+
   /** Whether it names a store that it has no shard of, as when it gives a graph a home. */
   private boolean namesUnwrittenStore;
 
@@ -288,6 +294,7 @@ final class Attempt {
                 awaitHolding(round, cause.getMessage());
               } else if (outcome instanceof Outcome.Committed
                   || isRefusal(outcome, Outcome.Reason.ABORTED)) {
+                mayBeInLostLog = true;
                 conclude(round, outcome);
               } else if (isRefusal(outcome, Outcome.Reason.UNAVAILABLE)) {
                 HindsightException down = unavailable(round, ((Outcome.Refused) outcome).message());
@@ -356,7 +363,8 @@ final class Attempt {
           refusedIn = round.catalog.history();
         }
         switch (reason) {
-          case READ_CHANGED -> giveUp(new ReadsChanged(message));
+          case READ_CHANGED ->
+              result.completeExceptionally(new ReadsChanged(message, mayBeInLostLog));
           case INVALID -> giveUp(new HindsightException(ErrorCode.BAD_REQUEST, message));
           default -> retry(new HindsightException(ErrorCode.NOT_READY, message));
         }
@@ -439,7 +447,11 @@ final class Attempt {
   }
 
   private void giveUp(Throwable cause) {
-    result.completeExceptionally(notApplied(cause));
+    if (mayBeInLostLog) {
+      unknown(HindsightException.of(cause).getMessage());
+    } else {
+      result.completeExceptionally(notApplied(cause));
+    }
   }
 
   private void unknown(String why) {

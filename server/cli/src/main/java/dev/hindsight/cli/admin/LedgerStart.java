@@ -222,10 +222,8 @@ final class LedgerStart {
     }
     if (!order.without().isEmpty()) {
       costs.add(
-          "If one of the other replicas has lost data too, its store may lack acknowledged writes until it hears from %s."
+          "If one of the other replicas runs on an old copy of its disk, its store may lack acknowledged writes until it hears from %s, and is then fenced until 'cluster salvage'."
               .formatted(String.join(", ", order.without())));
-      costs.add(
-          "If a node returns with a write that the others lack, even one that was never acknowledged, that write's stores are fenced until 'cluster salvage'.");
     }
     if (order.history() != StartOrder.ANY_HISTORY) {
       costs.add("A store with writes of another history is fenced until 'cluster salvage'.");

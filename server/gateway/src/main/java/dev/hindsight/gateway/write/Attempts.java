@@ -24,6 +24,9 @@ final class Attempts {
 
   private static final long PATIENT_NANOS = 500_000_000;
 
+  /** See {@link ReadsChanged#isInDoubt}. */
+  private boolean inDoubt;
+
   private Attempts() {}
 
   /**
@@ -32,13 +35,26 @@ final class Attempts {
    * @param write reads, and commits through {@code commits}, with the changes that it is given
    */
   static long run(Call call, Commits commits, ToLongFunction<Pending> write) {
+    Attempts attempts = new Attempts();
     try (RightOfWay rightOfWay = commits.rightOfWay()) {
-      return commits.unlessRepeated(() -> repeat(call, commits, rightOfWay, write));
+
+      return commits.unlessRepeated(() -> attempts.repeat(call, commits, rightOfWay, write));
+    } catch (HindsightException failure) {
+      if (!attempts.inDoubt) {
+        throw failure;
+      }
+      call.exchange().outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
+      throw new HindsightException(
+          ErrorCode.WRITE_OUTCOME_UNKNOWN,
+          "an earlier attempt may or may not be applied, and the last failed: "
+              + failure.getMessage(),
+          failure);
     }
   }
 
-  private static long repeat(
+  private long repeat(
       Call call, Commits commits, RightOfWay rightOfWay, ToLongFunction<Pending> write) {
+
     long quickestNanos = Long.MAX_VALUE;
     for (int attempt = 1; ; attempt++) {
       ReadSet reads;
@@ -46,7 +62,8 @@ final class Attempts {
       try (Pending pending = new Pending(call.exchange().memory())) {
         try {
           return write.applyAsLong(pending);
-        } catch (ReadsChanged _) {
+        } catch (ReadsChanged changed) {
+          inDoubt |= changed.isInDoubt();
           quickestNanos = Math.min(quickestNanos, pending.workNanos());
           contentionKey = pending.hasRead() ? pending.contentionKey() : 0;
           reads = commits.readsOf(pending);

@@ -280,8 +280,14 @@ public final class CommandSender {
     bunch.parcels.stream().filter(parcel -> parcel.openAt.isEmpty()).forEach(this::enqueue);
   }
 
+  /**
+   * Another copy of a refused write may lie in a log that the ledger has lost, which a forced start
+   * could go on from.
+   */
   private void answer(Parcel parcel, Outcome outcome) {
-    if (isUndecided(outcome) && parcel.mayBeTaken()) {
+    if (parcel.mayBeTaken()
+        && (isUndecided(outcome)
+            || (outcome instanceof Outcome.Refused && Codec.isCommit(parcel.command)))) {
 
       fail(
           parcel,

@@ -243,8 +243,9 @@ final class Journal implements AutoCloseable {
    * Takes another log in the place of its own, in one step, and fences what that leaves behind.
    *
    * @param keeps the stores that it keeps in that log
+   * @param serving the stores that were heard without it
    */
-  void install(LogFolder incoming, List<Store> keeps) throws IOException {
+  void install(LogFolder incoming, List<Store> keeps, List<String> serving) throws IOException {
     LogFolder old = log;
     Outline own = outline();
     if (old != null
@@ -261,7 +262,7 @@ final class Journal implements AutoCloseable {
                 .flatMap(
                     store ->
                         own
-                            .lostIn(next, store.id())
+                            .lostIn(next, store.id(), serving.contains(store.name()))
                             .map(lost -> new Fence(store.name(), lost, replaced))
                             .stream())
                 .toList();

@@ -39,11 +39,19 @@ public record Keep(
     public static final Append NOTHING = new Append(Position.NONE, List.of());
   }
 
-  /** Takes the leader's whole log in the place of its own. */
-  public record Refill() implements Step {}
+  /**
+   * Takes the leader's whole log in the place of its own.
+   *
+   * @param serving the stores that are neither waived nor fenced. None below level 2
+   */
+  public record Refill(List<String> serving) implements Step {}
 
   /** Deletes it. */
   public record Retire() implements Step {}
+
+  List<String> serving() {
+    return step instanceof Refill(List<String> serving) ? serving : List.of();
+  }
 
   public Encoder encode() {
     Encoder out =
@@ -56,7 +64,8 @@ public record Keep(
     return switch (step) {
       case Append(Position previous, List<Entry> entries) ->
           previous.encode(out.number(0)).list(entries, (_, entry) -> entry.encode(out));
-      case Refill _ -> out.number(1);
+      case Refill(List<String> serving) ->
+          serving.isEmpty() ? out.number(1) : out.number(3).list(serving, Encoder::string);
       case Retire _ -> out.number(2);
     };
   }
@@ -71,9 +80,10 @@ public record Keep(
         Fence.decodeAll(in),
         in.fixed(),
         in.number(),
-        switch (in.below(3)) {
+        switch (in.below(4)) {
           case 0 -> new Append(Position.decode(in), in.list(Entry::decode));
-          case 1 -> new Refill();
+          case 1 -> new Refill(List.of());
+          case 3 -> new Refill(in.list(Decoder::string));
           default -> new Retire();
         },
         FirstEra.decode(in));

@@ -2,7 +2,6 @@ package dev.hindsight.ledger.keeper;
 
 import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.FirstEra;
-import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -355,7 +354,7 @@ public final class Keeper implements Network.Handler {
                                 && next != null
                                 && next.last().era() == keep.era()
                                 && obeys(journal, keep)) {
-                              install(journal, incoming, keep.keeps());
+                              install(journal, incoming, keep);
                             } else {
                               incoming.close();
                             }
@@ -366,10 +365,10 @@ public final class Keeper implements Network.Handler {
   }
 
   /** After a failure it is not known which of the two logs counts, so the disk is read again. */
-  private void install(Journal journal, LogFolder incoming, List<Store> keeps) throws IOException {
+  private void install(Journal journal, LogFolder incoming, Keep keep) throws IOException {
     try {
       newestWord = journal.last().era() == journal.notes().promise() ? newestWord : 0;
-      journal.install(incoming, keeps);
+      journal.install(incoming, keep.keeps(), keep.serving());
     } catch (IOException | RuntimeException failure) {
       incoming.close();
       forget();

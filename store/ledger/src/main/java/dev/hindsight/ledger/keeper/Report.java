@@ -46,8 +46,13 @@ public record Report(
     return FirstEra.differ(firstEra(), firstEra);
   }
 
-  /** The entries of a store that it has and another log lacks, whether set aside already or not. */
-  public Stream<Position> lostIn(Outline other, String store) {
+  /**
+   * The entries of a store that it has and another log lacks, whether set aside already or not.
+   *
+   * @param heard see {@link Outline#lostIn}
+   */
+  public Stream<Position> lostIn(Outline other, String store, boolean heard) {
+
     Outline own = log;
     Stream<Position> aside =
         notes.fences().stream()
@@ -60,7 +65,7 @@ public record Report(
             aside,
             notes.keeps().stream()
                 .filter(kept -> kept.name().equals(store))
-                .flatMap(kept -> own.lostIn(other, kept.id()).stream()));
+                .flatMap(kept -> own.lostIn(other, kept.id(), heard).stream()));
   }
 
   /** As that of a store's keeper, whatever its own log has made of that. */

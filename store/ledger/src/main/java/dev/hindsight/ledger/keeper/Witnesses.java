@@ -15,7 +15,8 @@ public record Witnesses(
     Map<String, Report> reports, Predicate<Notes> unbroken, List<String> excused) {
   /**
    * A keeper that has restarted cannot know whether its disk was put back. So a majority is enough
-   * only if none of it has, or if the operator takes that risk.
+   * only if none of it has, or if the operator takes that risk. An empty keeper is no part of that
+   * majority: it and the missing one may have been the only ones with a write.
    */
   public boolean hears(List<String> keepers) {
     if (Roster.isMajority(
@@ -25,11 +26,23 @@ public record Witnesses(
                 && !excused.contains(keeper))) {
       return false;
     }
-    return Roster.isMajority(keepers, keeper -> has(keeper, unbroken)) || areAllPresent(keepers);
+    return Roster.isMajority(keepers, keeper -> has(keeper, unbroken))
+        || keepers.stream().allMatch(this::answers)
+        || (areAllPresent(keepers) && Roster.isMajority(keepers, this::hasLog));
+  }
+
+  /** The same in a new cluster, whose keepers are empty until they are first sent the log. */
+  public boolean hearsNew(List<String> keepers) {
+    return keepers.stream().allMatch(this::answers)
+        || (areAllPresent(keepers) && keepers.stream().noneMatch(this::hasLog));
+  }
+
+  private boolean hasLog(String keeper) {
+    return answers(keeper) && has(keeper, notes -> notes.standing() != Standing.EMPTY);
   }
 
   /** Whether all that are not excused answer, and are a majority. */
-  public boolean areAllPresent(List<String> keepers) {
+  private boolean areAllPresent(List<String> keepers) {
     return Roster.isMajority(keepers, this::answers)
         && keepers.stream().allMatch(keeper -> answers(keeper) || excused.contains(keeper));
   }

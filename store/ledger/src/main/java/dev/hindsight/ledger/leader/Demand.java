@@ -56,10 +56,11 @@ final class Demand {
     List<Group> unnamed = new ArrayList<>();
     for (Group group : groups) {
       long named = namings.get(group.store);
+      long marked = view.markings().get(group.store);
       if (!isPrompt(group, nowMicros)) {
-        want(group.all, due);
+        want(group.all, Math.max(due, marked));
       } else {
-        want(group.first, named);
+        want(group.first, Math.max(named, marked));
         if (named >= due) {
           missing--;
         } else {

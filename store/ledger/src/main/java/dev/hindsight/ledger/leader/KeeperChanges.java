@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Release;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.keeper.Fence;
@@ -166,14 +167,29 @@ final class KeeperChanges {
     // Where all answer and are not heard, most have lost their logs, and nobody can tell what with.
     sets.stream()
         .filter(keepers -> !witnesses.hears(keepers))
-        .filter(keepers -> !(isNew(store, view) && witnesses.areAllPresent(keepers)))
+        .filter(keepers -> !(isNew(store, view) && witnesses.hearsNew(keepers)))
         .flatMap(List::stream)
         .forEach(keeper -> lost.put(keeper, Position.NONE));
+    Predicate<String> hasNoMore =
+        keeper ->
+            witnesses.has(
+                    keeper,
+                    notes ->
+                        notes.standing().compareTo(Standing.RESTARTED) <= 0
+                            && notes.ancestry().name() < waivedIn)
+                && requireNonNull(reports.get(keeper))
+                    .asKeeperOf(store)
+                    .lostIn(view.outline(), store.name(), false)
+                    .findAny()
+                    .isEmpty();
+    boolean heard =
+        view.catalog().level() >= Release.SECOND_LEVEL
+            && sets.stream().allMatch(keepers -> Roster.isMajority(keepers, hasNoMore));
     reports.forEach(
         (node, report) ->
             report
                 .asKeeperOf(store)
-                .lostIn(view.outline(), store.name())
+                .lostIn(view.outline(), store.name(), heard)
                 .filter(entry -> !view.keeping().isSalvaged(store.id(), entry))
                 .forEach(entry -> lost.put(node, entry)));
     if (!lost.isEmpty()) {

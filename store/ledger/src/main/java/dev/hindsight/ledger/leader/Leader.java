@@ -56,6 +56,7 @@ public final class Leader {
   private long openBytes;
   private long tickedMicros;
   private long announcedHeld;
+  private boolean announcing;
   private boolean woken;
   private boolean closed;
 
@@ -167,6 +168,22 @@ public final class Leader {
     }
   }
 
+  /** Replicas that a query waits for may be waiting at any member to hear this. */
+  private void announceHeld() {
+    long held = noteHeld();
+    if (held != announcedHeld && !closed) {
+      announcedHeld = held;
+      announcing = true;
+      machine.wakeReaders();
+      Announcer.announce(setup, machine, machine.catalog().version())
+          .thenRun(
+              () -> {
+                announcing = false;
+                announceHeld();
+              });
+    }
+  }
+
   /** Gives a number that rises whenever a store holds more. */
   private long noteHeld() {
     long sum = 0;
@@ -185,6 +202,9 @@ public final class Leader {
           () -> {
             woken = false;
             advance();
+            if (!announcing) {
+              announceHeld();
+            }
           });
     }
   }
@@ -211,12 +231,8 @@ public final class Leader {
     }
     setup.home().after(CHORES_MICROS, this::chores);
     advance();
+    announceHeld();
     View view = machine.view();
-    long held = noteHeld();
-    if (held != announcedHeld) {
-      announcedHeld = held;
-      Announcer.announce(setup, machine, view.catalog().version());
-    }
     if (setup.home().nowMicros() - tickedMicros > TICK_MICROS && view.hasBegun()) {
       tickedMicros = setup.home().nowMicros();
       if (machine.read(LedgerState::floor) < view.catalog().version()

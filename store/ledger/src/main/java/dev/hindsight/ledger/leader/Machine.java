@@ -18,6 +18,7 @@ import dev.hindsight.ledger.protocol.MemberGuard;
 import dev.hindsight.ledger.state.KeptLog;
 import dev.hindsight.ledger.state.LedgerState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -54,6 +55,7 @@ public final class Machine {
   private KeptLog log = new KeptLog(Outline.EMPTY, new LedgerState(Layout.EMPTY));
   private long recentBytes;
   private long lastDue;
+  private List<Long> markings = Collections.nCopies(Store.MAX_STORES, 0L);
   private volatile View view = look();
   private volatile Runnable onAdvance = () -> {};
   private volatile BiConsumer<Entry, List<Execution>> onCommit = (_, _) -> {};
@@ -90,6 +92,10 @@ public final class Machine {
     held.accumulateAndGet(store, version, Math::max);
   }
 
+  void wakeReaders() {
+    onAdvance.run();
+  }
+
   public void onAdvance(Runnable task) {
     onAdvance = task;
   }
@@ -115,6 +121,7 @@ public final class Machine {
     versions.clear();
     recentBytes = 0;
     lastDue = whole.outline().settled();
+    markings = Collections.nCopies(Store.MAX_STORES, whole.outline().last().index());
     versions.put(whole.outline().settled(), whole.state().catalog().version());
     whole.unsettled().forEach(this::remember);
     publish();
@@ -133,6 +140,11 @@ public final class Machine {
       log.append(entry, recorder);
     }
     remember(entry);
+    if (recorder.stores != 0) {
+      List<Long> marked = new ArrayList<>(markings);
+      Store.idsIn(recorder.stores).forEach(store -> marked.set(store, entry.index()));
+      markings = marked;
+    }
     publish();
     onCommit.accept(entry, recorder.executions);
     return recorder.commands;
@@ -141,6 +153,7 @@ public final class Machine {
   private final class Recorder implements KeptLog.Observer {
     final List<Execution> executions = new ArrayList<>();
     int commands;
+    long stores;
 
     @Override
     public void executed(
@@ -169,6 +182,7 @@ public final class Machine {
     @Override
     public void finished(Entry entry, Catalog after) {
       versions.put(entry.index(), after.version());
+      stores |= entry.content().stores();
     }
   }
 
@@ -209,7 +223,15 @@ public final class Machine {
       }
     }
     return new View(
-        log.outline(), catalog, log.state().keeping(), roster, rosterEnd, firstDue, lastDue, bytes);
+        log.outline(),
+        catalog,
+        log.state().keeping(),
+        roster,
+        rosterEnd,
+        firstDue,
+        lastDue,
+        markings,
+        bytes);
   }
 
   /** The first entries of a range, up to the size of a message. None if the first is forgotten. */
@@ -225,6 +247,12 @@ public final class Machine {
       bytes += entry.weight();
     }
     return entries;
+  }
+
+  /** The mark of the entry at an index, or 0 if that is forgotten. */
+  long markAt(long index) {
+    Entry entry = recent.get(index);
+    return entry == null ? 0 : entry.content().settled();
   }
 
   /** A version that the entries through an index have led to, or 0 if they are forgotten. */

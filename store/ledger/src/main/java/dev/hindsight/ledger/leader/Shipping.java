@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.hindsight.catalog.FirstEra;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.core.Release;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.keeper.Fence;
 import dev.hindsight.ledger.keeper.Keep;
@@ -84,7 +85,10 @@ final class Shipping {
     return settled;
   }
 
-  /** The index through which a store holds the log. */
+  /**
+   * The index through which a store holds the log, and the mark that it has settled. So any keeper
+   * of that majority can later tell a write that may have been acknowledged from one in flight.
+   */
   long held(int store) {
     return held[store];
   }
@@ -183,7 +187,7 @@ final class Shipping {
                 held[store] =
                     open != null && index < open.index()
                         ? held[store]
-                        : Math.max(held[store], index);
+                        : Math.max(held[store], machine.markAt(index));
               });
     }
   }
@@ -259,7 +263,7 @@ final class Shipping {
         : cursor.reached
             < (view.keeping().candidates().containsKey(cursor.node)
                 ? view.lastIndex()
-                : view.lastDue());
+                : view.lastDueTo(cursor.duty));
   }
 
   private Keep.Step stepFor(Cursor cursor, View view) {
@@ -269,7 +273,7 @@ final class Shipping {
     }
     Position last = kept.last();
     if (!hasLog(cursor) || kept.notes().ancestry().name() != view.outline().ancestry().name()) {
-      return new Keep.Refill();
+      return refill(view);
     }
     if (cursor.duty == null) {
       return new Keep.Retire();
@@ -279,8 +283,18 @@ final class Shipping {
     }
     List<Entry> entries = machine.entries(last.index(), view.lastIndex());
     return entries.isEmpty() || !view.outline().lineage().contains(last)
-        ? new Keep.Refill()
+        ? refill(view)
         : new Keep.Append(last, entries);
+  }
+
+  private static Keep.Refill refill(View view) {
+    return new Keep.Refill(
+        view.layout().liveStores().stream()
+            .filter(_ -> view.catalog().level() >= Release.SECOND_LEVEL)
+            .filter(store -> view.roster().keepers().containsKey(store.id()))
+            .filter(store -> !view.keeping().fenced().containsKey(store.id()))
+            .map(Store::name)
+            .toList());
   }
 
   private void send(Cursor cursor, View view, long sentMicros) {
@@ -303,7 +317,7 @@ final class Shipping {
             firstEra);
     cursor.busy = true;
     cursor.sentMicros = sentMicros;
-    cursor.sentDue = view.lastDue();
+    cursor.sentDue = view.lastDueTo(keep.keeps());
     setup
         .atHome(
             LogOwner.keeper(cursor.node)

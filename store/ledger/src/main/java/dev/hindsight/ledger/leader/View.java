@@ -2,9 +2,11 @@ package dev.hindsight.ledger.leader;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.state.Keeping;
+import java.util.List;
 
 /**
  * A member's log at one moment. Immutable.
@@ -13,6 +15,7 @@ import dev.hindsight.ledger.state.Keeping;
  * @param rosterEnd the index of the last entry that does so
  * @param firstDue the index of the first unsettled entry that has commands, or past all
  * @param lastDue that of the last committed one with commands. Later ones are only marks
+ * @param markings by store, the index of the last entry that has marked one which names it
  */
 public record View(
     Outline outline,
@@ -22,9 +25,19 @@ public record View(
     long rosterEnd,
     long firstDue,
     long lastDue,
+    List<Long> markings,
     long unsettledBytes) {
   public long lastIndex() {
     return outline.last().index();
+  }
+
+  /** The last entry that a keeper of some stores is waited for to have. */
+  long lastDueTo(List<Store> stores) {
+    long due = lastDue;
+    for (Store store : stores) {
+      due = Math.max(due, markings.get(store.id()));
+    }
+    return due;
   }
 
   public Layout layout() {

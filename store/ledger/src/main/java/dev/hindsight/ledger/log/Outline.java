@@ -59,9 +59,13 @@ public record Outline(Ancestry ancestry, Lineage lineage, long settled, List<Lon
    * The entry for whose sake a store must be fenced if its keeper leaves this log for another. From
    * one history to the next that is any which names it, since the keeper may not have heard that it
    * settled. Within a history no settled entry is ever lost, unless too many disks were.
+   *
+   * @param heard whether a majority of the store's keepers were heard without this one. A write is
+   *     acknowledged only once a majority have its mark, so then only marked entries count
    */
-  public Optional<Position> lostIn(Outline next, int store) {
-    long index = next.ancestry.name() == ancestry.name() ? settled : namings.get(store);
+  public Optional<Position> lostIn(Outline next, int store, boolean heard) {
+    long named = heard ? Math.min(settled, namings.get(store)) : namings.get(store);
+    long index = next.ancestry.name() == ancestry.name() ? settled : named;
     return Optional.of(lineage.at(index))
         .filter(position -> position.era() != 0 && !next.lineage.contains(position));
   }

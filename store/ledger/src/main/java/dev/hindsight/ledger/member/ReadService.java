@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * A trusted member's answers to readers, from its own memory and on the loop that read the request.
@@ -126,11 +127,13 @@ final class ReadService {
     long knownEpoch = in.signed();
     long waitMillis = in.number();
     ShardCommits now = commits(shard, after);
-    if (waitMillis == 0 || now.lastCommit() > after) {
+    // A voter can do nothing with a commit until its store holds it, which takes a moment longer.
+
+    Predicate<ShardCommits> isUseful = known -> Math.min(known.lastCommit(), known.held()) > after;
+    if (waitMillis == 0 || isUseful.test(now)) {
       return CompletableFuture.completedFuture(Codec.commits(new Encoder(), now).toBytes());
     }
-    return watch(
-            () -> commits(shard, after).lastCommit() > after || isNewerThan(knownEpoch), waitMillis)
+    return watch(() -> isUseful.test(commits(shard, after)) || isNewerThan(knownEpoch), waitMillis)
         .thenApply(_ -> Codec.commits(new Encoder(), commits(shard, after)).toBytes());
   }
 

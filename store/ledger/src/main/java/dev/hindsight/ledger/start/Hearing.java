@@ -269,7 +269,21 @@ record Hearing(
         "%s to be heard: %s, or run 'cluster ledger-waive' for a store that is gone, or 'cluster ledger-rebuild --without' for nodes"
             .formatted(
                 names((stores.isEmpty() ? layout().liveStores() : stores).stream(), " and "),
-                remedy(silent, stores)));
+                remedy(silent, stores) + whyNotExcused(silent, stores)));
+  }
+
+  private String whyNotExcused(List<String> silent, List<Store> stores) {
+    String empty =
+        stores.stream()
+            .flatMap(store -> keeperSets(store).stream())
+            .flatMap(List::stream)
+            .distinct()
+            .filter(node -> witnesses().has(node, notes -> notes.standing() == Standing.EMPTY))
+            .collect(Collectors.joining(", "));
+    return empty.isEmpty() || silent.stream().noneMatch(order.without()::contains)
+        ? ""
+        : ", since %s lost the ledger's log and those that are left may lack acknowledged writes"
+            .formatted(empty);
   }
 
   private String remedy(List<String> silent, List<Store> stores) {
@@ -334,8 +348,7 @@ record Hearing(
           keeperSets(store).stream()
               .allMatch(
                   keepers ->
-                      witnesses().hears(keepers)
-                          || (isYoung() && witnesses().areAllPresent(keepers)));
+                      witnesses().hears(keepers) || (isYoung() && witnesses().hearsNew(keepers)));
       boolean isWaived = order.waived().contains(store.name());
       if (isHeard && isWaived != wouldBeFenced(store)) {
         throw new HindsightException(
@@ -367,8 +380,13 @@ record Hearing(
                     keeperSets(store).stream().anyMatch(keepers -> keepers.contains(node.getKey()))
                         ? node.getValue().asKeeperOf(store)
                         : node.getValue())
-            .flatMap(report -> report.lostIn(next, store.name()))
+            .flatMap(report -> report.lostIn(next, store.name(), wasLeftOut(report)))
             .anyMatch(lost -> !keeping.isSalvaged(store.id(), lost));
+  }
+
+  /** Whether an earlier forced start has gone on without a node. */
+  private boolean wasLeftOut(Report report) {
+    return best.ancestry().replaced().contains(report.notes().ancestry().name());
   }
 
   /** The first entry of the new era. */

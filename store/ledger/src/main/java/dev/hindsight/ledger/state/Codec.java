@@ -27,11 +27,18 @@ import java.util.concurrent.CompletableFuture;
 public final class Codec {
   private static final Outcome.Reason[] REASONS = Outcome.Reason.values();
 
+  private static final int COMMIT_TAG = 20;
+
   private Codec() {}
+
+  public static boolean isCommit(byte[] command) {
+    return new Decoder(command).number() == COMMIT_TAG;
+  }
 
   public static Encoder command(Encoder out, Command command) {
     switch (command) {
-      case Command.Commit commit -> commit(out.number(20).bytes(commit.record().carried()), commit);
+      case Command.Commit commit ->
+          commit(out.number(COMMIT_TAG).bytes(commit.record().carried()), commit);
       case Command.Abort(WriteId id) -> id.encode(out.number(1));
       case Command.Incarnate(int shard, String node, long nonce) ->
           out.number(2).number(shard).string(node).fixed(nonce);
@@ -82,7 +89,7 @@ public final class Codec {
       case 4 -> new Command.Amend(WriteId.decode(in), Change.decode(in));
       case 5 -> new Command.Tick();
       case 8 -> new Command.Recall(in.string());
-      case 20 -> commit(in.bytes(), CommitRecord.decode(in), in);
+      case COMMIT_TAG -> commit(in.bytes(), CommitRecord.decode(in), in);
       case 48 -> new Command.Remember(in.bytes());
       case 70 -> new Command.Barrier(store(in));
       case 71 ->

@@ -59,7 +59,7 @@ class ImageRenewalTest {
       for (index = 1; index < 55; index++) {
         Keep.Step step =
             index == 1
-                ? new Keep.Refill()
+                ? new Keep.Refill(List.of())
                 : new Keep.Append(new Position(1, index - 1, 1), entries(1, index, index, 1));
         Keep keep =
             new Keep("leader", 1, Ancestry.FIRST, index, List.of(), List.of(), 0, 0, step, 0);

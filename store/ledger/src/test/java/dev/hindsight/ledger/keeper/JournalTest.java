@@ -52,7 +52,7 @@ class JournalTest {
   private void install(Ancestry ancestry, List<List<Entry>> eras) throws IOException {
     LogFolder incoming = journal.receive();
     incoming.append(SampleLogs.image(ancestry, eras));
-    journal.install(incoming, List.of());
+    journal.install(incoming, List.of(), List.of());
     restart();
   }
 

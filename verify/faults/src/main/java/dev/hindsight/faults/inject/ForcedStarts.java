@@ -117,7 +117,11 @@ final class ForcedStarts {
     try {
       ledger.run(of(Stream.concat(silent.stream(), Stream.of("--wait=5s")).toList()));
     } catch (IOException refusal) {
-      ledger.operator().log().accept(String.valueOf(refusal.getMessage()));
+      String said = String.valueOf(refusal.getMessage());
+      if (!said.contains("ledger-rebuild --without") || gone.stream().noneMatch(said::contains)) {
+        throw refusal;
+      }
+      ledger.operator().log().accept(said);
       ledger.rebuildWithout(gone);
     }
   }
@@ -137,13 +141,13 @@ final class ForcedStarts {
   }
 
   /**
-   * Starts nodes that a forced start left out after the ledger had lost data. One may have synced
-   * an entry that reached no other keeper, which fences the stores that it names. So a store that
-   * was heard may be fenced now, but only if one of these is its keeper, and sets a log aside. Most
-   * of its keepers lack that entry, so nobody was told of it, and it is discarded. The verdict
-   * excuses no loss for it.
+   * Starts nodes that a forced start left out after the ledger had lost data. A store that was
+   * heard must go on serving. Only if half of the stores were waived can one of these nodes have a
+   * write that took effect and is lost. That was never acknowledged, since most of the store's
+   * keepers lack it, so it is discarded.
    */
   void startExcused(List<String> late) throws IOException, InterruptedException {
+    boolean heardAQuorum = 2 * status.storesSilencedBy(late).size() < stores.size();
     List<Path> earlier = logsSetAside(late);
     cluster.start(late);
     Nemesis.await(cluster, late::contains, node -> !node.state().equals("unreachable"));
@@ -151,8 +155,9 @@ final class ForcedStarts {
       List<String> unheard = status.keepers(store).stream().filter(late::contains).toList();
       if (!unheard.isEmpty()
           && wasFenced(salvage(store, "--discard"))
-          && earlier.containsAll(logsSetAside(unheard))) {
-        throw new IOException(store + " was fenced, though " + unheard + " set no log aside");
+          && (heardAQuorum || earlier.containsAll(logsSetAside(unheard)))) {
+        throw new IOException(
+            store + " was fenced, though " + unheard + " had no write that took effect");
       }
     }
   }
