@@ -51,7 +51,7 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.node }} is nine tenths full, or will be full in four hours."
       - alert: HindsightAuditLinesLost
-        expr: increase(hindsight_audit_lost_lines_total[10m]) > 0
+        expr: increase(hindsight_audit_lost_lines_total[10m]) > 0 or min_over_time(hindsight_audit_overdue_lines[1m]) > 0
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot write its audit log."

@@ -209,6 +209,7 @@ public final class Gateway implements AutoCloseable {
               all.putAll(views.metrics());
               all.put("hindsight_key_filter_bytes", engine.keyFilters().bytesHeld());
               all.put("hindsight_audit_lost_lines_total", audit.lost());
+              all.put("hindsight_audit_overdue_lines", audit.overdue());
               all.put("hindsight_sign_on_fetch_failures_total", callers.failedSignOnFetches());
               return all;
             });

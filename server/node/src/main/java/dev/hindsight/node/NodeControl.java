@@ -4,8 +4,13 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Release;
 import dev.hindsight.gateway.http.Json;
+import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.NodeConfig;
+import dev.hindsight.node.config.Role;
+import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -34,6 +39,8 @@ public final class NodeControl implements Network.Handler {
     }
   }
 
+  private static final long AUDIT_TIMEOUT_MILLIS = 3_000;
+
   private final Supplier<NodeReport> report;
   private final Consumer<Map<String, Object>> audit;
 
@@ -51,13 +58,27 @@ public final class NodeControl implements Network.Handler {
     this.audit = audit;
   }
 
-  public static byte[] auditing(String user, String command, String result) {
-    return new Encoder()
-        .number(Request.AUDIT.ordinal())
-        .string(user)
-        .string(command)
-        .string(result)
-        .toBytes();
+  /** Has the gateways that answer note a change in their audit logs, and says whether any did. */
+  public static boolean audit(
+      Network network, ClusterConfig config, String user, String command, String result) {
+    byte[] event =
+        new Encoder()
+            .number(Request.AUDIT.ordinal())
+            .string(user)
+            .string(command)
+            .string(result)
+            .toBytes();
+    List<CompletableFuture<Boolean>> noted =
+        config.namesWith(Role.GATEWAY).stream()
+            .map(node -> network.call(node, Service.NODE, event, AUDIT_TIMEOUT_MILLIS))
+            .map(reply -> reply.handle((_, failure) -> failure == null))
+            .toList();
+    return noted.stream().map(Fiber::await).reduce(false, Boolean::logicalOr);
+  }
+
+  public static Map<String, Object> auditLine(String user, String command, String result) {
+    return Json.object(
+        "event", "cluster", "caller", "operator " + user, "request", command, "result", result);
   }
 
   static byte[] introducing(NodeConfig node) {
@@ -81,17 +102,7 @@ public final class NodeControl implements Network.Handler {
       }
       case INTRODUCE -> meet.accept(in.string(), in.string());
       case EXIT -> Thread.ofPlatform().start(() -> System.exit(0));
-      case AUDIT ->
-          audit.accept(
-              Json.object(
-                  "event",
-                  "cluster",
-                  "caller",
-                  "operator " + in.string(),
-                  "request",
-                  in.string(),
-                  "result",
-                  in.string()));
+      case AUDIT -> audit.accept(auditLine(in.string(), in.string(), in.string()));
     }
     return CompletableFuture.completedFuture(report.get().encode());
   }

@@ -2,6 +2,8 @@ package dev.hindsight.catalog;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import java.util.Comparator;
@@ -285,6 +287,13 @@ public final class Catalog {
                 draft.version++;
                 draft.settings = value.isEmpty() ? settings.minus(key) : settings.plus(key, value);
               });
+      case Change.GuardedSetting(List<ReadSet.Setting> expected, Change.Setting setting) -> {
+        if (!expected.stream().allMatch(read -> read.holdsIn(this))) {
+          throw new HindsightException(
+              ErrorCode.CONFLICT, "a token or setting has changed meanwhile; try again");
+        }
+        yield apply(setting);
+      }
       case Change.NoteMirror(Mirror mirror, boolean wanted) ->
           edited(
               draft -> {
@@ -376,10 +385,18 @@ public final class Catalog {
           draft.version = newVersion;
           draft.layout = next;
           draft.homes = homes.in(next);
+          long droppedOrAdded = liveStores(layout) ^ liveStores(next);
+          if (level >= Release.SECOND_LEVEL && droppedOrAdded != 0) {
+            draft.statistics = statistics.emptied(droppedOrAdded);
+          }
           if (!left.equals(Moves.of(this))) {
             draft.settings = settings.plus(Moves.SETTING, left.asSetting());
           }
         });
+  }
+
+  private static long liveStores(Layout layout) {
+    return Store.maskOf(layout.liveStores().stream().map(Store::id).toList());
   }
 
   /** Equal catalogs give equal bytes. */

@@ -2,13 +2,27 @@ package dev.hindsight.catalog;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Release;
 import java.util.List;
 
 /** What leads from one version of the catalog to the next. */
 public sealed interface Change
-    permits CommitRecord, LayoutChange, Change.Setting, Change.RaiseLevel, Change.NoteMirror {
+    permits CommitRecord,
+        LayoutChange,
+        Change.Setting,
+        Change.GuardedSetting,
+        Change.RaiseLevel,
+        Change.NoteMirror {
   /** Sets a cluster-wide setting. The empty string removes it. */
-  record Setting(String key, String value) implements Change {}
+  record Setting(String key, String value) implements Change {
+    /** The same unless some settings have changed, if the cluster's level allows for that. */
+    public Change onlyIf(List<ReadSet.Setting> expected, Catalog catalog) {
+      return catalog.level() >= Release.SECOND_LEVEL ? new GuardedSetting(expected, this) : this;
+    }
+  }
+
+  /** Is refused unless some settings still have the values that were read. */
+  record GuardedSetting(List<ReadSet.Setting> expected, Setting setting) implements Change {}
 
   /** Takes the cluster to a level, unless it is past that. */
   record RaiseLevel(int level) implements Change {}
@@ -21,6 +35,8 @@ public sealed interface Change
     switch (change) {
       case CommitRecord record -> record.encode(out.number(20).bytes(record.carried()));
       case Setting(String key, String value) -> out.number(1).string(key).string(value);
+      case GuardedSetting(List<ReadSet.Setting> expected, Setting(String key, String value)) ->
+          out.number(50).list(expected, (_, read) -> read.encode(out)).string(key).string(value);
       case RaiseLevel(int level) -> out.number(40).number(level);
       case NoteMirror(Mirror mirror, boolean wanted) -> mirror.encode(out.number(41)).bool(wanted);
       case LayoutChange.AddStore(String name, List<List<String>> voters) ->
@@ -60,6 +76,9 @@ public sealed interface Change
       case 31 -> new LayoutChange.AddMirrorReplica((int) in.signed(), in.string(), in.natural());
       case 8 -> new LayoutChange.SplitShard((int) in.signed());
       case 9 -> new LayoutChange.SetAddress(in.string(), in.string());
+      case 50 ->
+          new GuardedSetting(
+              in.list(ReadSet.Setting::decode), new Setting(in.string(), in.string()));
       case 40 -> new RaiseLevel(in.natural());
       case 41 -> new NoteMirror(Mirror.decode(in), in.bool());
       case 42 -> {

@@ -30,6 +30,18 @@ public record ReadSet(
     public static Setting in(Catalog catalog, String key) {
       return new Setting(key, Term.string(catalog.settings().getOrDefault(key, "")).hash());
     }
+
+    void encode(Encoder out) {
+      out.string(key).fixed(value);
+    }
+
+    static Setting decode(Decoder in) {
+      return new Setting(in.string(), in.fixed());
+    }
+
+    boolean holdsIn(Catalog catalog) {
+      return equals(in(catalog, key));
+    }
   }
 
   public static final long ALL_STORES = -1;
@@ -87,7 +99,7 @@ public record ReadSet(
   }
 
   public boolean settingsHoldIn(Catalog catalog) {
-    return settings.stream().allMatch(read -> read.equals(Setting.in(catalog, read.key)));
+    return settings.stream().allMatch(read -> read.holdsIn(catalog));
   }
 
   /** Goes with every read of one graph: the store that it lived in, or {@link GraphHomes#NONE}. */
@@ -184,12 +196,12 @@ public record ReadSet(
   }
 
   public void encodeAccess(Encoder out) {
-    out.fixed(visible).list(settings, (_, setting) -> out.string(setting.key).fixed(setting.value));
+    out.fixed(visible).list(settings, (_, setting) -> setting.encode(out));
   }
 
   /** The same with what {@link #encodeAccess} wrote. */
   public ReadSet decodeAccess(Decoder in) {
-    return under(in.fixed(), in.list(_ -> new Setting(in.string(), in.fixed())));
+    return under(in.fixed(), in.list(Setting::decode));
   }
 
   public void encode(Encoder out) {

@@ -88,6 +88,17 @@ final class Statistics {
         : with(epoch, key, old.atEpoch, now);
   }
 
+  /** With nothing in some stores. */
+  Statistics emptied(long stores) {
+    Statistics rest = this;
+    for (Key key : tallies.keySet()) {
+      if ((stores >>> key.store & 1) != 0) {
+        rest = rest.with(epoch + 1, key, Counts.NONE, 0);
+      }
+    }
+    return rest;
+  }
+
   private Statistics with(long newEpoch, Key key, Counts atEpoch, long now) {
     Tally old = tally(key);
     Tally tally = new Tally(atEpoch, old.slot);

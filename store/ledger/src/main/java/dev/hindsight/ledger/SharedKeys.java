@@ -1,5 +1,6 @@
 package dev.hindsight.ledger;
 
+import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 
@@ -10,6 +11,12 @@ import dev.hindsight.core.Encoder;
 public final class SharedKeys {
   /** In the place of that number: a store may have lost any part of the write. */
   public static final int DOUBTFUL = Long.SIZE + 1;
+
+  /** In the place of that number: it has stores which the backup's token could not read. */
+  public static final int PARTLY_HIDDEN = DOUBTFUL + 1;
+
+  /** In the place of the lower half: it fits any request with the key. */
+  private static final int WITHHELD = 0;
 
   private static final int FINGERPRINT_AT = 3 * Long.BYTES;
 
@@ -31,16 +38,32 @@ public final class SharedKeys {
 
   /** The keys of a {@link KeyTable} as a backup has them, given the mask of the live stores. */
   public static byte[] counted(byte[] keys, long live) {
+    return counted(keys, live, ReadSet.ALL_STORES);
+  }
+
+  /**
+   * The same for a reader of some stores. A request's text may tell of any store, so only a reader
+   * of all gets fingerprints, against which guesses at that text could be tested.
+   */
+  public static byte[] counted(byte[] keys, long live, long visible) {
     Encoder out = new Encoder();
     for (int at = 0; at < keys.length; at += KeyTable.KEY_BYTES) {
       Decoder in = new Decoder(keys, at + FINGERPRINT_AT, 2 * Long.BYTES);
       long fingerprint = in.fixed();
       long stores = in.fixed();
       out.raw(keys, at, FINGERPRINT_AT);
-      out.fixed(counted(fingerprint, stores & live));
+      long full = counted(fingerprint, stores & live);
+      out.fixed(visible == ReadSet.ALL_STORES ? full : withheld(full, stores & live & visible));
       out.fixed(stores);
     }
     return out.toBytes();
+  }
+
+  private static long withheld(long fingerprint, long visibleStores) {
+    int count = storesIn(fingerprint);
+    return withCount(
+        WITHHELD,
+        count == DOUBTFUL || count <= Long.bitCount(visibleStores) ? count : PARTLY_HIDDEN);
   }
 
   /** A fingerprint with the number of these stores, if they are several and it has none yet. */
@@ -55,11 +78,14 @@ public final class SharedKeys {
 
   /** How many stores a restored key's write had, or 0 if the key is not of this request. */
   public static int storesOf(long restored, long request) {
+    if ((int) restored == WITHHELD) {
+      return Math.max(1, storesIn(restored));
+    }
     return (int) restored == (int) request ? storesIn(restored) : 0;
   }
 
   private static int storesIn(long fingerprint) {
     long upper = fingerprint >>> Integer.SIZE;
-    return upper <= DOUBTFUL ? (int) upper : 0;
+    return upper <= PARTLY_HIDDEN ? (int) upper : 0;
   }
 }

@@ -340,7 +340,7 @@ final class Attempt {
                   commit.version(), round.command.record().shards(), round.catalog, answerMillis));
       case Outcome.Duplicate first -> {
         round.discard();
-        endWith(shared.acknowledgements.confirm(first));
+        endAsRepeat(first);
       }
       case Outcome.Refused(Outcome.Reason reason, String message)
           when reason == Outcome.Reason.UNAVAILABLE -> {
@@ -427,12 +427,17 @@ final class Attempt {
         .whenComplete(
             (outcome, _) -> {
               if (outcome instanceof Outcome.Duplicate first) {
-                endWith(shared.acknowledgements.confirm(first));
+                endAsRepeat(first);
 
               } else {
                 giveUp(cause);
               }
             });
+  }
+
+  private void endAsRepeat(Outcome.Duplicate first) {
+    write.repeated().run();
+    endWith(shared.acknowledgements.confirm(first));
   }
 
   private void endWith(CompletableFuture<Long> confirmed) {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
@@ -98,6 +99,20 @@ public final class BulkLoad {
   /** The graphs that it adds to; of those under a claim, maybe not all. Ask at the same time. */
   public List<Term> filledGraphs() {
     return graphs.filled();
+  }
+
+  /** The same with those that it deletes from. */
+  public Set<Term> graphs() {
+    return graphs.names().keySet();
+  }
+
+  public boolean knowsAllGraphs() {
+    return graphs.isComplete();
+  }
+
+  /** How many quads it was given to delete, or to insert. Ask once every inlet is closed. */
+  public long quads(boolean deleted) {
+    return segments.quads(deleted);
   }
 
   /** A new inlet for quads to delete. Deletes take effect before inserts. */

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,7 @@ final class LoadSegments {
   private final Set<Term> homeless = ConcurrentHashMap.newKeySet();
   private final Set<CompletableFuture<Void>> building = ConcurrentHashMap.newKeySet();
   private final AtomicInteger runs = new AtomicInteger();
+  private final AtomicLong keptQuads = new AtomicLong();
   private final AtomicInteger openInlets = new AtomicInteger();
   private final AtomicReference<@Nullable HindsightException> failure = new AtomicReference<>();
 
@@ -138,6 +140,7 @@ final class LoadSegments {
       }
       LoadStatistics held = rows.statistics();
       held.predicates().keySet().forEach(name -> limits.predicate(shard.store(), name, false));
+      keptQuads.addAndGet(held.quads());
       ship(laneOf(shard, false), new SegmentBuilder.Built(List.of(file), held));
     } catch (IOException | UncheckedIOException cause) {
       throw Committer.notApplied(cause);
@@ -152,6 +155,14 @@ final class LoadSegments {
     return lanes.values().stream()
         .mapToLong(lane -> 1L << lane.shard.store())
         .reduce(0, (a, b) -> a | b);
+  }
+
+  long quads(boolean deleting) {
+    return (deleting ? 0 : keptQuads.get())
+        + lanes.values().stream()
+            .filter(lane -> lane.deleting == deleting)
+            .mapToLong(lane -> lane.spilledQuads)
+            .sum();
   }
 
   long largeStores() {

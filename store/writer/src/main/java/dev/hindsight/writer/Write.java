@@ -1,7 +1,11 @@
 package dev.hindsight.writer;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Standby;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import java.util.List;
@@ -18,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param idempotencyKey the client's, or the empty string
  * @param cancelled asked, on any thread, until the ledger may have the write; a yes ends it as
  *     {@code CANCELLED}
+ * @param repeated run, on any thread, if it is answered with the version of an earlier try
  * @param step null unless it is the write of a standby's follower
  */
 public record Write(
@@ -29,6 +34,7 @@ public record Write(
     @Nullable ReadSet reads,
     String idempotencyKey,
     BooleanSupplier cancelled,
+    Runnable repeated,
     Standby.@Nullable Step step) {
   public static final Write EMPTY = of(List.of(), List.of(), List.of());
 
@@ -78,7 +84,13 @@ public record Write(
         null,
         "",
         () -> false,
+        () -> {},
         null);
+  }
+
+  /** The number of its cleared graphs and its quads. */
+  public int size() {
+    return clearedGraphs.size() + deletes.size() + inserts.size();
   }
 
   public long emptiedStores() {
@@ -121,31 +133,102 @@ public record Write(
 
   private Write with(Stores other) {
     return new Write(
-        clearedGraphs, deletes, inserts, homes, other, reads, idempotencyKey, cancelled, step);
+        clearedGraphs,
+        deletes,
+        inserts,
+        homes,
+        other,
+        reads,
+        idempotencyKey,
+        cancelled,
+        repeated,
+        step);
   }
 
   public Write withHomes(Map<Term, String> assigned) {
     return new Write(
-        clearedGraphs, deletes, inserts, assigned, stores, reads, idempotencyKey, cancelled, step);
+        clearedGraphs,
+        deletes,
+        inserts,
+        assigned,
+        stores,
+        reads,
+        idempotencyKey,
+        cancelled,
+        repeated,
+        step);
   }
 
   public Write withReads(@Nullable ReadSet read) {
     return new Write(
-        clearedGraphs, deletes, inserts, homes, stores, read, idempotencyKey, cancelled, step);
+        clearedGraphs,
+        deletes,
+        inserts,
+        homes,
+        stores,
+        read,
+        idempotencyKey,
+        cancelled,
+        repeated,
+        step);
   }
 
   public Write withIdempotencyKey(String key) {
-    return new Write(clearedGraphs, deletes, inserts, homes, stores, reads, key, cancelled, step);
+    return new Write(
+        clearedGraphs, deletes, inserts, homes, stores, reads, key, cancelled, repeated, step);
   }
 
   public Write unless(BooleanSupplier stopped) {
     return new Write(
-        clearedGraphs, deletes, inserts, homes, stores, reads, idempotencyKey, stopped, step);
+        clearedGraphs,
+        deletes,
+        inserts,
+        homes,
+        stores,
+        reads,
+        idempotencyKey,
+        stopped,
+        repeated,
+        step);
+  }
+
+  public Write ifRepeated(Runnable listener) {
+    return new Write(
+        clearedGraphs,
+        deletes,
+        inserts,
+        homes,
+        stores,
+        reads,
+        idempotencyKey,
+        cancelled,
+        listener,
+        step);
+  }
+
+  /** The store that a graph lives in, or will if the write fills it and nothing else does first. */
+  public int likelyHome(Term graph, Catalog catalog) {
+    int home = catalog.home(graph);
+    if (home >= 0) {
+      return home;
+    }
+    Store store =
+        catalog.layout().store(homes.getOrDefault(graph, requireNonNullElse(stores.named, "")));
+    return store == null ? 0 : store.id();
   }
 
   public Write asStep(Standby.@Nullable Step given) {
     return new Write(
-        clearedGraphs, deletes, inserts, homes, stores, reads, idempotencyKey, cancelled, given);
+        clearedGraphs,
+        deletes,
+        inserts,
+        homes,
+        stores,
+        reads,
+        idempotencyKey,
+        cancelled,
+        repeated,
+        given);
   }
 
   public Write withoutQuads() {
@@ -154,7 +237,16 @@ public record Write(
 
   public Write withQuads(List<Quad> deleted, List<Quad> inserted) {
     return new Write(
-        clearedGraphs, deleted, inserted, homes, stores, reads, idempotencyKey, cancelled, step);
+        clearedGraphs,
+        deleted,
+        inserted,
+        homes,
+        stores,
+        reads,
+        idempotencyKey,
+        cancelled,
+        repeated,
+        step);
   }
 
   /** The size of the terms of all quads. */

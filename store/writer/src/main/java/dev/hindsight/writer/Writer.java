@@ -70,9 +70,7 @@ public final class Writer implements AutoCloseable {
   }
 
   private static boolean isSmall(Write write) {
-    return write.clearedGraphs().size() + write.deletes().size() + write.inserts().size()
-            <= SMALL_QUADS
-        && write.quadBytes() <= SMALL_BYTES;
+    return write.size() <= SMALL_QUADS && write.quadBytes() <= SMALL_BYTES;
   }
 
   private CompletableFuture<Long> write(

@@ -2,11 +2,15 @@ package dev.hindsight.cli.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.gateway.access.TokenSecrets;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Spec;
 
 /** A command that changes a cluster while it serves. */
@@ -44,7 +48,17 @@ abstract class ChangeCommand implements Callable<Integer> {
     }
   }
 
+  /** The command line without the parts that may hold a password or a key. */
   static String lineOf(CommandSpec command) {
-    return String.join(" ", command.root().commandLine().getParseResult().originalArgs());
+    OptionSpec javaOptions = command.findOption("--java-options");
+    List<String> secret = javaOptions == null ? List.of() : javaOptions.originalStringValues();
+    return command.root().commandLine().getParseResult().originalArgs().stream()
+        .map(
+            word ->
+                secret.stream().anyMatch(word::endsWith)
+                    ? word.replaceFirst(
+                        "(?s)^((?:--[\\w-]+=)?\\w*=?).*", "$1" + TokenSecrets.HIDDEN)
+                    : word.replaceAll("(?s)(?<=://)[^/]*(?=@)|(?<=\\?).+", TokenSecrets.HIDDEN))
+        .collect(Collectors.joining(" "));
   }
 }

@@ -11,6 +11,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
+import dev.hindsight.gateway.audit.AuditLog;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.client.RemoteLedger;
@@ -42,9 +43,8 @@ public final class AdminClient implements AutoCloseable {
   /** A command that has just started makes its TLS handshakes slowly, and one after another. */
   private static final long HANDSHAKE_MILLIS = 40;
 
-  private static final long AUDIT_TIMEOUT_MILLIS = 3_000;
-
   private final ClusterConfig config;
+  private final Path auditFile;
   private final Path layoutFile;
   private final NettyNetwork network;
   private final LedgerClient ledger;
@@ -52,6 +52,7 @@ public final class AdminClient implements AutoCloseable {
 
   AdminClient(ClusterConfig config, Path folder) {
     this.config = config;
+    this.auditFile = folder.resolve("audit.jsonl");
     this.layoutFile = folder.resolve("last-layout");
     this.network = new Secrets(folder).connect(config, Secrets.OPERATOR, 1);
     this.ledger = RemoteLedger.connect(network, config.namesWith(Role.LEDGER));
@@ -140,13 +141,14 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
-  /** Has the gateways that answer note a command in their audit logs. */
+  /** Has the gateways that answer note a command in their audit logs, or else this folder. */
   public void audit(String command, String result) {
-    byte[] event = NodeControl.auditing(System.getProperty("user.name"), command, result);
-    config.namesWith(Role.GATEWAY).stream()
-        .map(node -> network.call(node, Service.NODE, event, AUDIT_TIMEOUT_MILLIS))
-        .toList()
-        .forEach(noted -> noted.exceptionally(_ -> event).join());
+    String user = System.getProperty("user.name");
+    if (!NodeControl.audit(network, config, user, command, result)) {
+      try (AuditLog log = new AuditLog(auditFile)) {
+        log.add(NodeControl.auditLine(user, command, result));
+      }
+    }
   }
 
   public NodeReport report(String node) {

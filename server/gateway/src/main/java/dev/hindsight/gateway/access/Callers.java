@@ -110,6 +110,10 @@ public final class Callers {
     return caller;
   }
 
+  public boolean isRootSecret(String text) {
+    return root != null && root.has(TokenSecrets.hash(text));
+  }
+
   private static String secretIn(String header) {
     String value = header.substring(header.indexOf(' ') + 1).strip();
     if (!header.regionMatches(true, 0, "Basic ", 0, "Basic ".length())) {
@@ -222,8 +226,11 @@ public final class Callers {
     return standing.rights();
   }
 
-  /** The settings that must change before a caller with a token loses any right. */
+  /** The settings that must change before a caller loses any right. */
   public List<ReadSet.Setting> grounds(Caller caller, Catalog catalog) {
+    if (caller.isAnonymous()) {
+      return List.of();
+    }
     Stream<String> keys =
         caller.user() != null
             ? Stream.of(Policy.KEY)

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.gateway.outbound.AllowedAddresses;
 import java.util.List;
@@ -45,6 +46,11 @@ public record Policy(
 
   public Change.Setting asSetting() {
     return new Change.Setting(KEY, new String(Json.write(this), UTF_8));
+  }
+
+  /** Puts it in place of a snapshot's, unless another change comes first. */
+  public Change replacing(Catalog catalog) {
+    return asSetting().onlyIf(List.of(ReadSet.Setting.in(catalog, KEY)), catalog);
   }
 
   /** The policy in force at a snapshot, in a cluster that was configured with this one. */

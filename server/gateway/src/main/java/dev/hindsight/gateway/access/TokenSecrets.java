@@ -6,13 +6,27 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 
 /** Makes and hashes tokens. They are long and random, so a plain hash protects them. */
 public final class TokenSecrets {
   private static final ThreadLocal<MessageDigest> DIGESTS =
       ThreadLocal.withInitial(TokenSecrets::newDigest);
 
+  /** What {@link #create} makes, even if it is cut short, and a provider's token. */
+  private static final Pattern SECRET =
+      Pattern.compile("hs_[0-9a-f]{32,}|eyJ[\\w-]{8,2000}+\\.eyJ[\\w.-]++");
+
+  public static final String HIDDEN = "[secret]";
+
   private TokenSecrets() {}
+
+  /** A text without anything that has the form of a token. */
+  public static String hiddenIn(String text) {
+    return text.contains("hs_") || text.contains(".eyJ")
+        ? SECRET.matcher(text).replaceAll(HIDDEN)
+        : text;
+  }
 
   public static String create() {
     byte[] bits = new byte[24];

@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.http.Json;
@@ -151,7 +152,12 @@ public final class Tokens {
    * administrator of every store may pass the cluster's defaults. It waits.
    */
   public Made create(
-      Caller caller, Rights rights, Catalog catalog, TokenOrder order, Limits defaults) {
+      Caller caller,
+      Rights rights,
+      Catalog catalog,
+      TokenOrder order,
+      Limits defaults,
+      List<ReadSet.Setting> grounds) {
     Grant grant = order.grant();
     grant
         .stores()
@@ -176,7 +182,7 @@ public final class Tokens {
       makeRoom(grant.name(), known);
       String secret = TokenSecrets.create();
       String hash = TokenSecrets.hash(secret);
-      set(storing(hash, token));
+      set(storing(hash, token).onlyIf(grounds, known));
       if (!hasNamesake(hash, grant.name(), known)) {
         return new Made(secret, token.describe());
       }
@@ -364,7 +370,7 @@ public final class Tokens {
     }
   }
 
-  private void set(Change.Setting setting) {
+  private void set(Change setting) {
     Fiber.await(ledger.amend(setting));
   }
 

@@ -1,16 +1,20 @@
 package dev.hindsight.gateway.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.hindsight.gateway.access.TokenSecrets;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.protocol.Timers;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -27,29 +31,27 @@ public final class AuditLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
   private static final long FILE_BYTES = 64 << 20;
   private static final int KEPT_FILES = 15;
-  private static final int MAX_WAITING = 65_536;
+  private static final int MAX_WAITING_BYTES = 16 << 20;
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final Duration PATIENCE = Duration.ofSeconds(1);
   private static final Duration LAST_WORDS = Duration.ofSeconds(2);
 
-  /** Anyone can be refused, and must not be able to push the other lines out of the files. */
-  static final int REFUSALS_PER_MINUTE = 600;
-
-  private record Event(long millis, Map<String, ?> fields, CompletableFuture<Void> done) {
-    Event(long millis, Map<String, ?> fields) {
-      this(millis, fields, new CompletableFuture<>());
-    }
-  }
+  private record Event(long nanos, byte[] line, CompletableFuture<Void> done) {}
 
   private final AuditFile file;
+  private final OpenMark mark;
+
+  /** An event stays here until it is written or lost. */
   private final Queue<Event> waiting = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger waitingCount = new AtomicInteger();
-  private final AtomicInteger refusals = new AtomicInteger();
+
+  private final AtomicInteger waitingBytes = new AtomicInteger();
+  private final RefusalQuota refusals = new RefusalQuota();
   private final AtomicLong lost = new AtomicLong();
   private final AtomicBoolean waking = new AtomicBoolean();
   private volatile boolean closed;
   private final Thread thread = Thread.ofPlatform().name("audit").daemon().unstarted(this::run);
-  private long reportedLost;
+  private volatile long reportedLost;
+  private volatile boolean marked;
   private boolean endsWhole;
   private volatile boolean stuck;
 
@@ -59,22 +61,26 @@ public final class AuditLog implements AutoCloseable {
 
   AuditLog(AuditFile file) {
     this.file = file;
+    mark = OpenMark.beside(file.path());
     thread.start();
   }
 
   public void add(Map<String, ?> fields) {
-    var _ = enqueue(fields);
+    var _ = enqueue(lineOf(fields));
   }
 
   /** Waits until the line is on the disk, unless the disk fails or has stopped answering. */
   public void addDurably(Map<String, ?> fields) {
-    CompletableFuture<Void> done = enqueue(fields);
+    CompletableFuture<Void> done = enqueue(lineOf(fields));
     if (!stuck) {
       Runnable cancel =
           Timers.SYSTEM.after(
               PATIENCE.toMillis(),
               () -> {
                 if (!done.isDone()) {
+                  if (!stuck) {
+                    LOG.warn("Writes go on while their lines wait for the disk of {}", file.path());
+                  }
                   stuck = true;
                   done.complete(null);
                 }
@@ -87,10 +93,21 @@ public final class AuditLog implements AutoCloseable {
     }
   }
 
-  private CompletableFuture<Void> enqueue(Map<String, ?> fields) {
-    Event event = new Event(System.currentTimeMillis(), fields);
-    if (waitingCount.incrementAndGet() > MAX_WAITING) {
-      waitingCount.decrementAndGet();
+  private static byte[] lineOf(Map<String, ?> fields) {
+    Map<String, Object> line =
+        Json.object("time", Instant.ofEpochMilli(System.currentTimeMillis()).toString());
+    line.putAll(fields);
+    return (TokenSecrets.hiddenIn(new String(Json.write(line), UTF_8)) + "\n").getBytes(UTF_8);
+  }
+
+  static Map<String, Object> lostLines(long count) {
+    return Json.object("event", "lost-lines", "count", count);
+  }
+
+  private CompletableFuture<Void> enqueue(byte[] line) {
+    Event event = new Event(System.nanoTime(), line, new CompletableFuture<>());
+    if (waitingBytes.addAndGet(line.length) > MAX_WAITING_BYTES) {
+      waitingBytes.addAndGet(-line.length);
       lost.incrementAndGet();
       event.done().complete(null);
       return event.done();
@@ -113,16 +130,25 @@ public final class AuditLog implements AutoCloseable {
     LockSupport.unpark(thread);
   }
 
-  /** Past a rate, refusals are only counted. */
+  /** For a request that failed and changed nothing. Past a rate, they are only counted. */
   public void addRefusal(Map<String, ?> fields) {
-    if (refusals.incrementAndGet() <= REFUSALS_PER_MINUTE) {
-      add(fields);
+    byte[] line = lineOf(fields);
+    if (refusals.admits(fields.get("caller"), line.length)) {
+      var _ = enqueue(line);
     }
   }
 
-  /** The events that the disk did not take. */
+  /** The events that the disk did not take, or had no room to keep. */
   public long lost() {
     return lost.get();
+  }
+
+  /** The events that wait for a disk which has stopped answering. */
+  public int overdue() {
+    Event first = waiting.peek();
+    return first != null && System.nanoTime() - first.nanos() >= PATIENCE.toNanos()
+        ? waiting.size()
+        : 0;
   }
 
   private void run() {
@@ -131,61 +157,73 @@ public final class AuditLog implements AutoCloseable {
       LockSupport.parkNanos(PAUSE.toNanos());
       if (System.nanoTime() - minuteStart > TimeUnit.MINUTES.toNanos(1)) {
         minuteStart = System.nanoTime();
-        countRefusals();
+        refusals.reset().forEach(this::add);
       }
       write();
     }
-    countRefusals();
+    refusals.reset().forEach(this::add);
     write();
-  }
-
-  private void countRefusals() {
-    int unlisted = refusals.getAndSet(0) - REFUSALS_PER_MINUTE;
-    if (unlisted > 0) {
-      add(Json.object("event", "more-refusals", "count", unlisted));
-    }
   }
 
   private void write() {
     stuck = false;
-    List<Event> events = new ArrayList<>();
-    for (Event next; events.size() < MAX_WAITING && (next = waiting.poll()) != null; ) {
-      events.add(next);
-    }
-    int count = events.size();
-    waitingCount.addAndGet(-count);
-    if (count == 0) {
-      return;
-    }
-    long lostNow = lost.get();
-    if (lostNow > reportedLost) {
-      events.addFirst(
-          new Event(
-              events.getFirst().millis(),
-              Json.object("event", "lost-lines", "count", lostNow - reportedLost)));
-    }
+    List<Event> events = List.copyOf(waiting);
     ByteArrayOutputStream lines = new ByteArrayOutputStream();
-    for (Event event : events) {
-      Map<String, Object> line =
-          Json.object("time", Instant.ofEpochMilli(event.millis()).toString());
-      line.putAll(event.fields());
-      lines.writeBytes(Json.write(line));
-      lines.write('\n');
-    }
+    events.forEach(event -> lines.writeBytes(event.line()));
     try {
-      if (!endsWhole) {
-        file.endCutLine();
+      markGaps();
+      if (!events.isEmpty()) {
+        append(lines.toByteArray());
       }
-      endsWhole = false;
-      file.append(lines.toByteArray());
-      endsWhole = true;
-      reportedLost = lostNow;
-    } catch (IOException failure) {
-      if (lost.getAndAdd(count) == reportedLost) {
+    } catch (IOException | UncheckedIOException failure) {
+      if (!events.isEmpty() && lost.getAndAdd(events.size()) == reportedLost) {
         LOG.warn("Cannot write {}: {}", file.path(), failure.toString());
       }
     }
-    events.forEach(event -> event.done().complete(null));
+    waitingBytes.addAndGet(-lines.size());
+    events.forEach(_ -> waiting.remove().done().complete(null));
+  }
+
+  private void markGaps() throws IOException {
+    if (!marked) {
+      Optional<Map<String, Object>> earlier = mark.gap();
+      if (earlier.isPresent()) {
+        append(lineOf(earlier.get()));
+        mark.close(0);
+      }
+      mark.set();
+      marked = true;
+    }
+    long lostNow = lost.get();
+    if (lostNow > reportedLost) {
+      append(lineOf(lostLines(lostNow - reportedLost)));
+      reportedLost = lostNow;
+    }
+  }
+
+  private void append(byte[] lines) throws IOException {
+    if (!endsWhole) {
+      file.endCutLine();
+    }
+    lost.addAndGet(file.rotateIfFull());
+    endsWhole = false;
+    file.append(lines);
+    endsWhole = true;
+  }
+
+  /** Leaves the next run the number of the lines that are missing unmarked. */
+  private void closeMark() {
+    long missing = waiting.size() + lost.get() - reportedLost;
+    if (missing > 0) {
+      LOG.warn("{} lines never reached {}", missing, file.path());
+    }
+    try {
+      if (marked || (missing > 0 && mark.gap().isEmpty())) {
+        mark.close(missing);
+      }
+    } catch (IOException failure) {
+      LOG.warn("Cannot write {}: {}", mark.path(), failure.toString());
+    }
   }
 
   @Override
@@ -194,6 +232,8 @@ public final class AuditLog implements AutoCloseable {
     wake();
     try {
       thread.join(LAST_WORDS);
+      // Its disk may hang too.
+      Thread.ofPlatform().daemon().start(this::closeMark).join(LAST_WORDS);
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
     }

@@ -2,64 +2,69 @@ package dev.hindsight.gateway.audit;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Quad;
-import dev.hindsight.core.Term;
+import dev.hindsight.gateway.access.Callers;
+import dev.hindsight.gateway.access.TokenSecrets;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
-import dev.hindsight.writer.Write;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** What the audit log says of a request. It names graphs, but never triples, texts or secrets. */
-public final class RequestEvents {
+public record RequestEvents(AuditLog log, Callers callers) {
   private static final List<String> PARAMETERS =
       List.of("store", "graph", "name", "delete", "replace", "to", "plan", "keep-made");
-  static final int MAX_GRAPHS = 10;
   private static final int MAX_CHARACTERS = 300;
 
-  private RequestEvents() {}
+  /** What may be a root token's secret, given in place of a token's name. */
+  private static final Pattern LONG_NAME = Pattern.compile("[^/]{32,}");
 
-  /** Notes what a write is about to change. */
-  public static void note(Write write, Exchange exchange) {
-    Map<String, Object> notes = exchange.notes();
-    notes.put("inserted", write.inserts().size());
-    notes.put("deleted", write.deletes().size());
-    notes.put(
-        "graphs",
-        names(Stream.concat(write.deletes().stream(), write.inserts().stream()).map(Quad::graph)));
-    if (write.emptiedStores() != 0) {
-      notes.put("emptiedStores", Long.bitCount(write.emptiedStores()));
+  /** Records a change before it is acknowledged. It waits for the disk. */
+  public void succeeded(String event, Exchange exchange) {
+    log.addDurably(of(event, exchange));
+  }
+
+  /**
+   * Records a request that was denied, or a change that has failed.
+   *
+   * @param event null if the request asked for no change
+   */
+  public void ended(@Nullable String event, Exchange exchange) {
+    ErrorCode failure = exchange.failure();
+    if (failure == null || failure == ErrorCode.OVERLOADED) {
+      return;
     }
-    if (!write.clearedGraphs().isEmpty()) {
-      notes.put("cleared", names(write.clearedGraphs().stream()));
-      notes.put("clearedCount", write.clearedGraphs().size());
+    if (failure.httpStatus() == 401 || failure.httpStatus() == 403) {
+      log.addRefusal(of("refused", exchange));
+    } else if (event != null
+        && failure.httpStatus() >= 500
+        && exchange.outcome() == ErrorCode.WRITE_OUTCOME_UNKNOWN) {
+      log.add(of(event, exchange));
+    } else if (event != null) {
+      log.addRefusal(of(event, exchange));
     }
   }
 
-  /** Notes a bulk load, which commits along with {@code rest}. */
-  public static void note(
-      Write rest, NamedGraphs graphs, long inserted, long deleted, Exchange exchange) {
-    note(rest, exchange);
-    exchange.notes().put("inserted", inserted);
-    exchange.notes().put("deleted", deleted);
-    exchange.notes().put("graphs", names(graphs.list().stream()));
+  private String pathOf(Exchange exchange) {
+    String path = exchange.path();
+    String name = path.substring(path.indexOf('/', 1) + 1);
+    boolean isSecret =
+        path.startsWith("/tokens/")
+            && exchange.failure() != null
+            && (LONG_NAME.matcher(name).find() || callers.isRootSecret(name));
+    return isSecret ? "/tokens/" + TokenSecrets.HIDDEN : path;
   }
 
-  private static List<String> names(Stream<Term> graphs) {
-    return graphs.distinct().limit(MAX_GRAPHS).map(graph -> brief(graph.text())).toList();
-  }
-
-  /** The line for a request that has ended. */
-  public static Map<String, Object> of(String event, Exchange exchange) {
+  private Map<String, Object> of(String event, Exchange exchange) {
     ErrorCode failure = exchange.failure();
     Map<String, Object> line =
         Json.object(
             "event", event,
             "caller", Objects.requireNonNullElse(exchange.caller(), "unknown"),
             "client", exchange.client().getHostAddress(),
-            "request", brief(exchange.method() + " " + exchange.path()),
+            "request", brief(exchange.method() + " " + pathOf(exchange)),
             "result", failure == null ? "OK" : failure.name());
     String version = exchange.response().header("Hindsight-Version");
     ErrorCode outcome = exchange.outcome();

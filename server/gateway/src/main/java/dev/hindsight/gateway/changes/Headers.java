@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Term;
+import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.results.PatchAnswer;
 import dev.hindsight.ledger.CommitNotes;
 import dev.hindsight.ledger.CommitNotes.HomeChange;
@@ -59,7 +60,8 @@ final class Headers {
     byte[] keys =
         SharedKeys.counted(
             notes.keys(),
-            range.catalog().layout().liveStores().stream().mapToLong(Store::mask).sum());
+            range.catalog().layout().liveStores().stream().mapToLong(Store::mask).sum(),
+            range.readsAll() ? Rights.ALL : range.stores());
     long[] stores = KeyTable.storesOf(keys);
     for (int key = 0; key < stores.length; key++, Fiber.breathe()) {
       if (stores[key] == 0 ? range.readsAll() : (stores[key] & range.stores()) != 0) {

@@ -133,7 +133,8 @@ record AdminRoutes(Learner learner, Runnable tellGateways) {
               call.rights(),
               catalog,
               order,
-              call.backend().callers().defaultLimits());
+              call.backend().callers().defaultLimits(),
+              call.backend().callers().grounds(call.caller(), catalog));
       exchange.notes().put("made", made.description());
       Map<String, Object> answer = new LinkedHashMap<>(made.description());
       answer.put("token", made.secret());

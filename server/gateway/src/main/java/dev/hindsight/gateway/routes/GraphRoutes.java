@@ -227,7 +227,7 @@ final class GraphRoutes {
     // A store that was waived, or awaits its repair, may hold a graph that seems to have no home.
     boolean homeless = call.readCatalog().home(graph) < 0;
     if (!(homeless ? new Lookups(call, null).hasTriples(graph) : exists(call, graph))) {
-      throw new HindsightException(ErrorCode.NOT_FOUND, "there is no graph " + graph);
+      throw call.rights().noGraph(call.catalog(), graph);
     }
   }
 

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 
 /**
  * The idempotency keys that go with a backup, so that a write in it is not applied again after a
- * restore. They are hashes, which say nothing of a caller or a request.
+ * restore. They are hashes: see {@link SharedKeys} for what a limited token is given.
  */
 final class KeyRoutes {
   private KeyRoutes() {}
@@ -50,8 +50,9 @@ final class KeyRoutes {
             .toList();
     call.rights()
         .require(
-            !stores.isEmpty()
-                && stores.stream().allMatch(store -> call.rights().canRead(store.id())),
+            only == null
+                ? call.rights().readsAll()
+                : stores.stream().anyMatch(store -> call.rights().canRead(store.id())),
             only == null ? "read every store" : "read store " + only);
     String text = call.parameters().required("version");
     long version = text.matches("\\d{1,18}") ? Long.parseLong(text) : -1;
@@ -61,7 +62,10 @@ final class KeyRoutes {
     }
     long live = catalog.layout().liveStores().stream().mapToLong(Store::mask).sum();
     byte[] known = call.exchange().await(call.backend().ledger().keys(version));
-    byte[] keys = SharedKeys.counted(only == null ? known : SharedKeys.spread(known, live), live);
+    boolean spreads = only != null && call.rights().readsAll();
+    byte[] keys =
+        SharedKeys.counted(
+            spreads ? SharedKeys.spread(known, live) : known, live, call.rights().read());
     long[] masks = KeyTable.storesOf(keys);
     int[] given =
         IntStream.range(0, masks.length)

@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the rules that all requests share, and passes each to its route. */
 public final class Router implements Consumer<Exchange> {
@@ -28,7 +29,7 @@ public final class Router implements Consumer<Exchange> {
   private final Metrics metrics;
   private final Readiness readiness;
   private final Probes probes;
-  private final AuditLog audit;
+  private final RequestEvents audit;
   private final StrayGraphs strays;
   private final CopyRoutes copies;
   private final RunningRoutes running;
@@ -58,7 +59,7 @@ public final class Router implements Consumer<Exchange> {
     this.metrics = metrics;
     this.readiness = readiness;
     this.probes = probes;
-    this.audit = audit;
+    this.audit = new RequestEvents(audit, backend.callers());
     this.strays = strays;
 
     this.copies = copies;
@@ -96,7 +97,7 @@ public final class Router implements Consumer<Exchange> {
       exchange.fail(failure);
     }
     metrics.record(route, exchange);
-    auditFailure(route, exchange);
+    audit.ended(changeBy(route, exchange), exchange);
   }
 
   private void dispatch(Route route, Exchange exchange) {
@@ -179,31 +180,17 @@ public final class Router implements Consumer<Exchange> {
     }
   }
 
-  private static boolean changes(Route route, Exchange exchange) {
-    return exchange.outcome() != null || route.administers(exchange);
-  }
-
-  private static Map<String, Object> line(Route route, Exchange exchange) {
-    return RequestEvents.of((route == Route.SPARQL ? Route.UPDATE : route).label(), exchange);
+  /** What the audit log calls the change that a request asks for, if it asks for any. */
+  private static @Nullable String changeBy(Route route, Exchange exchange) {
+    return exchange.outcome() != null || route.administers(exchange)
+        ? (route == Route.SPARQL ? Route.UPDATE : route).label()
+        : null;
   }
 
   private void auditSuccess(Route route, Exchange exchange) {
-    if (changes(route, exchange)) {
-      audit.addDurably(line(route, exchange));
-    }
-  }
-
-  private void auditFailure(Route route, Exchange exchange) {
-    ErrorCode failure = exchange.failure();
-    if (failure == null || failure == ErrorCode.OVERLOADED) {
-      return;
-    }
-    if (failure.httpStatus() == 401 || failure.httpStatus() == 403) {
-      audit.addRefusal(RequestEvents.of("refused", exchange));
-    } else if (changes(route, exchange) && exchange.caller() == null) {
-      audit.addRefusal(line(route, exchange));
-    } else if (changes(route, exchange)) {
-      audit.add(line(route, exchange));
+    String event = changeBy(route, exchange);
+    if (event != null) {
+      audit.succeeded(event, exchange);
     }
   }
 

@@ -19,7 +19,7 @@ import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.access.TokenSecrets;
 import dev.hindsight.gateway.admission.CommitDelay;
-import dev.hindsight.gateway.audit.RequestEvents;
+import dev.hindsight.gateway.audit.WriteNotes;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.call.OutageGate;
@@ -63,6 +63,8 @@ public final class Commits {
   private final RightOfWay rightOfWay;
   private final Clearings clearings;
   private String request;
+  private Set<String> noted = Set.of();
+  private volatile boolean repeat;
 
   /** Whether the write makes its graph, or null if its answer does not say. */
   private @Nullable Boolean creates;
@@ -180,8 +182,11 @@ public final class Commits {
         throw failure;
       }
       long version = recall(ofTheData).orElseThrow(() -> failure);
+      repeat = true;
       call.exchange().response().header(Call.VERSION, version);
       return version;
+    } finally {
+      noteIfRepeat();
     }
   }
 
@@ -211,6 +216,8 @@ public final class Commits {
     Writer writer = call.backend().writer();
     OptionalLong earlier = hasKey() ? Fiber.await(writer.recall(key)) : OptionalLong.empty();
     if (earlier.isPresent()) {
+      repeat = true;
+      noteIfRepeat();
       return earlier;
     }
     change.run();
@@ -297,6 +304,7 @@ public final class Commits {
     pending.endWork();
     return write
         .unless(() -> call.deadline().isCancelled() || call.stopIfAccessEnded())
+        .ifRepeated(() -> repeat = true)
         .withHomes(homes)
         .withReads(pending.hasRead() || isGuarded() ? readsOf(pending) : null);
   }
@@ -353,13 +361,36 @@ public final class Commits {
                     : Writer.patienceMillis(write)),
             () -> write.inserts().stream().map(Quad::graph),
             pending);
-    RequestEvents.note(write, call.exchange());
+    note(allowed, null);
     rightOfWay.give(whole);
     if (StorePatience.isLoad(call)) {
       return decide(
           () -> call.backend().writer().writeAsLoad(whole, call.deadline().remainingMillis()));
     }
     return call.job().committing(storesIfSmall(whole), () -> timedCommit(whole));
+  }
+
+  /** Tells the audit log what this attempt changes, in place of what an earlier one would have. */
+  private void note(Write write, @Nullable BulkLoad load) {
+    Catalog known = call.backend().ledger().latest();
+    Catalog catalog = known != null ? known : call.catalog();
+    int size = load != null ? GraphHomes.MAX_LISTED : write.size();
+    Map<String, Object> changes = Fiber.inOneGo(size, () -> WriteNotes.of(write, load, catalog));
+    call.exchange().notes().keySet().removeAll(noted);
+    call.exchange().notes().putAll(changes);
+    noted = changes.keySet();
+  }
+
+  /** Whether the request was answered with the version of an earlier one, and changed nothing. */
+  boolean isRepeat() {
+    return repeat;
+  }
+
+  private void noteIfRepeat() {
+    if (isRepeat()) {
+      call.exchange().notes().keySet().removeAll(noted);
+      call.exchange().notes().put("repeat", true);
+    }
   }
 
   /** The mask of the stores that a small write is likely to go to. */
@@ -432,6 +463,7 @@ public final class Commits {
                 BulkLoad.PATIENCE_MILLIS),
             () -> load.filledGraphs().stream(),
             pending);
+    note(allowed, load);
     rightOfWay.give(load.stores(), whole);
     try {
       return decide(() -> load.commit(whole, call.deadline().remainingMillis()));

@@ -8,8 +8,6 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.gateway.access.Rights;
-import dev.hindsight.gateway.audit.NamedGraphs;
-import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.rdf.Document;
 import dev.hindsight.rdf.Patch;
@@ -47,7 +45,6 @@ final class LoadIntake {
   private final Rights rights;
   private final Catalog catalog;
   private final List<Sink> sinks = new ArrayList<>();
-  private final NamedGraphs graphs = new NamedGraphs();
   private final List<Sink> forParsers;
   private @Nullable BulkLoad bulk;
   private @Nullable Patch patch;
@@ -175,7 +172,6 @@ final class LoadIntake {
     if (bulk != null) {
       Rewinds.noteRestore(
           call, bulk, mode == UploadedFiles.Mode.REPLACE_STORE ? commits.store() : null);
-      RequestEvents.note(rest, graphs, count(false), count(true), call.exchange());
       return mode == UploadedFiles.Mode.REPLACE_STORE
           ? commits.replaceStore(bulk, rest.homes(), pending)
           : commits.commit(bulk, rest.withQuads(found, List.of()), pending);
@@ -249,7 +245,6 @@ final class LoadIntake {
       if (!Arrays.equals(checked, 0, checked.length, graph.array(), graph.offset(), graph.end())) {
         Term name = graph.toTerm();
         checkGraph(name);
-        graphs.add(name);
         checked = name.bytes();
       }
       if (deleting && (subject.kind() == TermKind.BLANK || object.kind() == TermKind.BLANK)) {

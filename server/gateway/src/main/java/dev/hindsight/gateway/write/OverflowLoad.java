@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Quad;
 import dev.hindsight.gateway.access.Rights;
-import dev.hindsight.gateway.audit.NamedGraphs;
-import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.update.Overflow;
 import dev.hindsight.update.Pending;
@@ -31,11 +29,8 @@ final class OverflowLoad implements Overflow, AutoCloseable {
    */
   private final Set<Quad> undone = new HashSet<>();
 
-  private final NamedGraphs graphs = new NamedGraphs();
   private @Nullable Load load;
   private CompletableFuture<Void> adding = CompletableFuture.completedFuture(null);
-  private long deleted;
-  private long inserted;
 
   private record Load(BulkLoad bulk, Inlet deleter, Inlet inserter) {}
 
@@ -61,8 +56,6 @@ final class OverflowLoad implements Overflow, AutoCloseable {
       load = new Load(bulk, bulk.deleter(), bulk.inserter());
     }
     Load open = load;
-    deleted += deletes.size();
-    inserted += inserts.size();
     Rights rights = call.rights();
     Catalog catalog = call.catalog();
     for (Quad quad : deletes) {
@@ -75,12 +68,10 @@ final class OverflowLoad implements Overflow, AutoCloseable {
         () -> {
           for (Quad quad : deletes) {
             rights.requireWrite(catalog, quad.graph(), commits.store());
-            graphs.add(quad.graph());
             open.deleter.add(quad);
           }
           for (Quad quad : inserts) {
             rights.requireWrite(catalog, quad.graph(), commits.store());
-            graphs.add(quad.graph());
             open.inserter.add(quad);
           }
         });
@@ -101,7 +92,6 @@ final class OverflowLoad implements Overflow, AutoCloseable {
           open.inserter.close();
         });
     Fiber.await(adding);
-    RequestEvents.note(held, graphs, inserted, deleted, call.exchange());
     return commits.commit(open.bulk, held.withoutQuads(), pending);
   }
 

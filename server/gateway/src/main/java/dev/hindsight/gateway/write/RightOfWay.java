@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.write;
 
-import static java.util.Objects.requireNonNullElse;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
@@ -128,8 +127,8 @@ final class RightOfWay implements AutoCloseable {
   }
 
   private static boolean isInTheWay(Write write, Claim claim, Catalog catalog) {
-    int size = write.clearedGraphs().size() + write.deletes().size() + write.inserts().size();
-    ToIntFunction<Term> homes = graph -> homeOf(graph, write, catalog);
+    int size = write.size();
+    ToIntFunction<Term> homes = graph -> write.likelyHome(graph, catalog);
     Predicate<Term> isSeen = graph -> (claim.visible >>> homes.applyAsInt(graph) & 1) != 0;
     if ((write.emptiedStores() & claim.stores) != 0
         || (claim.graphNames && write.homes().keySet().stream().anyMatch(isSeen))) {
@@ -151,17 +150,6 @@ final class RightOfWay implements AutoCloseable {
 
   private static Stream<Quad> quadsOf(Write write) {
     return Stream.concat(write.deletes().stream(), write.inserts().stream());
-  }
-
-  /** The store that a graph lives in, or will after the write. */
-  private static int homeOf(Term graph, Write write, Catalog catalog) {
-    int home = catalog.home(graph);
-    if (home >= 0) {
-      return home;
-    }
-    String name = write.homes().getOrDefault(graph, requireNonNullElse(write.stores().named(), ""));
-    Store store = catalog.layout().store(name);
-    return store == null ? 0 : store.id();
   }
 
   private static @Nullable Claim current(Catalog catalog, String setting) {

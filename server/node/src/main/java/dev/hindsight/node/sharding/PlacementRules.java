@@ -1,5 +1,6 @@
 package dev.hindsight.node.sharding;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.node.config.ClusterConfig;
@@ -14,7 +15,7 @@ import java.util.stream.IntStream;
  *
  * @param storesApart whether no process may hold two stores, as in the default local cluster
  */
-record PlacementRules(List<List<String>> cells, boolean storesApart) {
+record PlacementRules(List<List<String>> cells, boolean storesApart, Confinement confinement) {
   static PlacementRules of(ClusterConfig config) {
     Layout first = config.firstLayout();
     return new PlacementRules(
@@ -22,7 +23,12 @@ record PlacementRules(List<List<String>> cells, boolean storesApart) {
         !config.tls()
             && config.nodesWith(Role.REPLICA).stream()
                 .allMatch(
-                    node -> node.roles().size() == 1 && storesOn(first, node.name()).count() <= 1));
+                    node -> node.roles().size() == 1 && storesOn(first, node.name()).count() <= 1),
+        Confinement.of(config.settings()));
+  }
+
+  PlacementRules asOf(Catalog catalog) {
+    return new PlacementRules(cells, storesApart, confinement.asOf(catalog));
   }
 
   /** A mirror counts for its host. */
@@ -36,6 +42,7 @@ record PlacementRules(List<List<String>> cells, boolean storesApart) {
   /** All the shard's voters, and both nodes, must have answered. */
   boolean allow(Layout layout, Disks disks, Shard shard, String from, String to) {
     return !shard.nodes().contains(to)
+        && confinement.allowsMove(layout, shard, from, to)
         && cells.stream().allMatch(cell -> cell.contains(from) == cell.contains(to))
         && staysSpread(shard, from, to, node -> disks.report(node).zone())
         && staysSpread(shard, from, to, node -> disks.report(node).disk())

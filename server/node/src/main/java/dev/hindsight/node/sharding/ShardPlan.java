@@ -70,7 +70,7 @@ final class ShardPlan {
 
   ShardPlan(Catalog catalog, Disks disks, PlacementRules rules) {
     this.disks = disks;
-    this.rules = rules;
+    this.rules = rules.asOf(catalog);
     layout = catalog.layout();
     settings = new ShardingSettings(catalog);
     splits = new SplitRules(layout, disks, settings.boundBytes());
@@ -210,8 +210,19 @@ final class ShardPlan {
         split(coarse.get(), reason + ", and only a half fits elsewhere");
       } else if (coarse.isEmpty() && disk.fill() > NEARLY_FULL && obstacle.isEmpty()) {
         obstacle =
-            "the disk of %s is nearly full, and no other can take its shards"
-                .formatted(disk.nodes.getFirst());
+            "the disk of %s is nearly full, and no other can take its shards%s"
+                .formatted(
+                    disk.nodes.getFirst(),
+                    disks
+                            .shardsOn(disk)
+                            .anyMatch(
+                                shard ->
+                                    rules
+                                        .confinement()
+                                        .stores()
+                                        .contains(layout.store(shard.store()).name()))
+                        ? "; a --no-copy store moves only by 'cluster drain --on'"
+                        : "");
       }
     }
   }

@@ -47,11 +47,14 @@ final class Sharder {
   /** A disk whose fill grows by this much in an idle pause is watched closely. */
   private static final double FAST_GROWTH = 0.005;
 
-  /** All that it needs of the ledger. Both block. */
+  /** All that it needs of the ledger and the gateways. Each blocks. */
   interface Ledger {
     Catalog snapshot();
 
     void amend(Change change);
+
+    /** Has a change of the layout noted in the audit logs. */
+    void audit(String words);
   }
 
   private final Ledger ledger;
@@ -310,6 +313,7 @@ final class Sharder {
         return false;
       }
       LOG.info("{}", words);
+      ledger.audit(words);
       return true;
     }
 

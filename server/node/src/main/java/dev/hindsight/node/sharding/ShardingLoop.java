@@ -9,6 +9,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.node.NodeControl;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.wire.Fiber;
@@ -51,7 +52,8 @@ public final class ShardingLoop implements Network.Handler, AutoCloseable {
    */
   private volatile boolean failing;
 
-  private record Connected(LedgerClient client) implements Sharder.Ledger {
+  private record Connected(LedgerClient client, Network network, ClusterConfig config)
+      implements Sharder.Ledger {
     @Override
     public Catalog snapshot() {
       return Fiber.await(client.snapshot());
@@ -60,6 +62,11 @@ public final class ShardingLoop implements Network.Handler, AutoCloseable {
     @Override
     public void amend(Change change) {
       Fiber.await(client.amendAtOnce(change));
+    }
+
+    @Override
+    public void audit(String words) {
+      NodeControl.audit(network, config, "(automatic sharding)", words, "OK");
     }
   }
 
@@ -135,7 +142,7 @@ public final class ShardingLoop implements Network.Handler, AutoCloseable {
     if (running == null) {
       running =
           new Sharder(
-              new Connected(ledger),
+              new Connected(ledger, network, config),
               this::survey,
               PlacementRules.of(config),
               config.firstLayout().epoch(),

@@ -38,9 +38,10 @@ final class ModelCluster implements Sharder.Ledger {
   final Set<String> down = new HashSet<>();
   final Map<Integer, Long> storeBytes = new HashMap<>();
   final List<Change> changes = new ArrayList<>();
+  final List<String> audited = new ArrayList<>();
   Function<String, String> zone = _ -> "";
   Function<String, String> disk = node -> node;
-  PlacementRules rules = new PlacementRules(List.of(), false);
+  PlacementRules rules = new PlacementRules(List.of(), false, Confinement.NONE);
   long memoryBytes = 32 * GIB;
 
   /** On each node, in files that will go by themselves. */
@@ -104,6 +105,11 @@ final class ModelCluster implements Sharder.Ledger {
     beforeChange.run();
     operate(change);
     changes.add(change);
+  }
+
+  @Override
+  public void audit(String words) {
+    audited.add(words);
   }
 
   void operate(Change change) {

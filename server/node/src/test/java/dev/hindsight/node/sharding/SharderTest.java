@@ -191,7 +191,7 @@ class SharderTest {
         new ModelCluster(9, store("a", 1, FIRST), new LayoutChange.AddFollower(0, "n3"));
     List<List<String>> cells =
         IntStream.range(0, 4).mapToObj(cell -> List.of("n" + cell, "n" + (7 - cell))).toList();
-    cluster.rules = new PlacementRules(cells, false);
+    cluster.rules = new PlacementRules(cells, false, Confinement.NONE);
     cluster.storeBytes.put(0, 6 * GIB);
     cluster.run(cluster.planner(), 300);
     assertSettled(cluster);
@@ -204,6 +204,34 @@ class SharderTest {
   }
 
   @Test
+  void aConfinedStoreGetsNoFurtherNodeUntilItIsReleased() {
+    ModelCluster cluster = new ModelCluster(6, store("a", 4, FIRST));
+    cluster.operate(new Confinement(List.of("a")).asSetting());
+    cluster.storeBytes.put(0, 7 * GIB);
+    cluster.run(cluster.planner(), 300);
+    assertTrue(cluster.live().allMatch(shard -> FIRST.containsAll(shard.nodes())));
+
+    cluster.operate(Confinement.NONE.asSetting());
+    cluster.run(cluster.planner(), 300);
+    assertTrue(cluster.audited.stream().anyMatch(line -> line.startsWith("Moved")));
+  }
+
+  @Test
+  void aMirrorOfAConfinedStoreKeepsItsHostInPlace() {
+    ModelCluster cluster =
+        new ModelCluster(
+            8,
+            store("a", 4, FIRST),
+            store("b", 1, List.of("n3", "n4", "n5")),
+            new LayoutChange.AddMirror("b", "a"));
+    cluster.rules = new PlacementRules(List.of(), true, new Confinement(List.of("b")));
+    cluster.storeBytes.put(0, 7 * GIB);
+    cluster.run(cluster.planner(), 300);
+
+    assertEquals(List.of(), cluster.layout().shardsOn("n6"));
+  }
+
+  @Test
   void storesStayApartAndAMirrorFollowsItsHost() {
     ModelCluster cluster =
         new ModelCluster(
@@ -212,7 +240,7 @@ class SharderTest {
             store("b", 1, List.of("n3", "n4", "n5")),
             new LayoutChange.SplitShard(1),
             new LayoutChange.AddMirror("b", "a"));
-    cluster.rules = new PlacementRules(List.of(), true);
+    cluster.rules = new PlacementRules(List.of(), true, Confinement.NONE);
     cluster.storeBytes.putAll(Map.of(0, 7 * GIB, 1, GIB / 4));
     cluster.run(cluster.planner(), 300);
     assertSettled(cluster);

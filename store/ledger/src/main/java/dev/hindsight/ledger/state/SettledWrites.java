@@ -181,6 +181,11 @@ final class SettledWrites {
           "the write with this Idempotency-Key was applied, but its store has since lost data or been taken back;"
               + " look at what is left of it, and send the rest with a new key");
     }
+    if (stores == SharedKeys.PARTLY_HIDDEN) {
+      return Outcome.Refused.invalid(
+          "the write with this Idempotency-Key was restored from a backup whose token could not read"
+              + " all its stores; look at what is there, and send the rest with a new key");
+    }
     // Only the restore of a whole cluster gives a key no stores.
     return use.stores == 0 || Long.bitCount(use.stores) >= stores
         ? new Outcome.Duplicate(use.version())

@@ -208,7 +208,8 @@ final class WriteRules {
     if (change instanceof CommitRecord) {
       return Refused.invalid("a write needs holders");
     }
-    if (change instanceof Change.Setting(String key, String value)
+    Change plain = change instanceof Change.GuardedSetting guarded ? guarded.setting() : change;
+    if (plain instanceof Change.Setting(String key, String value)
         && key.length() + value.length() > MAX_SETTING_CHARACTERS) {
       return Refused.invalid("a setting has at most " + MAX_SETTING_CHARACTERS + " characters");
     }

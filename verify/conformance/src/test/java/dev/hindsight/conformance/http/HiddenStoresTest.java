@@ -9,10 +9,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Region;
+import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Lease;
 import dev.hindsight.ledger.LedgerClient;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -132,7 +137,7 @@ class HiddenStoresTest extends OnSmallCluster {
   }
 
   @Test
-  void aVersionOutlivesTheDropOfAStoreThatIsNotRead() {
+  void aDropEndsTheCountsOfItsStoreAndNoVersionOfAnother() {
     LedgerClient ledger = cluster.ledger();
     ledger.amend(new LayoutChange.AddStore("c", List.of(List.of("a")))).join();
     load("c", numbered(3000));
@@ -145,10 +150,14 @@ class HiddenStoresTest extends OnSmallCluster {
     client.get(target + "&store=b").ok();
     assertEquals("VERSION_GONE", client.get(target).json().get("code").asText());
     assertFalse(client.get("/predicates").ok().json().get("stores").has("c"));
+    ledger.amend(new LayoutChange.AddStore("c", List.of(List.of("a")))).join();
+    assertEquals("[]", client.get("/predicates").ok().json().get("stores").get("c").toString());
+    load("c", numbered(1));
   }
 
   @ParameterizedTest
   @CsvSource({
+    "GET, /data?default,",
     "DELETE, /data?default,",
     "PUT, /data?default&format=nt,",
     "POST, /data?default&format=nt&delete=true,",
@@ -167,5 +176,36 @@ class HiddenStoresTest extends OnSmallCluster {
                 : tenant.send(method, target, "application/sparql-update", update))
             .body();
     assertFalse(reply.matches("(?s).*store[: ]a\\b.*"), reply);
+  }
+
+  @Test
+  void keysTellNothingOfARequestsTextAndStillStopRepeats(@TempDir Path folder) throws Exception {
+    String since = tenant.query("ASK {}").header("Hindsight-Version");
+    String own = "INSERT DATA { GRAPH <urn:store:b> { <urn:order> <urn:done> 1 } }";
+    String shared = own + "; INSERT DATA { <urn:order> <urn:is> 'positive' }";
+    client.with("Idempotency-Key", "none").update("DELETE WHERE { ?s <urn:absent> ?o }").ok();
+    client.with("Idempotency-Key", "own").update(own).ok();
+    String version =
+        client.with("Idempotency-Key", "shared").update(shared).ok().header("Hindsight-Version");
+
+    byte[] keys =
+        Base64.getDecoder()
+            .decode(
+                tenant.get("/keys?store=b&version=" + version).ok().json().get("keys").asText());
+    String changes = tenant.get("/changes?since=" + since).ok().body();
+    assertEquals(2 * KeyTable.BARE_KEY_BYTES, keys.length);
+    for (int end = KeyTable.BARE_KEY_BYTES; end <= keys.length; end += KeyTable.BARE_KEY_BYTES) {
+      assertEquals(0, (int) new Decoder(keys, end - Long.BYTES, Long.BYTES).fixed());
+      byte[] key = Arrays.copyOfRange(keys, end - KeyTable.BARE_KEY_BYTES, end);
+      assertTrue(changes.contains(Base64.getEncoder().encodeToString(key)), changes);
+    }
+
+    try (SmallCluster restored = new SmallCluster(folder)) {
+      Client other = restored.gateway();
+      other.send("POST", "/keys?store=b", keys).ok();
+      other.with("Idempotency-Key", "own").update(own).ok();
+      assertEquals(400, other.with("Idempotency-Key", "shared").update(shared).status());
+      assertEquals(List.of(), other.quads());
+    }
   }
 }

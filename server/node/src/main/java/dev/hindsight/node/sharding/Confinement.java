@@ -1,0 +1,51 @@
+package dev.hindsight.node.sharding;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.ShardingSettings;
+import dev.hindsight.node.config.Settings;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The stores that {@code --no-copy} keeps on their own nodes. Only an operator gives one of them a
+ * further node. The ledger has the list too, since a planner reads its configuration only once.
+ */
+public record Confinement(List<String> stores) {
+  public static final Confinement NONE = new Confinement(List.of());
+
+  private static final String SETTING = ShardingSettings.PREFIX + "no-copy";
+
+  public static Confinement of(Settings configured) {
+    return new Confinement(configured.noCopy());
+  }
+
+  /** With those that the ledger lists at a snapshot. */
+  public Confinement asOf(Catalog catalog) {
+    Stream<String> listed = Stream.of(catalog.settings().getOrDefault(SETTING, "").split(" "));
+    return new Confinement(
+        Stream.concat(stores.stream(), listed).filter(name -> !name.isEmpty()).distinct().toList());
+  }
+
+  public Change.Setting asSetting() {
+    return new Change.Setting(SETTING, String.join(" ", stores));
+  }
+
+  /** Whether a node that nobody has named may be given a replica of the shard. */
+  public boolean allows(Layout layout, Shard shard, String node) {
+    return !stores.contains(layout.store(shard.store()).name())
+        || layout.shardsOf(shard.store()).stream()
+            .anyMatch(own -> own.nodes().contains(node) && !own.isMirror(node));
+  }
+
+  /** The same for a move, which takes along the mirrors that the shard's store hosts. */
+  public boolean allowsMove(Layout layout, Shard shard, String from, String to) {
+    Shard.Follower mirror = new Shard.Follower(from, shard.store());
+    return allows(layout, shard, to)
+        && layout.shardsOn(from).stream()
+            .filter(other -> !other.retired() && other.followers().contains(mirror))
+            .allMatch(other -> allows(layout, other, to));
+  }
+}
