@@ -22,8 +22,7 @@ record ChangeFiles(String name, long ageMillis, Map<String, Long> files) {
   private static final Pattern PATH = Pattern.compile("\\d{1,18}(-\\d{1,18}\\.log|/\\w[\\w.-]*)?");
 
   /** Lists a log's folder, which need not be open. It blocks. */
-  static byte[] list(Path folder) {
-    List<ChangeFiles> all =
+  static List<ChangeFiles> list(Path folder) { return
         SharedDisk.children(folder)
             .filter(path -> PATH.matcher(path.toFile().getName()).matches())
             .map(
@@ -37,7 +36,10 @@ record ChangeFiles(String name, long ageMillis, Map<String, Long> files) {
                                     file -> folder.relativize(file).toString(),
                                     file -> file.toFile().length()))))
             .toList();
-    return new Encoder().list(all, (out, each) -> each.encode(out)).toBytes();
+    }
+
+static byte[] encode(List<ChangeFiles> all) {
+return new Encoder().list(all, (out, each) -> each.encode(out)).toBytes();
   }
 
   static long ageMillis(Path path) {

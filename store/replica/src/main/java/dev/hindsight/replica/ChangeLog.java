@@ -46,7 +46,7 @@ final class ChangeLog implements AutoCloseable {
   /** Only whole files expire. */
   private static final Duration SEALED_EVERY = Duration.ofHours(1);
 
-  private static final Duration SCRUBBED_EVERY = Duration.ofSeconds(10);
+  
   private static final int MOST_LISTED_CLEARED_BYTES = 512 << 10;
   private static final long MOST_UNSAVED_BYTES = 4 << 20;
 
@@ -55,7 +55,7 @@ final class ChangeLog implements AutoCloseable {
   private final ChangeParts parts;
   private final BulkChanges bulk;
   private final BulkReadings readings;
-  private final ChangeScrub scrub;
+  private final ScrubSchedule scrub;
   private final ChangeBudget budget;
   private final Executor threads;
   private final Object saving = new Object();
@@ -74,8 +74,7 @@ final class ChangeLog implements AutoCloseable {
   private final ChangeParts.Span savedBefore;
 
   private long sealedNanos = Clock.nanos();
-  private long scrubbedNanos = Clock.nanos() - SCRUBBED_EVERY.toNanos();
-  private CompletableFuture<Void> scrubbing = CompletableFuture.completedFuture(null);
+  
 
   /** Its allowance when it last had to give up changes. */
   private long shedAtBytes = Long.MAX_VALUE;
@@ -96,7 +95,7 @@ final class ChangeLog implements AutoCloseable {
     }
     parts = new ChangeParts(folder);
     bulk = new BulkChanges(folder);
-    scrub = new ChangeScrub(folder);
+    scrub = new ScrubSchedule(() -> SharedDisk.children(folder), this::check);
     readings = new BulkReadings(bulk, shard, this::clearedBy, threads);
     savedBefore = new ChangeParts.Span(parts.lastMissing(parts.newest()), parts.newest());
   }
@@ -308,7 +307,7 @@ final class ChangeLog implements AutoCloseable {
     return offered.ageMillis() < LONGEST.toMillis()
         && !offered.files().isEmpty()
         && (span == null
-            ? offered.version() <= applied && !bulk.has(offered.version())
+            ? offered.version() <= applied && bulk.lacks(offered)
             : lastUncovered(Math.min(applied, span.through())) > span.after());
   }
 
@@ -352,14 +351,10 @@ final class ChangeLog implements AutoCloseable {
     } else if (unsavedBytes.get() >= ChangeParts.BLOCK_BYTES) {
       save();
     }
-    if (now - scrubbedNanos >= SCRUBBED_EVERY.toNanos() && scrubbing.isDone()) {
-      scrubbedNanos = now;
-      scrubbing = Blocking.run(threads, this::checkDueFiles);
-    }
+    scrub.advance(threads);
   }
 
-  private void checkDueFiles() {
-    for (Path path : scrub.takeDue()) {
+  private void check(List<Path> due) { for (Path path : due) {
       try {
         parts.check(path.toFile().getName());
         bulk.check(path.toFile().getName(), () -> stopped);

@@ -230,13 +230,12 @@ final class ChangeParts implements AutoCloseable {
         ErrorCode.CORRUPT, folder.resolve(damaged.name()) + " was damaged");
   }
 
-  /** Takes over a synced copy of a peer's file, if it is sound. */
+  /** Takes over a copy of a peer's file, if it is sound. */
   void adopt(Span span, Path copy) throws IOException {
     if (!span.equals(spanIn(copy))) {
       throw new HindsightException(ErrorCode.CORRUPT, "a peer's " + span.name() + " is damaged");
     }
-    synchronized (this) {
-      DurableFiles.move(copy, folder.resolve(span.name()));
+    synchronized (this) { DurableFiles.publish(copy, folder.resolve(span.name()));
       enter(span);
     }
   }

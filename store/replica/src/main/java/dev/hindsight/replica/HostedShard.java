@@ -261,7 +261,7 @@ final class HostedShard {
 
   private void maintain(LocalShard disk, Replica replica) {
     boolean caughtUp = replica.state() == Replica.State.SERVING;
-    tidy(() -> disk.maintainChanges(caughtUp, layout().shard(shard).nodes()));
+    tidy(() -> disk.past().maintain(caughtUp, layout().shard(shard).nodes()));
     tidy(() -> disk.maintain(caughtUp));
   }
 

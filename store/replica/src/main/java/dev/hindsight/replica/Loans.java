@@ -32,7 +32,7 @@ public final class Loans implements AutoCloseable {
           .number(version)
           .bool(inRange)
           .bytes(manifest)
-          .list(files, (out, file) -> out.string(file.path()).number(file.length()))
+          .list(files, (out, file) -> file.encode(out))
           .toBytes();
     }
 
@@ -43,13 +43,19 @@ public final class Loans implements AutoCloseable {
           in.number(),
           in.bool(),
           in.bytes(),
-          in.list(_ -> new Item(in.string(), in.number())));
+          in.list(Item::decode));
     }
   }
 
   /** One file of a checkpoint. Its whole path is of use only on the lender's own node. */
   public record Item(String path, long length) {
-    public String name() {
+    static Item of(Path file) { return new Item(file.toAbsolutePath().toString(), file.toFile().length()); }
+
+void encode(Encoder out) { out.string(path).number(length); }
+
+static Item decode(Decoder in) { return new Item(in.string(), in.number()); }
+
+public String name() {
       String name = path.substring(path.lastIndexOf(File.separatorChar) + 1);
       if (!name.matches("\\w[\\w.-]*")) {
         throw Decoder.malformed("a checkpoint's file is called '" + name + "'");
@@ -78,10 +84,7 @@ public final class Loans implements AutoCloseable {
   public Offer lend(Checkpoint checkpoint, boolean inRange) throws IOException {
     long id = ThreadLocalRandom.current().nextLong();
     loans.put(id, Loan.fresh(checkpoint));
-    List<Item> files = new ArrayList<>();
-    for (Path file : checkpoint.files()) {
-      files.add(new Item(file.toAbsolutePath().toString(), Files.size(file)));
-    }
+    List<Item> files = checkpoint.files().stream().map(Item::of).toList();
     return new Offer(id, checkpoint.version(), inRange, checkpoint.manifest(), files);
   }
 

@@ -31,7 +31,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's folder: {@link DataFolders data}, the {@link StagingLog}, the {@link ChangeLog} and the
+ * A shard's folder: {@link DataFolders data}, the {@link StagingLog}, the {@link RetainedHistory} and the
  * {@link SegmentShelf}.
  */
 final class LocalShard implements ShardDisk, AutoCloseable {
@@ -42,8 +42,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
 
   private static final int ROUNDS_PER_LOG_SCRUB = 5;
 
-  /** A replica that has copied its data waits so long for the changes too, before it serves. */
-  private static final long BACKFILL_WAIT_MILLIS = 1_000;
+  
 
   private final Path folder;
   private final PeerFiles peers;
@@ -52,10 +51,9 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   private final SegmentShelf shelf;
   private final DataFolders data;
   private final StagingLog log;
-  private final KeptStates kept;
+  private final RetainedHistory past;
   private final PastReadings readings;
-  private final ChangeLog changes;
-  private final ChangeBackfill backfill;
+  
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("shard-files-", 0).factory());
 
@@ -77,11 +75,9 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     peers = new PeerFiles(network);
     shelf = new SegmentShelf(folder.resolve(SegmentShelf.FOLDER), shard.id(), peers);
     Folders.delete(folder.resolve("readings"));
-    changes = new ChangeLog(folder, shard, history, new ChangeBudget(folder.toFile()), threads);
-    backfill = new ChangeBackfill(changes, shard.id(), history, peers, threads);
-    data = new DataFolders(folder, shard, failure::complete, changes::save);
-    kept = new KeptStates(folder.resolve(KeptStates.FOLDER));
-    readings = new PastReadings(folder.resolve("readings"), shard, data, kept);
+    past = new RetainedHistory(folder, shard, history, peers, this::applied, threads);
+data = new DataFolders(folder, shard, failure::complete, past.changes::save);
+readings = new PastReadings(folder.resolve("readings"), shard, data, past.kept);
     try {
       log = new StagingLog(folder.resolve(StagingLog.FOLDER), this::replay);
     } catch (IOException | RuntimeException cause) {
@@ -244,16 +240,13 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   }
 
   private void store(Commit commit, Decoded decoded) {
-    if (KeptStates.isDue(store(), decoded.change.clearedGraphs(), decoded.bulk)) {
-      kept.keep(store(), commit.link().version());
-    }
+    
     if (commit.batch().hasFiles()) {
       lastLoadVersion = commit.link().version();
       shelf.committed(commit.batch().files());
     }
-    changes.add(commit, decoded.change, store());
-    store().apply(commit.link().version(), decoded.change);
-    awaitsLoad = false;
+    past.apply(commit, decoded.change, decoded.bulk, store());
+awaitsLoad = false;
   }
 
   private ShardChange changeOf(WritePart batch) {
@@ -281,14 +274,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> syncCaughtUp(List<String> nodes) {
-    if (!backfill.awaitsLender()) {
-      return syncData(nodes);
-    }
-    return backfill
-        .advance(nodes, applied())
-        .handle((_, _) -> true)
-        .completeOnTimeout(false, BACKFILL_WAIT_MILLIS, TimeUnit.MILLISECONDS)
-        .thenCompose(_ -> syncData(nodes));
+    return past.awaitLenders(nodes).thenCompose(_ -> syncData(nodes));
   }
 
   private CompletableFuture<Void> syncData(List<String> nodes) {
@@ -309,8 +295,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     return Blocking.run(
         threads,
         () -> {
-          data.copy(peers, node, source, request, kept);
-          backfill.copied(node, source);
+          data.copy(peers, node, source, request, past);
           awaitsLoad = false;
         });
   }
@@ -337,7 +322,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   }
 
   CompletableFuture<byte[]> lend(ReplicaRequest.Borrow request) {
-    return Blocking.call(threads, () -> data.lend(loans, request.leastVersion(), kept).encode());
+    return Blocking.call(threads, () -> data.lend(loans, request.leastVersion(), past.kept).encode());
   }
 
   CompletableFuture<byte[]> read(ReplicaRequest.ReadCheckpoint request) {
@@ -345,57 +330,18 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   }
 
   CompletableFuture<byte[]> read(ReplicaRequest.ReadKept request) {
-    return Blocking.call(threads, () -> readings.read(request));
-  }
+    return past.readKept(() -> readings.read(request));
+}
 
-  CompletableFuture<byte[]> read(ReplicaRequest.ReadChanges request) {
-    return readChanges(() -> changes.read(request).encode());
-  }
+RetainedHistory past() { return past; }
 
-  CompletableFuture<byte[]> read(ReplicaRequest.ReadChangedQuads request) {
-    return readChanges(() -> changes.read(request).encode());
-  }
-
-  private CompletableFuture<byte[]> readChanges(Callable<byte[]> reader) {
-    boolean coming = awaitsChanges();
-    return Blocking.call(threads, reader)
-        .exceptionally(
-            thrown -> {
-              HindsightException cause = HindsightException.of(thrown);
-              throw coming && cause.code() == ErrorCode.VERSION_GONE
-                  ? new HindsightException(
-                      ErrorCode.NOT_READY, "its changes are still being copied")
-                  : cause;
-            });
-  }
-
-  /** Whether retained changes may still come from the node whose data it has copied. */
-  boolean awaitsChanges() {
-    return backfill.awaitsLender();
-  }
-
-  CompletableFuture<Void> sealChanges(long through) {
-    return Blocking.run(threads, () -> changes.sealThrough(through));
-  }
-
-  /** Trims the retained changes, and has missing ones fetched from some nodes. It blocks. */
-  void maintainChanges(boolean caughtUp, List<String> nodes) throws IOException {
-    changes.maintain();
-    if (changes.takeDamage()) {
-      backfill.hurry();
-    }
-    if (caughtUp) {
-      backfill.advance(nodes, applied());
-    }
-  }
-
-  /** Looks for damage, and deletes what is no longer needed. It blocks; one thread at a time. */
+/** Looks for damage, and deletes what is no longer needed. It blocks; one thread at a time. */
   void maintain(boolean caughtUp) throws IOException {
     try {
       store().scrub();
       readings.expire();
       shelf.noteFinished(() -> DiskReserve.spareBytes(folder.toFile()));
-      kept.maintain();
+      
       if (caughtUp) {
         data.tidy();
       }
@@ -440,7 +386,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   @Override
   public void close() throws IOException {
     peers.stop();
-    changes.stop();
+    past.stop();
     threads.close();
     loans.close();
     readings.close();
@@ -451,7 +397,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
       }
     } finally {
       data.close();
-      changes.close();
+      past.changes.close();
       log.close();
     }
   }

@@ -39,9 +39,7 @@ final class PeerFiles {
   }
 
   private byte[] ask(String node, int shard, ReplicaRequest request, long millis) {
-    if (stopped) {
-      throw new HindsightException(ErrorCode.NOT_READY, "the replica is stopping");
-    }
+    requireRunning();
     return Fiber.await(network.call(node, Service.REPLICA, request.encode(shard), millis));
   }
 
@@ -63,7 +61,13 @@ final class PeerFiles {
     SegmentFile.download(offset -> ask(node, shard, chunkAt.apply(offset)), length, target);
   }
 
-  /** Makes running downloads fail at their next chunk. */
+  /** The cluster's level, as far as this node knows. */
+int level() { return network.level(); }
+
+void requireRunning() {
+if (stopped) { throw new HindsightException(ErrorCode.NOT_READY, "the replica is stopping"); } }
+
+/** Makes running downloads fail at their next chunk. */
   void stop() {
     stopped = true;
   }

@@ -1,5 +1,6 @@
 package dev.hindsight.replica;
 
+import java.util.concurrent.Callable;
 import dev.hindsight.catalog.FirstEra;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -274,12 +275,13 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
       case ReplicaRequest.ReadRemains read ->
           Blocking.call(ASIDE, () -> Remains.read(folders, read));
       case ReplicaRequest.ListChangeFiles(long history, long through) -> {
-        HostedShard.Life life = findLife(shard);
-        CompletableFuture<?> sealed = life == null ? NO_REPLY : life.disk().sealChanges(through);
-        yield sealed.thenCompose(
-            _ -> Blocking.call(ASIDE, () -> ChangeFiles.list(changesOf(shard, history))));
-      }
-      case ReplicaRequest.ReadChangeFile read ->
+requireWholeIfSplit(shard);
+yield afterSealing(shard, through, () -> ChangeFiles.encode(ChangeFiles.list(changesOf(shard, history))));
+}
+case ReplicaRequest.ListHistory(long history, long through) -> afterSealing(shard, through, () -> HistoryListing.of(lentFolder(shard), history).encode());
+case ReplicaRequest.ReadStateFile read -> Blocking.call(ASIDE, () -> KeptStates.read(lentFolder(shard).path(), read));
+case ReplicaRequest.HandOver _ -> Blocking.call(ASIDE, () -> new Encoder(8).bool(hosting.handOver()).toBytes());
+case ReplicaRequest.ReadChangeFile read ->
           Blocking.call(ASIDE, () -> ChangeFiles.read(changesOf(shard, read.history()), read));
       case ReplicaRequest.Count count ->
           open(shard, count.history(), count.version(), count.lastCommit())
@@ -295,7 +297,7 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
                         .number(applied)
                         .bool(diskTakesWrites())
                         .number(replica.history())
-                        .bool(life.disk().awaitsChanges())
+                        .bool(life.disk().past().backfill.awaitsLender())
                         .toBytes());
       }
       case ReplicaRequest.LoadState load when load.running() -> {
@@ -315,14 +317,29 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
     }
   }
 
-  private Path changesOf(int shard, long history) {
+  /** The listing of level 1 cannot say that it is partial. */
+private void requireWholeIfSplit(int shard) {
+HostedShard hosted = hosting.get(shard);
+HostedShard.Life life = hosted != null && hosted.isRetired() ? hosted.life() : null;
+if (life != null && life.disk().past().backfill.awaitsLender()) { throw RetainedHistory.partial(); }
+}
+
+private CompletableFuture<byte[]> afterSealing(int shard, long through, Callable<byte[]> lister) {
+HostedShard.Life life = findLife(shard);
+CompletableFuture<?> sealed = life == null ? NO_REPLY : life.disk().past().sealChanges(through);
+return sealed.thenCompose(_ -> Blocking.call(ASIDE, lister));
+}
+
+private Path changesOf(int shard, long history) { return ChangeLog.folderIn(lentFolder(shard).path(), history); }
+
+private ShardFolder lentFolder(int shard) {
     long label = findLife(shard) == null ? folders.of(shard).firstEra() : FirstEra.UNKNOWN;
     if (label != FirstEra.UNKNOWN && label != keeper.ledgersFirstEra()) {
       throw new HindsightException(
           ErrorCode.NOT_READY,
           "the folder of shard " + shard + " on " + self + " may be of another cluster");
     }
-    return ChangeLog.folderIn(folders.of(shard).path(), history);
+    return folders.of(shard);
   }
 
   private static byte[] count(ShardView view, List<Term> predicates) {
@@ -367,13 +384,17 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
         life.replica().require(read.history());
         yield life.replica().awaitApplied(read.lastCommit()).thenCompose(_ -> disk.read(read));
       }
-      case ReplicaRequest.ReadChanges read -> {
-        life.replica().require(read.history());
-        yield life.replica().awaitApplied(read.lastCommit()).thenCompose(_ -> disk.read(read));
+      case ReplicaRequest.OfferHistory offer -> {
+life.replica().require(offer.history());
+yield life.replica().probe().thenCompose(_ -> disk.past().take(offer)).thenApply(taken -> new Encoder(8).bool(taken).toBytes());
+}
+case ReplicaRequest.ReadChanges read -> {
+life.replica().require(read.history());
+yield life.replica().awaitApplied(read.lastCommit()).thenCompose(_ -> disk.past().read(read));
       }
       case ReplicaRequest.ReadChangedQuads read -> {
         life.replica().require(read.history());
-        yield life.replica().awaitApplied(read.version()).thenCompose(_ -> disk.read(read));
+        yield life.replica().awaitApplied(read.version()).thenCompose(_ -> disk.past().read(read));
       }
       default -> handle(life.replica(), request);
     };

@@ -1,5 +1,9 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.core.Syncs;
+import dev.hindsight.storage.Checkpoint;
+import dev.hindsight.storage.ShardStore;
+import org.junit.jupiter.api.BeforeAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -27,7 +31,9 @@ class KeptStatesTest {
   private static final long MIB = 1 << 20;
   private static final long GIB = 1 << 30;
 
-  /** The file is sparse. */
+  private static byte[] manifest;
+
+/** The file is sparse. */
   private static Path segment(Path state, String name, long bytes) throws IOException {
     Path file = Files.createDirectories(state).resolve(name);
     try (RandomAccessFile created = new RandomAccessFile(file.toFile(), "rw")) {
@@ -117,7 +123,28 @@ class KeptStatesTest {
     assertEquals("1", keptAt(folder, 4));
   }
 
-  /** Takes a state of one byte from a peer that answers so. */
+  @BeforeAll
+static void makeManifest(@TempDir Path data) {
+try (ShardStore store = ShardStore.open(data); Checkpoint checkpoint = store.checkpoint()) { manifest = checkpoint.manifest(); }
+}
+
+@Test
+void aStateIsDurableBeforeItsWriteIsApplied(@TempDir Path shard) throws IOException {
+Path folder = shard.resolve("kept");
+try (ShardStore store = ShardStore.open(shard.resolve("data"))) {
+assertEquals(List.of("draft/manifest", "draft/unsure", "draft", ""), Syncs.under(folder, () -> new KeptStates(folder).keep(store, 1)));
+} }
+
+@Test
+void aPeersDamagedStateIsNotTakenOver(@TempDir Path folder) throws IOException {
+KeptStates kept = new KeptStates(folder);
+byte[] damaged = manifest.clone();
+damaged[8] ^= 4;
+adopt(kept, CompletableFuture.completedFuture(damaged));
+assertEquals("none", kept.describe());
+}
+
+/** Takes the state of an empty shard from a peer that answers so. */
   private static void adopt(KeptStates kept, CompletableFuture<byte[]> answer) throws IOException {
     Network lender =
         new Network() {
@@ -132,9 +159,9 @@ class KeptStatesTest {
             return answer;
           }
         };
-    Loans.Offer loan = new Loans.Offer(1, 9, true, new byte[0], List.of(new Loans.Item("old", 1)));
-    kept.adopt(
-        new KeptStates.Lent(3, 3, Duration.ZERO, Map.of("old", 0)),
+    Loans.Offer loan = new Loans.Offer(1, 9, true, new byte[0], List.of(new Loans.Item("manifest", manifest.length)));
+    kept.adoptWithData(
+        new KeptStates.Lent(3, 3, Duration.ZERO, Map.of("manifest", 0)),
         new BorrowedFiles(new PeerFiles(lender), "lender", 0, loan));
   }
 
@@ -151,7 +178,7 @@ class KeptStatesTest {
     }
     assertThrows(HindsightException.class, () -> adopt(kept, failing(ErrorCode.NOT_READY)));
 
-    adopt(kept, CompletableFuture.completedFuture(new byte[1]));
+    adopt(kept, CompletableFuture.completedFuture(manifest));
 
     assertEquals("3", kept.describe());
   }

@@ -1,5 +1,13 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.core.Release;
+import dev.hindsight.catalog.Change;
+import java.util.concurrent.CompletableFuture;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.wire.Service;
+import dev.hindsight.wire.Network;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import java.util.function.BiPredicate;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -43,7 +51,11 @@ final class LocalCluster implements AutoCloseable {
   final LocalNetworks networks = new LocalNetworks();
   final MemoryLedger ledger;
   final Writer writer;
-  private final Path folder;
+  
+/** The requests between replicas, with their shards, that fail as if the peer were down. */
+volatile BiPredicate<Integer, ReplicaRequest> unreachable = (_, _) -> false;
+
+private final Path folder;
   private final Map<String, ReplicaServer> servers = new HashMap<>();
 
   /** Store left has shards 0 and 1, store right has shard 2, and every node holds them all. */
@@ -95,11 +107,36 @@ final class LocalCluster implements AutoCloseable {
   }
 
   void start(String node) {
-    servers.put(node, ReplicaServer.start(folderOf(node), networks.start(node), ledger, List.of()));
+    servers.put(node, ReplicaServer.start(folderOf(node), connect(node), ledger, List.of()));
     ledger.recipients.put(node, server(node));
   }
 
-  void stop(String node) {
+  /** It begins at the first level. */
+void raiseLevel() {
+VOTERS.forEach(this::stop);
+Fiber.await(ledger.amend(new Change.RaiseLevel(Release.OWN.highestLevel())));
+VOTERS.forEach(this::start);
+VOTERS.forEach(node -> await(() -> serves(node)));
+}
+
+private Network connect(String node) {
+Network real = networks.start(node);
+real.learnLevel(ledger.latest().level());
+return new Network() {
+@Override public String self() { return node; }
+
+@Override public int level() { return real.level(); }
+
+@Override public void serve(Service service, Handler handler) { real.serve(service, handler); }
+
+@Override public CompletableFuture<byte[]> call(String peer, Service service, byte[] request, long timeoutMillis) {
+Decoder in = new Decoder(request);
+return service == Service.REPLICA && unreachable.test(in.natural(), ReplicaRequest.decode(in))
+? CompletableFuture.failedFuture(new HindsightException(ErrorCode.NODE_UNREACHABLE, "held back")) : real.call(peer, service, request, timeoutMillis);
+} };
+}
+
+void stop(String node) {
     networks.stop(node);
     servers.remove(node).close();
   }

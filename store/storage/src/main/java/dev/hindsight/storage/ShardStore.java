@@ -97,7 +97,7 @@ public final class ShardStore implements AutoCloseable {
       Files.createDirectories(directory);
       Path path = directory.resolve(Manifest.NAME);
       if (Files.notExists(path)
-          && Folders.list(directory).stream().noneMatch(ShardStore::isSegment)) {
+          && Folders.list(directory).stream().noneMatch(FrozenSegments::isSegment)) {
         new Manifest(0, List.of()).publish(directory);
         Folders.sync(requireNonNull(directory.toAbsolutePath().getParent()));
       }
@@ -139,9 +139,7 @@ public final class ShardStore implements AutoCloseable {
     return Manifest.read(directory.resolve(Manifest.NAME)).version();
   }
 
-  private static boolean isSegment(Path path) {
-    return path.toString().endsWith(Segment.SUFFIX);
-  }
+  
 
   private static void removeLeftovers(Path directory, List<Segment> segments) throws IOException {
     for (Path path : Folders.list(directory)) {
@@ -149,7 +147,7 @@ public final class ShardStore implements AutoCloseable {
           && Files.isDirectory(path)) {
         removeLeftovers(path, List.of());
         Files.delete(path);
-      } else if (isSegment(path) && segments.stream().noneMatch(it -> it.path.equals(path))) {
+      } else if (FrozenSegments.isSegment(path) && segments.stream().noneMatch(it -> it.path.equals(path))) {
         Files.delete(path);
       }
     }

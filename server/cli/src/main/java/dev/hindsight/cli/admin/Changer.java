@@ -1,5 +1,6 @@
 package dev.hindsight.cli.admin;
 
+import dev.hindsight.replica.Successors;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
@@ -261,7 +262,13 @@ final class Changer implements AutoCloseable {
         () -> members.hasHandedOver(node, version));
   }
 
-  void awaitStore(String store) throws IOException {
+  /** A node may have the only copy of retained changes and rollback states until they are fetched. */
+void awaitHistory(String node) {
+await(node + " to hand over its retained changes and rollback states; if it is down, start or replace it", CATCH_UP_LIMIT,
+() -> new Successors(operator.network(), catalog()).canSpare(node));
+}
+
+void awaitStore(String store) throws IOException {
     awaitShards(shards(store, null));
   }
 

@@ -1,0 +1,59 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The retained changes and kept states in a shard's folder, as a peer is told of them.
+ *
+ * @param stateFiles the files to which the states refer
+ * @param lenders where the rest is, if the folder has only a part so far
+ */
+record HistoryListing(
+    List<ChangeFiles> changes,
+    List<KeptStates.Lent> states,
+    List<Loans.Item> stateFiles,
+    List<Lenders.Source> lenders) {
+
+  /** Lists a folder, which need not be open. It blocks. */
+  static HistoryListing of(ShardFolder folder, long history) throws IOException {
+    Path changes = ChangeLog.folderIn(folder.path(), history);
+    // These are read first, since a lender is dropped only after its files have arrived.
+    List<Lenders.Source> lenders = Lenders.in(changes);
+    Provenance noted = folder.provenance();
+    List<Path> files = new ArrayList<>();
+    List<KeptStates.Lent> states =
+        noted != null && noted.history() == history
+            ? new KeptStates(folder.path().resolve(KeptStates.FOLDER)).lend(files)
+            : List.of();
+    return new HistoryListing(
+        ChangeFiles.list(changes), states, files.stream().map(Loans.Item::of).toList(), lenders);
+  }
+
+  /** All that a cluster at level 1 can list. */
+  static HistoryListing ofChanges(List<ChangeFiles> changes) {
+    return new HistoryListing(changes, List.of(), List.of(), List.of());
+  }
+
+  byte[] encode() {
+    return new Encoder()
+        .bytes(ChangeFiles.encode(changes))
+        .list(states, (out, state) -> state.encode(out))
+        .list(stateFiles, (out, file) -> file.encode(out))
+        .list(lenders, (out, lender) -> lender.encode(out))
+        .toBytes();
+  }
+
+  static HistoryListing decode(byte[] reply) {
+    Decoder in = new Decoder(reply);
+    return new HistoryListing(
+        ChangeFiles.decode(in.bytes()),
+        in.list(KeptStates.Lent::decode),
+        in.list(Loans.Item::decode),
+        in.list(Lenders.Source::decode));
+  }
+}

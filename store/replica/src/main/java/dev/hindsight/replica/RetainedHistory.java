@@ -1,0 +1,162 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.replica.Lenders.Source;
+import dev.hindsight.storage.ShardChange;
+import dev.hindsight.storage.ShardStore;
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.writer.protocol.BulkMark;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * What a replica keeps of its shard's past: the {@link ChangeLog} and the {@link KeptStates}.
+ * Neither can be made again from the data, so both are scrubbed, and fetched from other folders
+ * where they are missing. Methods do not block, unless they say so.
+ */
+final class RetainedHistory {
+  /** Whoever wants a pass of the backfill waits so long for it. */
+  private static final long PASS_WAIT_MILLIS = 1_000;
+
+  final ChangeLog changes;
+  final KeptStates kept;
+  final HistoryBackfill backfill;
+  private final KeptScrub scrub;
+  private final Shard shard;
+  private final Executor threads;
+  private volatile boolean stopped;
+
+  RetainedHistory(
+      Path folder, Shard shard, long history, PeerFiles peers, LongSupplier applied, Executor threads)
+      throws IOException {
+    this.shard = shard;
+    this.threads = threads;
+    changes = new ChangeLog(folder, shard, history, new ChangeBudget(folder.toFile()), threads);
+    kept = new KeptStates(folder.resolve(KeptStates.FOLDER));
+    backfill =
+        new HistoryBackfill(
+            new HistoryFetcher(changes, kept, history, peers), shard.id(), applied, threads);
+    scrub = new KeptScrub(kept, backfill::hurry);
+  }
+
+  /** Applies a commit to a store, and keeps its history. It blocks unless the commit is small. */
+  void apply(Commit commit, ShardChange change, BulkMark mark, ShardStore store) {
+    long version = commit.link().version();
+    boolean large = KeptStates.isDue(store, change.clearedGraphs(), mark);
+    if (large) {
+      kept.keep(store, version);
+    }
+    changes.add(commit, change, store);
+    if (large) {
+      applyAndMeasure(version, change, store);
+    } else {
+      store.apply(version, change);
+    }
+  }
+
+  /** If the measurement fails, the state stays {@link Impact#UNSURE}. */
+  private void applyAndMeasure(long version, ShardChange change, ShardStore store) {
+    ShardView before = store.view(store.appliedVersion());
+    try {
+      store.apply(version, change);
+      ShardView after = store.view(version);
+      Blocking.run(
+              threads,
+              () -> kept.rate(version, Impact.measure(shard, change, before, after, () -> stopped)))
+          .whenComplete((_, _) -> List.of(before, after).forEach(ShardView::close));
+    } catch (RuntimeException failure) {
+      before.close();
+      throw failure;
+    }
+  }
+
+  CompletableFuture<byte[]> read(ReplicaRequest.ReadChanges request) {
+    return read(() -> changes.read(request).encode());
+  }
+
+  CompletableFuture<byte[]> read(ReplicaRequest.ReadChangedQuads request) {
+    return read(() -> changes.read(request).encode());
+  }
+
+  /** A rollback that meets damage has the state repaired. */
+  CompletableFuture<byte[]> readKept(Callable<byte[]> reader) {
+    return read(reader)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && HindsightException.of(failure).code() == ErrorCode.CORRUPT) {
+                Blocking.run(threads, scrub::checkAll);
+              }
+            });
+  }
+
+  /** A replica that has only a part of the history says so, and does not call the rest gone. */
+  private CompletableFuture<byte[]> read(Callable<byte[]> reader) {
+    boolean coming = backfill.awaitsLender();
+    return Blocking.call(threads, reader)
+        .exceptionally(
+            thrown -> {
+              HindsightException cause = HindsightException.of(thrown);
+              boolean missing =
+                  cause.code() == ErrorCode.VERSION_GONE || cause.code() == ErrorCode.NOT_FOUND;
+              throw coming && missing
+                  ? partial()
+                  : cause;
+            });
+  }
+
+  static HindsightException partial() { return new HindsightException(ErrorCode.NOT_READY, "its history is still being copied"); }
+
+CompletableFuture<Void> sealChanges(long through) {
+    return Blocking.run(threads, () -> changes.sealThrough(through));
+  }
+
+  /** Gives a replica that has copied its data a moment to fetch the history too. It never fails. */
+  CompletableFuture<?> awaitLenders(List<String> nodes) {
+    return backfill.awaitsLender()
+        ? briefly(backfill.advance(nodes))
+        : CompletableFuture.completedFuture(true);
+  }
+
+  /** Gives whether it has all that it wants of an offered folder, and otherwise goes on fetching. */
+  CompletableFuture<Boolean> take(ReplicaRequest.OfferHistory offer) {
+    Source source = new Source(offer.node(), offer.source());
+    return briefly(backfill.offer(source, offer.epoch()))
+        .thenApply(_ -> backfill.hasTaken(source, offer.epoch()));
+  }
+
+  private static CompletableFuture<?> briefly(CompletableFuture<Void> pass) {
+    return pass.handle((_, _) -> true)
+        .completeOnTimeout(false, PASS_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Trims and scrubs, and has what is missing fetched from some nodes. It blocks. */
+  void maintain(boolean caughtUp, List<String> nodes) throws IOException {
+    if (changes.takeDamage()) {
+      backfill.hurry();
+    }
+    if (caughtUp) {
+      backfill.advance(nodes);
+    }
+    scrub.schedule.advance(threads);
+    try {
+      changes.maintain();
+    } finally {
+      kept.maintain();
+    }
+  }
+
+  /** Ends work in the background. */
+  void stop() {
+    stopped = true;
+    changes.stop();
+  }
+}
