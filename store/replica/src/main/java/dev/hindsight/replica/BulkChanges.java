@@ -76,13 +76,19 @@ final class BulkChanges {
   }
 
   /** Whether a peer's folder of a version has a segment or a manifest that is missing here. */
-boolean lacks(ChangeFiles offered) {
-return !has(offered.version()) || offered.files().keySet().stream().map(folder::resolve)
- // What a manifest names differs between replicas.
- .filter(file -> file.endsWith(FrozenSegments.MANIFEST) || file.toFile().getName().matches("\\d+")).anyMatch(Files::notExists);
-}
+  boolean lacks(ChangeFiles offered) {
+    return !has(offered.version())
+        || offered.files().keySet().stream()
+            .map(folder::resolve)
+            // What a manifest names differs between replicas.
+            .filter(
+                file ->
+                    file.endsWith(FrozenSegments.MANIFEST)
+                        || file.toFile().getName().matches("\\d+"))
+            .anyMatch(Files::notExists);
+  }
 
-/**
+  /**
    * Keeps the files of the next commit, durably.
    *
    * @param cleared the store, if the commit clears many of its quads
@@ -113,8 +119,10 @@ return !has(offered.version()) || offered.files().keySet().stream().map(folder::
   void adopt(long version, Path copy) throws IOException {
     for (Path file : Folders.list(copy)) {
       FrozenSegments.check(file);
-// Before the lock is taken, since a commit may wait for that.
-Folders.sync(file); } place(version, copy);
+      // Before the lock is taken, since a commit may wait for that.
+      Folders.sync(file);
+    }
+    place(version, copy);
   }
 
   /**
@@ -163,8 +171,10 @@ Folders.sync(file); } place(version, copy);
       return;
     }
     try {
-if (!sizesIn(pathOf(version)).keySet().containsAll(files.keySet())) { throw new HindsightException(ErrorCode.CORRUPT, pathOf(version) + " has lost a file"); }
-for (Path file : SharedDisk.children(pathOf(version)).toList()) {
+      if (!sizesIn(pathOf(version)).keySet().containsAll(files.keySet())) {
+        throw new HindsightException(ErrorCode.CORRUPT, pathOf(version) + " has lost a file");
+      }
+      for (Path file : SharedDisk.children(pathOf(version)).toList()) {
         if (!stopped.getAsBoolean()) {
           FrozenSegments.check(file);
         }

@@ -34,6 +34,9 @@ final class BulkReadings implements AutoCloseable {
   private static final int PAGE_BYTES = 256 << 10;
   private static final long IDLE_MILLIS = 30_000;
 
+  /** A quad is in the scan's buffers, in the page's, which doubles, and in the page itself. */
+  private static final long COPIES = 4;
+
   /** Opening reads whole files, so a scan that is in use does not give way to another. */
   private static final long BUSY_MILLIS = 2_000;
 
@@ -67,8 +70,9 @@ final class BulkReadings implements AutoCloseable {
     this.threads = threads;
   }
 
-  /** Damaged files are deleted, and fail as {@code CORRUPT}. */
-  LoggedChange.Quads read(ReplicaRequest.ReadChangedQuads request) throws IOException {
+  /** Damaged files are deleted, and fail as {@code CORRUPT}. Long quads are booked. */
+  LoggedChange.Quads read(ReplicaRequest.ReadChangedQuads request, PageTurn turn)
+      throws IOException {
     long edition = editionOf(request.version(), request.source());
     Place place =
         new Place(
@@ -79,8 +83,8 @@ final class BulkReadings implements AutoCloseable {
     CompletableFuture<Open> open = take(place);
     try {
       LoggedChange.Quads page =
-          HostedShard.completes(open.handle((_, _) -> true), OPENING_MILLIS)
-              ? next(Fiber.await(open).scan, place)
+          HostedShard.completes(open.handle((_, _) -> true), OPENING_MILLIS) && turn.tryTake()
+              ? next(Fiber.await(open).scan, place, turn)
               : new LoggedChange.Quads(edition, place.quads, true, new byte[0]);
       if (page.more()) {
         waiting.add(
@@ -155,14 +159,18 @@ final class BulkReadings implements AutoCloseable {
     }
   }
 
-  private static LoggedChange.Quads next(QuadScan scan, Place place) {
+  private static LoggedChange.Quads next(QuadScan scan, Place place, PageTurn turn) {
     Encoder terms = new Encoder(PAGE_BYTES + 4096);
     long reached = place.quads;
     for (; terms.size() < PAGE_BYTES && scan.advance(); reached++) {
+      if (scan.bytes() > PAGE_BYTES) {
+        turn.book(COPIES * scan.bytes());
+      }
       for (Slice term : scan.terms) {
         terms.slice(term);
       }
     }
+    scan.shrink();
     return new LoggedChange.Quads(
         place.edition, reached, terms.size() >= PAGE_BYTES, terms.toBytes());
   }

@@ -22,24 +22,24 @@ record ChangeFiles(String name, long ageMillis, Map<String, Long> files) {
   private static final Pattern PATH = Pattern.compile("\\d{1,18}(-\\d{1,18}\\.log|/\\w[\\w.-]*)?");
 
   /** Lists a log's folder, which need not be open. It blocks. */
-  static List<ChangeFiles> list(Path folder) { return
-        SharedDisk.children(folder)
-            .filter(path -> PATH.matcher(path.toFile().getName()).matches())
-            .map(
-                path ->
-                    new ChangeFiles(
-                        path.toFile().getName(),
-                        ageMillis(path),
-                        (Files.isDirectory(path) ? SharedDisk.children(path) : Stream.of(path))
-                            .collect(
-                                Collectors.toMap(
-                                    file -> folder.relativize(file).toString(),
-                                    file -> file.toFile().length()))))
-            .toList();
-    }
+  static List<ChangeFiles> list(Path folder) {
+    return SharedDisk.children(folder)
+        .filter(path -> PATH.matcher(path.toFile().getName()).matches())
+        .map(
+            path ->
+                new ChangeFiles(
+                    path.toFile().getName(),
+                    ageMillis(path),
+                    (Files.isDirectory(path) ? SharedDisk.children(path) : Stream.of(path))
+                        .collect(
+                            Collectors.toMap(
+                                file -> folder.relativize(file).toString(),
+                                file -> file.toFile().length()))))
+        .toList();
+  }
 
-static byte[] encode(List<ChangeFiles> all) {
-return new Encoder().list(all, (out, each) -> each.encode(out)).toBytes();
+  static byte[] encode(List<ChangeFiles> all) {
+    return new Encoder().list(all, (out, each) -> each.encode(out)).toBytes();
   }
 
   static long ageMillis(Path path) {

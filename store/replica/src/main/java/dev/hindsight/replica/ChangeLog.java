@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -46,7 +45,6 @@ final class ChangeLog implements AutoCloseable {
   /** Only whole files expire. */
   private static final Duration SEALED_EVERY = Duration.ofHours(1);
 
-  
   private static final int MOST_LISTED_CLEARED_BYTES = 512 << 10;
   private static final long MOST_UNSAVED_BYTES = 4 << 20;
 
@@ -74,7 +72,6 @@ final class ChangeLog implements AutoCloseable {
   private final ChangeParts.Span savedBefore;
 
   private long sealedNanos = Clock.nanos();
-  
 
   /** Its allowance when it last had to give up changes. */
   private long shedAtBytes = Long.MAX_VALUE;
@@ -248,12 +245,13 @@ final class ChangeLog implements AutoCloseable {
     }
   }
 
-  LoggedChange.Quads read(ReplicaRequest.ReadChangedQuads request) throws IOException {
+  LoggedChange.Quads read(ReplicaRequest.ReadChangedQuads request, PageTurn turn)
+      throws IOException {
     try {
       if (!bulk.has(request.version())) {
         throw gone(request.version() - 1);
       }
-      return readings.read(request);
+      return readings.read(request, turn);
     } finally {
       if (!bulk.has(request.version())) {
         noteLostFiles(request.version());
@@ -354,7 +352,8 @@ final class ChangeLog implements AutoCloseable {
     scrub.advance(threads);
   }
 
-  private void check(List<Path> due) { for (Path path : due) {
+  private void check(List<Path> due) {
+    for (Path path : due) {
       try {
         parts.check(path.toFile().getName());
         bulk.check(path.toFile().getName(), () -> stopped);

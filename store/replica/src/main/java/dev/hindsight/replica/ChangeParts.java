@@ -235,7 +235,8 @@ final class ChangeParts implements AutoCloseable {
     if (!span.equals(spanIn(copy))) {
       throw new HindsightException(ErrorCode.CORRUPT, "a peer's " + span.name() + " is damaged");
     }
-    synchronized (this) { DurableFiles.publish(copy, folder.resolve(span.name()));
+    synchronized (this) {
+      DurableFiles.publish(copy, folder.resolve(span.name()));
       enter(span);
     }
   }

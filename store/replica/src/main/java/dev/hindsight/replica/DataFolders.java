@@ -186,7 +186,13 @@ final class DataFolders implements AutoCloseable {
 
   /** See {@link ShardDisk#copy}. */
   void copy(
-      PeerFiles peers, String node, int source, ReplicaRequest.Borrow request, RetainedHistory history) throws IOException { ShardOffer whole = ShardOffer.decode(peers.ask(node, source, request));
+      PeerFiles peers,
+      String node,
+      int source,
+      ReplicaRequest.Borrow request,
+      RetainedHistory history)
+      throws IOException {
+    ShardOffer whole = ShardOffer.decode(peers.ask(node, source, request));
     Loans.Offer offer = whole.loan();
     LOG.info(
         "shard {} copies shard {} at version {} from {}",
@@ -208,13 +214,16 @@ final class DataFolders implements AutoCloseable {
         Files.createFile(incoming.resolve(IN_RANGE));
       }
       // These share most of their files with the data.
-for (KeptStates.Lent state : whole.kept()) { history.kept.adoptWithData(state, files); }
-// Before the data counts, so that no crash loses the note. And after, since a pass of the backfill that runs meanwhile wants only the history of the old data.
-Lenders.Source lender = new Lenders.Source(node, source);
-history.backfill.borrow(lender);
-adopt(incoming);
-history.backfill.borrow(lender);
-} finally {
+      for (KeptStates.Lent state : whole.kept()) {
+        history.kept.adoptWithData(state, files);
+      }
+      // Before the data counts, so that no crash loses the note. And after, since a pass of the
+      // backfill that runs meanwhile wants only the history of the old data.
+      Lenders.Source lender = new Lenders.Source(node, source);
+      history.backfill.borrow(lender);
+      adopt(incoming);
+      history.backfill.borrow(lender);
+    } finally {
       Folders.delete(incoming);
     }
   }

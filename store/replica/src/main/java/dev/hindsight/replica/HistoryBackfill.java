@@ -92,8 +92,10 @@ final class HistoryBackfill {
   /** Hears of a folder that is about to be deleted. Each epoch gets a pass of its own. */
   synchronized CompletableFuture<Void> offer(Source source, long epoch) {
     offers.merge(source, new Offer(epoch, false), (old, next) -> old.epoch == epoch ? old : next);
-    if (hasTaken(source, epoch)) { return CompletableFuture.completedFuture(null); }
-if (pass.isDone()) {
+    if (hasTaken(source, epoch)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (pass.isDone()) {
       pass = Blocking.run(threads, this::takeOffers);
     }
     return pass;

@@ -54,10 +54,7 @@ record HistoryFetcher(ChangeLog log, KeptStates kept, long history, PeerFiles pe
     List<Loans.Item> items = listing.stateFiles();
     BorrowedFiles files =
         new BorrowedFiles(
-            peers,
-            source,
-            items,
-            (file, offset) -> KeptStates.requestFor( items.get(file), offset));
+            peers, source, items, (file, offset) -> KeptStates.requestFor(items.get(file), offset));
     boolean whole = true;
     for (KeptStates.Lent state : listing.states()) {
       if (state.to() < applied && kept.wants(state)) {
@@ -106,7 +103,7 @@ record HistoryFetcher(ChangeLog log, KeptStates kept, long history, PeerFiles pe
 
   /** Returns false if there is no room for it. */
   private boolean fetch(Source source, ChangeFiles wanted) throws IOException {
-peers.requireRunning();
+    peers.requireRunning();
     Map<String, Path> local = new HashMap<>();
     wanted
         .files()
@@ -147,11 +144,11 @@ peers.requireRunning();
     }
   }
 
-
   /** A parent's file on this node, or a segment that this shard has already. */
   private Optional<Path> findHere(Source source, String name) {
     if (peers.isSelf(source.node())) {
-      Path parent = new ShardFolders(requireNonNull(shardFolder().getParent())).of(source.shard()).path();
+      Path parent =
+          new ShardFolders(requireNonNull(shardFolder().getParent())).of(source.shard()).path();
       return Optional.of(ChangeLog.folderIn(parent, history).resolve(name));
     }
     return findSegment(name.substring(name.indexOf('/') + 1));

@@ -92,6 +92,12 @@ final class HostedShard {
     return layout().shard(shard).retired();
   }
 
+  /** See {@link HistoryBackfill#isRefilling}. */
+  boolean isRefilling() {
+    Life current = life;
+    return current != null && current.disk().past().backfill.isRefilling();
+  }
+
   ShardStatus status() {
     Life current = life;
     if (current == null) {

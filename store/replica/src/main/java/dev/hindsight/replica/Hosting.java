@@ -66,10 +66,10 @@ final class Hosting implements AutoCloseable {
       HostedShard hosted = get(shard.id());
       if (hosted != null && !shard.retired() && !isServing(shard)) {
         awaited.add("shard %s (%s)".formatted(layout.nameOf(shard), hosted.status().state()));
-} else if (hosted != null && !shard.retired() && hosted.life() instanceof HostedShard.Life life && life.disk().past().backfill.isRefilling()) {
-// It serves already, but whoever replaces nodes in turn must not go on to the next yet.
-awaited.add("the history of shard " + layout.nameOf(shard));
-}
+      } else if (hosted != null && !shard.retired() && hosted.isRefilling()) {
+        // It serves already, but whoever replaces nodes in turn must not go on to the next yet.
+        awaited.add("the history of shard " + layout.nameOf(shard));
+      }
     }
     if (awaited.isEmpty()
         && notes.standing() != Standing.CURRENT
@@ -219,40 +219,63 @@ awaited.add("the history of shard " + layout.nameOf(shard));
   private void evict(Catalog catalog) throws IOException {
     host(catalog.layout());
     for (Shard shard : closed.isDone() ? List.<Shard>of() : unwanted(catalog.layout())) {
-      if (!isHere(shard)) { stop(shard.id()); }
-if (handOver(shard, catalog)) {
-stop(shard.id());
-if (folders.has(shard.id())) { dispose(shard, catalog); }
-} } }
+      if (!isHere(shard)) {
+        stop(shard.id());
+      }
+      if (handOver(shard, catalog)) {
+        stop(shard.id());
+        if (folders.has(shard.id())) {
+          dispose(shard, catalog);
+        }
+      }
+    }
+  }
 
-/** Whether others have taken over all that it has of shards which have moved or split. It blocks. */
-boolean handOver() throws IOException {
-Catalog catalog = Fiber.await(world.ledger().snapshot());
-if (epoch() < catalog.layout().epoch()) { return false; }
-for (Shard shard : catalog.layout().shards()) {
-if ((shard.retired() || !isHere(shard)) && hasHistory(shard, catalog) && !catalog.outages().covers(shard.store()) && !handOver(shard, catalog)) {
-return false;
-} }
-return true;
-}
+  /**
+   * Whether others have taken over all that it has of shards which have moved or split. It blocks.
+   */
+  boolean handOver() throws IOException {
+    Catalog catalog = Fiber.await(world.ledger().snapshot());
+    if (epoch() < catalog.layout().epoch()) {
+      return false;
+    }
+    for (Shard shard : catalog.layout().shards()) {
+      if ((shard.retired() || !isHere(shard))
+          && hasHistory(shard, catalog)
+          && !catalog.outages().covers(shard.store())
+          && !handOver(shard, catalog)) {
+        return false;
+      }
+    }
+    return true;
+  }
 
-/** Offers a shard's history to its successors, and says whether they hold it and the data. */
-private boolean handOver(Shard shard, Catalog catalog) throws IOException {
-Successors successors = new Successors(world.network(), catalog);
-if (!hasHistory(shard, catalog)) { return successors.hold(shard); }
-unlessClosed(() -> {
-if (get(shard.id()) == null) {
-// A crash leaves the last changes in a file that is not listed.
-new ChangeParts(ChangeLog.folderIn(folders.of(shard.id()).path(), catalog.history().name())).seal();
-} });
-return successors.takeOver(shard);
-}
+  /** Offers a shard's history to its successors, and says whether they hold it and the data. */
+  private boolean handOver(Shard shard, Catalog catalog) throws IOException {
+    Successors successors = new Successors(world.network(), catalog);
+    if (!hasHistory(shard, catalog)) {
+      return successors.hold(shard);
+    }
+    unlessClosed(
+        () -> {
+          if (get(shard.id()) == null) {
+            // A crash leaves the last changes in a file that is not listed.
+            new ChangeParts(
+                    ChangeLog.folderIn(folders.of(shard.id()).path(), catalog.history().name()))
+                .seal();
+          }
+        });
+    return successors.takeOver(shard);
+  }
 
-/** Whether a shard's folder is of the catalog's own cluster and history. */
-private boolean hasHistory(Shard shard, Catalog catalog) {
-Provenance found = folders.of(shard.id()).provenance();
-return found != null && found.history() == catalog.history().name() && found.shard().isIn(catalog.layout()) && !folders.isForeign(shard.id(), catalog.history().firstEra());
-}
+  /** Whether a shard's folder is of the catalog's own cluster and history. */
+  private boolean hasHistory(Shard shard, Catalog catalog) {
+    Provenance found = folders.of(shard.id()).provenance();
+    return found != null
+        && found.history() == catalog.history().name()
+        && found.shard().isIn(catalog.layout())
+        && !folders.isForeign(shard.id(), catalog.history().firstEra());
+  }
 
   private synchronized void stop(int shard) {
     HostedShard hosted = get(shard);

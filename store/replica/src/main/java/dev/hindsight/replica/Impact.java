@@ -36,7 +36,10 @@ enum Impact {
   }
 
   static Impact marked(Predicate<String> hasFile) {
-    return Stream.of(UNSURE, MINOR).filter(each -> hasFile.test(each.mark())).findFirst().orElse(BULK);
+    return Stream.of(UNSURE, MINOR)
+        .filter(each -> hasFile.test(each.mark()))
+        .findFirst()
+        .orElse(BULK);
   }
 
   /** Compares a shard before and after a change, until enough has been found. It blocks. */
@@ -52,7 +55,8 @@ enum Impact {
       return BULK;
     }
     long keys = shard.toKey() - shard.fromKey();
-    boolean hasHalfItsShare = keys < Shard.KEY_COUNT && 2 * changed * Shard.KEY_COUNT >= enough * keys;
+    boolean hasHalfItsShare =
+        keys < Shard.KEY_COUNT && 2 * changed * Shard.KEY_COUNT >= enough * keys;
     return hasHalfItsShare || stopped.getAsBoolean() ? UNSURE : MINOR;
   }
 
@@ -104,7 +108,8 @@ enum Impact {
     private void compare(Slice[] terms) {
       boolean added = after.finds(terms);
       if (added != before.finds(terms)) {
-        changed.add(new Changed(added, Arrays.stream((added ? after : before).ids).boxed().toList()));
+        changed.add(
+            new Changed(added, Arrays.stream((added ? after : before).ids).boxed().toList()));
       }
     }
 

@@ -1,9 +1,5 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.writer.protocol.SegmentFile;
-import dev.hindsight.writer.protocol.ReplicaRequest;
-import java.util.Collections;
-import dev.hindsight.storage.FrozenSegments;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.DurableFiles;
 import dev.hindsight.core.Encoder;
@@ -13,9 +9,12 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.Checkpoint;
 import dev.hindsight.storage.DiskReserve;
+import dev.hindsight.storage.FrozenSegments;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.writer.protocol.BulkMark;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.SegmentFile;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -45,11 +45,11 @@ final class KeptStates {
   static final String FOLDER = "kept";
   static final int MOST_REFUSALS = 5;
   private static final int MOST_KEPT = 5;
-  
-/** Of each lesser {@link Impact}. They push out no state from before a write of a greater one. */
-static final int MOST_LESSER = 20;
 
-private static final Duration LONGEST = Duration.ofDays(7);
+  /** Of each lesser {@link Impact}. They push out no state from before a write of a greater one. */
+  static final int MOST_LESSER = 20;
+
+  private static final Duration LONGEST = Duration.ofDays(7);
 
   /** For a merge, or a load that fails, to give its room back. */
   private static final Duration PATIENCE = Duration.ofMinutes(3);
@@ -63,7 +63,8 @@ private static final Duration LONGEST = Duration.ofDays(7);
   private static final String MANIFEST = FrozenSegments.MANIFEST;
   private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(\\d{1,18})");
 
-  private record State(Path path, long from, long to, Impact impact) { @Override
+  private record State(Path path, long from, long to, Impact impact) {
+    @Override
     public String toString() {
       return from == to ? Long.toString(to) : from + " to " + to;
     }
@@ -100,10 +101,10 @@ private static final Duration LONGEST = Duration.ofDays(7);
 
   private final Object adopting = new Object();
 
-/** The last version of the newest state that was dropped for its age or for room. */
-private long shedThrough = -1;
+  /** The last version of the newest state that was dropped for its age or for room. */
+  private long shedThrough = -1;
 
-/** When the states last fitted on the disk, and last left no severe shortage. */
+  /** When the states last fitted on the disk, and last left no severe shortage. */
   private long fittedNanos;
 
   private long spareNanos;
@@ -140,7 +141,7 @@ private long shedThrough = -1;
         Folders.delete(draft);
         Folders.create(folder);
         link(store, Files.createDirectory(draft));
-Files.createFile(draft.resolve(Impact.UNSURE.mark()));
+        Files.createFile(draft.resolve(Impact.UNSURE.mark()));
         DurableFiles.publish(draft, kept);
       }
     } catch (IOException | UncheckedIOException | HindsightException failure) {
@@ -149,14 +150,20 @@ Files.createFile(draft.resolve(Impact.UNSURE.mark()));
   }
 
   /** Notes what a commit was found to have changed. A power cut may undo that, which is safe. */
-synchronized void rate(long commit, Impact impact) throws IOException {
-for (State state : states()) {
-if (state.to == commit - 1 && state.impact == Impact.UNSURE) {
-Path mark = state.path.resolve(Impact.UNSURE.mark());
-if (impact == Impact.BULK) { Files.delete(mark); } else { Files.move(mark, mark.resolveSibling(impact.mark())); }
-} } }
+  synchronized void rate(long commit, Impact impact) throws IOException {
+    for (State state : states()) {
+      if (state.to == commit - 1 && state.impact == Impact.UNSURE) {
+        Path mark = state.path.resolve(Impact.UNSURE.mark());
+        if (impact == Impact.BULK) {
+          Files.delete(mark);
+        } else {
+          Files.move(mark, mark.resolveSibling(impact.mark()));
+        }
+      }
+    }
+  }
 
-/** Gives a folder links to a store's segments, and a copy of its manifest. */
+  /** Gives a folder links to a store's segments, and a copy of its manifest. */
   static void link(ShardStore store, Path into) throws IOException {
     try (Checkpoint checkpoint = store.checkpoint()) {
       link(checkpoint.files(), into);
@@ -179,8 +186,10 @@ if (impact == Impact.BULK) { Files.delete(mark); } else { Files.move(mark, mark.
     List<Lent> lent = new ArrayList<>();
     for (State state : states().reversed()) {
       Map<String, Integer> own = new HashMap<>();
-      for (Path file : Folders.list(state.path)) { Object identity = FrozenSegments.isSegment(file) ? Files.getAttribute(file, "fileKey") : file;
-int place = places.computeIfAbsent(identity, _ -> files.size());
+      for (Path file : Folders.list(state.path)) {
+        Object identity =
+            FrozenSegments.isSegment(file) ? Files.getAttribute(file, "fileKey") : file;
+        int place = places.computeIfAbsent(identity, _ -> files.size());
         if (place == files.size()) {
           files.add(file);
         }
@@ -192,66 +201,96 @@ int place = places.computeIfAbsent(identity, _ -> files.size());
   }
 
   /** Asks a peer for a chunk of one of the files that it has listed. */
-static ReplicaRequest requestFor( Loans.Item file, long offset) {
-String state = new File(file.path()).getParentFile().getName();
-return new ReplicaRequest.ReadStateFile( state, file.name(), offset);
-}
+  static ReplicaRequest requestFor(Loans.Item file, long offset) {
+    String state = new File(file.path()).getParentFile().getName();
+    return new ReplicaRequest.ReadStateFile(state, file.name(), offset);
+  }
 
-/** Answers that from a shard's folder, which need not be open. */
-static byte[] read(Path shardFolder, ReplicaRequest.ReadStateFile request) throws IOException {
-if (!NAME.matcher(request.state()).matches()) { throw Decoder.malformed("a kept state is called '" + request.state() + "'"); }
-Path state = shardFolder.resolve(FOLDER).resolve(request.state());
-return SegmentFile.readChunk(state.resolve(new Loans.Item(request.file(), 0).name()), request.offset(), SegmentFile.CHUNK_BYTES);
-}
+  /** Answers that from a shard's folder, which need not be open. */
+  static byte[] read(Path shardFolder, ReplicaRequest.ReadStateFile request) throws IOException {
+    if (!NAME.matcher(request.state()).matches()) {
+      throw Decoder.malformed("a kept state is called '" + request.state() + "'");
+    }
+    Path state = shardFolder.resolve(FOLDER).resolve(request.state());
+    return SegmentFile.readChunk(
+        state.resolve(new Loans.Item(request.file(), 0).name()),
+        request.offset(),
+        SegmentFile.CHUNK_BYTES);
+  }
 
-/** Whether a peer's state is missing here, is worth fetching, and would not be dropped again. */
-synchronized boolean wants(Lent lent) {
-State state = new State(pathOf(lent), lent.from, lent.to, Impact.marked(lent.files::containsKey));
-return state.impact != Impact.MINOR && state.to > shedThrough && lent.age.compareTo(LONGEST) < 0 && Files.notExists(state.path) && !isSurplus(state, states());
-}
+  /** Whether a peer's state is missing here, is worth fetching, and would not be dropped again. */
+  synchronized boolean wants(Lent lent) {
+    State state =
+        new State(pathOf(lent), lent.from, lent.to, Impact.marked(lent.files::containsKey));
+    return state.impact != Impact.MINOR
+        && state.to > shedThrough
+        && lent.age.compareTo(LONGEST) < 0
+        && Files.notExists(state.path)
+        && !isSurplus(state, states());
+  }
 
-private Path pathOf(Lent state) { return folder.resolve(state.from + "-" + state.to); }
+  private Path pathOf(Lent state) {
+    return folder.resolve(state.from + "-" + state.to);
+  }
 
-/**
- * Takes over a peer's state, unless it is here, or this disk has no room for it. A damaged one fails as {@code CORRUPT}.
- */
-void adopt(Lent state, BorrowedFiles files) throws IOException {
-Path draft = folder.resolve("incoming");
-Path kept = pathOf(state);
-synchronized (adopting) {
-if (Files.exists(kept)) { return; }
-if (files.missingBytes(state.files.values()) > Folders.create(folder).toFile().getUsableSpace() / 2) {
-LOG.warn("A peer's state at version {} is not kept: the disk has too little room", state.to);
-return;
-}
-try {
-Folders.delete(draft);
-Files.createDirectory(draft);
-for (Map.Entry<String, Integer> file : state.files.entrySet()) {
-Path copy = draft.resolve(file.getKey());
-if (files.fetch(copy, file.getValue()) && FrozenSegments.isSegment(copy)) { FrozenSegments.check(copy); }
-}
-FrozenSegments.check(draft.resolve(MANIFEST));
-DurableFiles.publish(draft, kept);
-} finally { Folders.delete(draft); }
-}
-synchronized (this) { ages.set(kept, state.age); }
-state.files.forEach((name, file) -> files.found(file, kept.resolve(name)));
-}
+  /**
+   * Takes over a peer's state, unless it is here, or this disk has no room for it. A damaged one
+   * fails as {@code CORRUPT}.
+   */
+  void adopt(Lent state, BorrowedFiles files) throws IOException {
+    Path draft = folder.resolve("incoming");
+    Path kept = pathOf(state);
+    synchronized (adopting) {
+      if (Files.exists(kept)) {
+        return;
+      }
+      if (files.missingBytes(state.files.values())
+          > Folders.create(folder).toFile().getUsableSpace() / 2) {
+        LOG.warn(
+            "A peer's state at version {} is not kept: the disk has too little room", state.to);
+        return;
+      }
+      try {
+        Folders.delete(draft);
+        Files.createDirectory(draft);
+        for (Map.Entry<String, Integer> file : state.files.entrySet()) {
+          Path copy = draft.resolve(file.getKey());
+          if (files.fetch(copy, file.getValue()) && FrozenSegments.isSegment(copy)) {
+            FrozenSegments.check(copy);
+          }
+        }
+        FrozenSegments.check(draft.resolve(MANIFEST));
+        DurableFiles.publish(draft, kept);
+      } finally {
+        Folders.delete(draft);
+      }
+    }
+    synchronized (this) {
+      ages.set(kept, state.age);
+    }
+    state.files.forEach((name, file) -> files.found(file, kept.resolve(name)));
+  }
 
-/**
- * The same during a copy of the data. A broken transfer is thrown, to be tried again. Anything else is left to the {@link HistoryBackfill}, which also asks other peers.
- */
-void adoptWithData(Lent state, BorrowedFiles files) {
-try { adopt(state, files); } catch (IOException | UncheckedIOException | HindsightException failure) {
-if (failure instanceof HindsightException ofPeer && mayPass(ofPeer, state)) { throw ofPeer; }
-LOG.warn("A peer's state at version {} was not copied: {}", state.to, failure.getMessage());
-} }
+  /**
+   * The same during a copy of the data. A broken transfer is thrown, to be tried again. Anything
+   * else is left to the {@link HistoryBackfill}, which also asks other peers.
+   */
+  void adoptWithData(Lent state, BorrowedFiles files) {
+    try {
+      adopt(state, files);
+    } catch (IOException | UncheckedIOException | HindsightException failure) {
+      if (failure instanceof HindsightException ofPeer && mayPass(ofPeer, state)) {
+        throw ofPeer;
+      }
+      LOG.warn("A peer's state at version {} was not copied: {}", state.to, failure.getMessage());
+    }
+  }
 
-/** A file that its lender can never read must not keep a replica out. */
+  /** A file that its lender can never read must not keep a replica out. */
   private synchronized boolean mayPass(HindsightException failure, Lent state) {
     return failure.code() == ErrorCode.NODE_UNREACHABLE
-        || (failure.code() != ErrorCode.CORRUPT && refusals.merge(state.to, 1, Integer::sum) < MOST_REFUSALS);
+        || (failure.code() != ErrorCode.CORRUPT
+            && refusals.merge(state.to, 1, Integer::sum) < MOST_REFUSALS);
   }
 
   /** Makes a folder that opens as the store at a version, and says whether that is kept. */
@@ -275,21 +314,28 @@ LOG.warn("A peer's state at version {} was not copied: {}", state.to, failure.ge
     return true;
   }
 
-  List<Path> folders() { return states().stream().map(State::path).toList(); }
+  List<Path> folders() {
+    return states().stream().map(State::path).toList();
+  }
 
-/** Deletes the states that have a damaged file, or lack it, and says whether there were any. */
-synchronized boolean discardHoldersOf(Path damaged) throws IOException {
-List<State> holders = new ArrayList<>();
-for (State state : states()) {
-Path own = state.path.resolve(damaged.getFileName());
-if (own.equals(damaged) || (Files.exists(own) && Files.exists(damaged) && Files.isSameFile(own, damaged))) { holders.add(state); }
-}
-for (State state : holders) { delete(state); }
-return !holders.isEmpty();
-}
+  /** Deletes the states that have a damaged file, or lack it, and says whether there were any. */
+  synchronized boolean discardHoldersOf(Path damaged) throws IOException {
+    List<State> holders = new ArrayList<>();
+    for (State state : states()) {
+      Path own = state.path.resolve(damaged.getFileName());
+      if (own.equals(damaged)
+          || (Files.exists(own) && Files.exists(damaged) && Files.isSameFile(own, damaged))) {
+        holders.add(state);
+      }
+    }
+    for (State state : holders) {
+      delete(state);
+    }
+    return !holders.isEmpty();
+  }
 
-/** The versions, for a message. */
-synchronized String describe() {
+  /** The versions, for a message. */
+  synchronized String describe() {
     List<State> states = states();
     return states.isEmpty()
         ? "none"
@@ -304,37 +350,50 @@ synchronized String describe() {
 
   synchronized void maintain(LongSupplier freeBytes, long diskBytes) throws IOException {
     List<State> all = states();
-List<State> states = new ArrayList<>();
-for (State state : all) {
-if (isSurplus(state, all)) { delete(state); } else if (ages.of(state.path).compareTo(LONGEST) > 0) { shed(state); } else { states.add(state); }
-}
-OWN_BYTES.remove(folder); long now = nanos.getAsLong();
+    List<State> states = new ArrayList<>();
+    for (State state : all) {
+      if (isSurplus(state, all)) {
+        delete(state);
+      } else if (ages.of(state.path).compareTo(LONGEST) > 0) {
+        shed(state);
+      } else {
+        states.add(state);
+      }
+    }
+    OWN_BYTES.remove(folder);
+    long now = nanos.getAsLong();
     if (states.isEmpty()) {
       fittedNanos = now;
       spareNanos = now;
     }
     states.sort(Comparator.comparing(state -> state.impact != Impact.MINOR));
-while (!states.isEmpty() && crowd(states, freeBytes.getAsLong(), diskBytes)) { shed(states.removeFirst()); }
-}
+    while (!states.isEmpty() && crowd(states, freeBytes.getAsLong(), diskBytes)) {
+      shed(states.removeFirst());
+    }
+  }
 
-private static boolean isSurplus(State state, List<State> all) {
-List<Impact> later = all.stream().filter(other -> other.to > state.to).map(State::impact).toList();
-return Collections.frequency(later, Impact.BULK) >= MOST_KEPT || Collections.frequency(later, state.impact) >= MOST_LESSER;
-}
+  private static boolean isSurplus(State state, List<State> all) {
+    List<Impact> later =
+        all.stream().filter(other -> other.to > state.to).map(State::impact).toList();
+    return Collections.frequency(later, Impact.BULK) >= MOST_KEPT
+        || Collections.frequency(later, state.impact) >= MOST_LESSER;
+  }
 
-/** Deletes a state so that it is not fetched again. */
-private void shed(State state) throws IOException {
-if (state.impact != Impact.MINOR) { shedThrough = Math.max(shedThrough, state.to); }
-delete(state);
-}
+  /** Deletes a state so that it is not fetched again. */
+  private void shed(State state) throws IOException {
+    if (state.impact != Impact.MINOR) {
+      shedThrough = Math.max(shedThrough, state.to);
+    }
+    delete(state);
+  }
 
-private void delete(State state) throws IOException {
-OWN_BYTES.remove(folder);
-Folders.delete(state.path);
-ages.forget(state.path);
-}
+  private void delete(State state) throws IOException {
+    OWN_BYTES.remove(folder);
+    Folders.delete(state.path);
+    ages.forget(state.path);
+  }
 
-/**
+  /**
    * Whether states must give way. Free room alone proves no shortage, since nodes that are not seen
    * here may hold old versions, which they would give up. Each of those is cut back, within {@link
    * DiskReserve#YIELDING}, to a quarter of what is free beyond the reserve. So that counts twice.
@@ -382,7 +441,12 @@ ages.forget(state.path);
     for (Path path : SharedDisk.children(folder).toList()) {
       Matcher name = NAME.matcher(String.valueOf(path.getFileName()));
       if (name.matches()) {
-        states.add(new State(path, Long.parseLong(name.group(1)), Long.parseLong(name.group(2)), Impact.marked(mark -> Files.exists(path.resolve(mark)))));
+        states.add(
+            new State(
+                path,
+                Long.parseLong(name.group(1)),
+                Long.parseLong(name.group(2)),
+                Impact.marked(mark -> Files.exists(path.resolve(mark)))));
       }
     }
     states.sort(Comparator.comparingLong(State::to));

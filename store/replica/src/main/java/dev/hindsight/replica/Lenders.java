@@ -14,8 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The folders whose history a replica has yet to fetch: those whose data it copied, and their own
- * lenders. While it has any, it does not call a missing change gone. The list is kept in a file,
- * so it survives a restart. For any thread; changes block.
+ * lenders. While it has any, it does not call a missing change gone. The list is kept in a file, so
+ * it survives a restart. For any thread; changes block.
  */
 final class Lenders {
   private static final SealedFile KIND = new SealedFile("hindsight-lenders", 1);

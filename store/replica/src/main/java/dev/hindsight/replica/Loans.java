@@ -11,9 +11,7 @@ import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.Timers;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,24 +36,25 @@ public final class Loans implements AutoCloseable {
 
     public static Offer decode(byte[] reply) {
       Decoder in = new Decoder(reply);
-      return new Offer(
-          in.fixed(),
-          in.number(),
-          in.bool(),
-          in.bytes(),
-          in.list(Item::decode));
+      return new Offer(in.fixed(), in.number(), in.bool(), in.bytes(), in.list(Item::decode));
     }
   }
 
   /** One file of a checkpoint. Its whole path is of use only on the lender's own node. */
   public record Item(String path, long length) {
-    static Item of(Path file) { return new Item(file.toAbsolutePath().toString(), file.toFile().length()); }
+    static Item of(Path file) {
+      return new Item(file.toAbsolutePath().toString(), file.toFile().length());
+    }
 
-void encode(Encoder out) { out.string(path).number(length); }
+    void encode(Encoder out) {
+      out.string(path).number(length);
+    }
 
-static Item decode(Decoder in) { return new Item(in.string(), in.number()); }
+    static Item decode(Decoder in) {
+      return new Item(in.string(), in.number());
+    }
 
-public String name() {
+    public String name() {
       String name = path.substring(path.lastIndexOf(File.separatorChar) + 1);
       if (!name.matches("\\w[\\w.-]*")) {
         throw Decoder.malformed("a checkpoint's file is called '" + name + "'");

@@ -23,16 +23,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's folder: {@link DataFolders data}, the {@link StagingLog}, the {@link RetainedHistory} and the
- * {@link SegmentShelf}.
+ * A shard's folder: {@link DataFolders data}, the {@link StagingLog}, the {@link RetainedHistory}
+ * and the {@link SegmentShelf}.
  */
 final class LocalShard implements ShardDisk, AutoCloseable {
   private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
@@ -41,8 +39,6 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   private static final int INLINE_BYTES = 16 << 10;
 
   private static final int ROUNDS_PER_LOG_SCRUB = 5;
-
-  
 
   private final Path folder;
   private final PeerFiles peers;
@@ -53,7 +49,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   private final StagingLog log;
   private final RetainedHistory past;
   private final PastReadings readings;
-  
+
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("shard-files-", 0).factory());
 
@@ -76,8 +72,8 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     shelf = new SegmentShelf(folder.resolve(SegmentShelf.FOLDER), shard.id(), peers);
     Folders.delete(folder.resolve("readings"));
     past = new RetainedHistory(folder, shard, history, peers, this::applied, threads);
-data = new DataFolders(folder, shard, failure::complete, past.changes::save);
-readings = new PastReadings(folder.resolve("readings"), shard, data, past.kept);
+    data = new DataFolders(folder, shard, failure::complete, past.changes::save);
+    readings = new PastReadings(folder.resolve("readings"), shard, data, past.kept);
     try {
       log = new StagingLog(folder.resolve(StagingLog.FOLDER), this::replay);
     } catch (IOException | RuntimeException cause) {
@@ -240,13 +236,13 @@ readings = new PastReadings(folder.resolve("readings"), shard, data, past.kept);
   }
 
   private void store(Commit commit, Decoded decoded) {
-    
+
     if (commit.batch().hasFiles()) {
       lastLoadVersion = commit.link().version();
       shelf.committed(commit.batch().files());
     }
     past.apply(commit, decoded.change, decoded.bulk, store());
-awaitsLoad = false;
+    awaitsLoad = false;
   }
 
   private ShardChange changeOf(WritePart batch) {
@@ -322,7 +318,8 @@ awaitsLoad = false;
   }
 
   CompletableFuture<byte[]> lend(ReplicaRequest.Borrow request) {
-    return Blocking.call(threads, () -> data.lend(loans, request.leastVersion(), past.kept).encode());
+    return Blocking.call(
+        threads, () -> data.lend(loans, request.leastVersion(), past.kept).encode());
   }
 
   CompletableFuture<byte[]> read(ReplicaRequest.ReadCheckpoint request) {
@@ -331,17 +328,19 @@ awaitsLoad = false;
 
   CompletableFuture<byte[]> read(ReplicaRequest.ReadKept request) {
     return past.readKept(() -> readings.read(request));
-}
+  }
 
-RetainedHistory past() { return past; }
+  RetainedHistory past() {
+    return past;
+  }
 
-/** Looks for damage, and deletes what is no longer needed. It blocks; one thread at a time. */
+  /** Looks for damage, and deletes what is no longer needed. It blocks; one thread at a time. */
   void maintain(boolean caughtUp) throws IOException {
     try {
       store().scrub();
       readings.expire();
       shelf.noteFinished(() -> DiskReserve.spareBytes(folder.toFile()));
-      
+
       if (caughtUp) {
         data.tidy();
       }

@@ -62,12 +62,17 @@ final class PeerFiles {
   }
 
   /** The cluster's level, as far as this node knows. */
-int level() { return network.level(); }
+  int level() {
+    return network.level();
+  }
 
-void requireRunning() {
-if (stopped) { throw new HindsightException(ErrorCode.NOT_READY, "the replica is stopping"); } }
+  void requireRunning() {
+    if (stopped) {
+      throw new HindsightException(ErrorCode.NOT_READY, "the replica is stopping");
+    }
+  }
 
-/** Makes running downloads fail at their next chunk. */
+  /** Makes running downloads fail at their next chunk. */
   void stop() {
     stopped = true;
   }

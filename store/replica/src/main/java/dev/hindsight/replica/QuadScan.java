@@ -5,6 +5,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardView;
+import java.util.Arrays;
 import java.util.List;
 
 /** Reads the quads of some graphs of a view, one by one. For one thread at a time. */
@@ -58,6 +59,12 @@ final class QuadScan {
       }
     }
     return true;
+  }
+
+  /** Gives up the buffers that long terms have left it with. */
+  void shrink() {
+    Arrays.setAll(terms, _ -> new Slice());
+    Arrays.fill(current, ShardView.ANY);
   }
 
   Quad quad() {

@@ -1,6 +1,5 @@
 package dev.hindsight.replica;
 
-import java.util.concurrent.Callable;
 import dev.hindsight.catalog.FirstEra;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -26,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -275,13 +275,18 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
       case ReplicaRequest.ReadRemains read ->
           Blocking.call(ASIDE, () -> Remains.read(folders, read));
       case ReplicaRequest.ListChangeFiles(long history, long through) -> {
-requireWholeIfSplit(shard);
-yield afterSealing(shard, through, () -> ChangeFiles.encode(ChangeFiles.list(changesOf(shard, history))));
-}
-case ReplicaRequest.ListHistory(long history, long through) -> afterSealing(shard, through, () -> HistoryListing.of(lentFolder(shard), history).encode());
-case ReplicaRequest.ReadStateFile read -> Blocking.call(ASIDE, () -> KeptStates.read(lentFolder(shard).path(), read));
-case ReplicaRequest.HandOver _ -> Blocking.call(ASIDE, () -> new Encoder(8).bool(hosting.handOver()).toBytes());
-case ReplicaRequest.ReadChangeFile read ->
+        requireWholeIfSplit(shard);
+        yield afterSealing(
+            shard, through, () -> ChangeFiles.encode(ChangeFiles.list(changesOf(shard, history))));
+      }
+      case ReplicaRequest.ListHistory(long history, long through) ->
+          afterSealing(
+              shard, through, () -> HistoryListing.of(lentFolder(shard), history).encode());
+      case ReplicaRequest.ReadStateFile read ->
+          Blocking.call(ASIDE, () -> KeptStates.read(lentFolder(shard).path(), read));
+      case ReplicaRequest.HandOver _ ->
+          Blocking.call(ASIDE, () -> new Encoder(8).bool(hosting.handOver()).toBytes());
+      case ReplicaRequest.ReadChangeFile read ->
           Blocking.call(ASIDE, () -> ChangeFiles.read(changesOf(shard, read.history()), read));
       case ReplicaRequest.Count count ->
           open(shard, count.history(), count.version(), count.lastCommit())
@@ -318,21 +323,25 @@ case ReplicaRequest.ReadChangeFile read ->
   }
 
   /** The listing of level 1 cannot say that it is partial. */
-private void requireWholeIfSplit(int shard) {
-HostedShard hosted = hosting.get(shard);
-HostedShard.Life life = hosted != null && hosted.isRetired() ? hosted.life() : null;
-if (life != null && life.disk().past().backfill.awaitsLender()) { throw RetainedHistory.partial(); }
-}
+  private void requireWholeIfSplit(int shard) {
+    HostedShard hosted = hosting.get(shard);
+    HostedShard.Life life = hosted != null && hosted.isRetired() ? hosted.life() : null;
+    if (life != null && life.disk().past().backfill.awaitsLender()) {
+      throw RetainedHistory.partial();
+    }
+  }
 
-private CompletableFuture<byte[]> afterSealing(int shard, long through, Callable<byte[]> lister) {
-HostedShard.Life life = findLife(shard);
-CompletableFuture<?> sealed = life == null ? NO_REPLY : life.disk().past().sealChanges(through);
-return sealed.thenCompose(_ -> Blocking.call(ASIDE, lister));
-}
+  private CompletableFuture<byte[]> afterSealing(int shard, long through, Callable<byte[]> lister) {
+    HostedShard.Life life = findLife(shard);
+    CompletableFuture<?> sealed = life == null ? NO_REPLY : life.disk().past().sealChanges(through);
+    return sealed.thenCompose(_ -> Blocking.call(ASIDE, lister));
+  }
 
-private Path changesOf(int shard, long history) { return ChangeLog.folderIn(lentFolder(shard).path(), history); }
+  private Path changesOf(int shard, long history) {
+    return ChangeLog.folderIn(lentFolder(shard).path(), history);
+  }
 
-private ShardFolder lentFolder(int shard) {
+  private ShardFolder lentFolder(int shard) {
     long label = findLife(shard) == null ? folders.of(shard).firstEra() : FirstEra.UNKNOWN;
     if (label != FirstEra.UNKNOWN && label != keeper.ledgersFirstEra()) {
       throw new HindsightException(
@@ -385,12 +394,17 @@ private ShardFolder lentFolder(int shard) {
         yield life.replica().awaitApplied(read.lastCommit()).thenCompose(_ -> disk.read(read));
       }
       case ReplicaRequest.OfferHistory offer -> {
-life.replica().require(offer.history());
-yield life.replica().probe().thenCompose(_ -> disk.past().take(offer)).thenApply(taken -> new Encoder(8).bool(taken).toBytes());
-}
-case ReplicaRequest.ReadChanges read -> {
-life.replica().require(read.history());
-yield life.replica().awaitApplied(read.lastCommit()).thenCompose(_ -> disk.past().read(read));
+        life.replica().require(offer.history());
+        yield life.replica()
+            .probe()
+            .thenCompose(_ -> disk.past().take(offer))
+            .thenApply(taken -> new Encoder(8).bool(taken).toBytes());
+      }
+      case ReplicaRequest.ReadChanges read -> {
+        life.replica().require(read.history());
+        yield life.replica()
+            .awaitApplied(read.lastCommit())
+            .thenCompose(_ -> disk.past().read(read));
       }
       case ReplicaRequest.ReadChangedQuads read -> {
         life.replica().require(read.history());

@@ -36,7 +36,12 @@ final class RetainedHistory {
   private volatile boolean stopped;
 
   RetainedHistory(
-      Path folder, Shard shard, long history, PeerFiles peers, LongSupplier applied, Executor threads)
+      Path folder,
+      Shard shard,
+      long history,
+      PeerFiles peers,
+      LongSupplier applied,
+      Executor threads)
       throws IOException {
     this.shard = shard;
     this.threads = threads;
@@ -80,11 +85,25 @@ final class RetainedHistory {
   }
 
   CompletableFuture<byte[]> read(ReplicaRequest.ReadChanges request) {
-    return read(() -> changes.read(request).encode());
+    return read(
+        () -> {
+          try (PageTurn turn = new PageTurn()) {
+            if (!turn.tryTake()) {
+              throw new HindsightException(
+                  ErrorCode.OVERLOADED, "too many are reading its changes");
+            }
+            return changes.read(request).encode();
+          }
+        });
   }
 
   CompletableFuture<byte[]> read(ReplicaRequest.ReadChangedQuads request) {
-    return read(() -> changes.read(request).encode());
+    return read(
+        () -> {
+          try (PageTurn turn = new PageTurn()) {
+            return changes.read(request, turn).encode();
+          }
+        });
   }
 
   /** A rollback that meets damage has the state repaired. */
@@ -107,15 +126,15 @@ final class RetainedHistory {
               HindsightException cause = HindsightException.of(thrown);
               boolean missing =
                   cause.code() == ErrorCode.VERSION_GONE || cause.code() == ErrorCode.NOT_FOUND;
-              throw coming && missing
-                  ? partial()
-                  : cause;
+              throw coming && missing ? partial() : cause;
             });
   }
 
-  static HindsightException partial() { return new HindsightException(ErrorCode.NOT_READY, "its history is still being copied"); }
+  static HindsightException partial() {
+    return new HindsightException(ErrorCode.NOT_READY, "its history is still being copied");
+  }
 
-CompletableFuture<Void> sealChanges(long through) {
+  CompletableFuture<Void> sealChanges(long through) {
     return Blocking.run(threads, () -> changes.sealThrough(through));
   }
 
@@ -126,7 +145,9 @@ CompletableFuture<Void> sealChanges(long through) {
         : CompletableFuture.completedFuture(true);
   }
 
-  /** Gives whether it has all that it wants of an offered folder, and otherwise goes on fetching. */
+  /**
+   * Gives whether it has all that it wants of an offered folder, and otherwise goes on fetching.
+   */
   CompletableFuture<Boolean> take(ReplicaRequest.OfferHistory offer) {
     Source source = new Source(offer.node(), offer.source());
     return briefly(backfill.offer(source, offer.epoch()))

@@ -18,8 +18,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Has files and folders of history checked when they are due: all after a start and once a day,
- * and any that was touched. Few are ever read, so damage would otherwise show only once the other
+ * Has files and folders of history checked when they are due: all after a start and once a day, and
+ * any that was touched. Few are ever read, so damage would otherwise show only once the other
  * replicas had lost theirs too.
  */
 final class ScrubSchedule {
@@ -59,7 +59,12 @@ final class ScrubSchedule {
 
   private List<Path> takeDue() {
     if (turn.isEmpty()) {
-      paths.get().forEach(path -> ChangeBudget.sizesOf(Stream.of(path)).forEach((identity, _) -> turn.put(identity, path)));
+      paths
+          .get()
+          .forEach(
+              path ->
+                  ChangeBudget.sizesOf(Stream.of(path))
+                      .forEach((identity, _) -> turn.put(identity, path)));
       checked.keySet().retainAll(turn.keySet());
     }
     List<Path> due = new ArrayList<>();

@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Asks whether the nodes that have taken a shard over really hold it, with its retained changes
- * and kept states. The ledger knows only what they once said. Methods block.
+ * Asks whether the nodes that have taken a shard over really hold it, with its retained changes and
+ * kept states. The ledger knows only what they once said. Methods block.
  */
 public record Successors(Network network, Catalog catalog) {
   private static final long HAND_OVER_MILLIS = 10_000;

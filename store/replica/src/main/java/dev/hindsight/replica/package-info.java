@@ -24,7 +24,8 @@
  *       commits wait for the disk.
  *   <li>Its shard is split: Each half serves at once, more slowly until it has rewritten the
  *       parent's files.
- *   <li>It is dropped from a shard: It deletes the shard's folder, once its successors have the data and have fetched its history.
+ *   <li>It is dropped from a shard: It deletes the shard's folder, once its successors have the
+ *       data and have fetched its history.
  *   <li>Its store is waived or fenced: It gets no incarnation, and does not open its folder.
  *   <li>It has commits that a forced start left behind: It sets the folder aside, and fills
  *       another.
@@ -40,7 +41,8 @@
  *       CRC-32C and a payload.
  *   <li>{@code kept/FROM-TO/}: Links to the data as it was before a bulk write. {@code readings/}
  *       has those that a rollback is reading.
- *   <li>{@code changes-HISTORY/}: The commits of the last days; see {@code ChangeLog}. Its file {@code lenders} names the folders from which history has yet to come.
+ *   <li>{@code changes-HISTORY/}: The commits of the last days; see {@code ChangeLog}. Its file
+ *       {@code lenders} names the folders from which history has yet to come.
  *   <li>{@code loads/ID/NUMBER}: Segments of running and recent loads.
  *   <li>{@code incoming/}: Files that are being copied from a peer.
  *   <li>{@code provenance}: The shard and the history that it is of.

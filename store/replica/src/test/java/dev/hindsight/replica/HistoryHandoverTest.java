@@ -44,7 +44,7 @@ class HistoryHandoverTest {
   void start() {
     cluster = new LocalCluster(folder);
     cluster.raiseLevel();
-reader = cluster.networks.start("reader");
+    reader = cluster.networks.start("reader");
     load = cluster.write(insert(quads(RIGHT, 0, 90_000)));
     replacement = cluster.write(Write.of(List.of(RIGHT), List.of(), quads(RIGHT, 0, 2_500)));
     VOTERS.forEach(cluster::content);
@@ -143,7 +143,10 @@ reader = cluster.networks.start("reader");
     cluster.stop("a");
     cluster.stop("b");
     Path segment =
-        Folders.list(stateOn("a")).stream().filter(FrozenSegments::isSegment).findAny().orElseThrow();
+        Folders.list(stateOn("a")).stream()
+            .filter(FrozenSegments::isSegment)
+            .findAny()
+            .orElseThrow();
     byte[] bytes = Files.readAllBytes(segment);
     bytes[bytes.length / 2] ^= 4;
     Files.delete(segment);
@@ -197,7 +200,8 @@ reader = cluster.networks.start("reader");
     cluster.content("a");
     Path kept = stateOn("a").getParent();
     assertTrue(Files.exists(kept.resolve((commit - 1) + "-" + (commit - 1))));
-    await(() -> SharedDisk.children(kept).noneMatch(state -> Files.exists(state.resolve("unsure"))));
+    await(
+        () -> SharedDisk.children(kept).noneMatch(state -> Files.exists(state.resolve("unsure"))));
     cluster.stop("a");
     new KeptStates(kept).maintain(() -> 1L << 40, 1L << 40);
     boolean isKept = Files.exists(stateOn("a"));

@@ -1,15 +1,14 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.core.Syncs;
-import dev.hindsight.storage.Checkpoint;
-import dev.hindsight.storage.ShardStore;
-import org.junit.jupiter.api.BeforeAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Syncs;
+import dev.hindsight.storage.Checkpoint;
+import dev.hindsight.storage.ShardStore;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.io.IOException;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +33,7 @@ class KeptStatesTest {
 
   private static byte[] manifest;
 
-/** The file is sparse. */
+  /** The file is sparse. */
   private static Path segment(Path state, String name, long bytes) throws IOException {
     Path file = Files.createDirectories(state).resolve(name);
     try (RandomAccessFile created = new RandomAccessFile(file.toFile(), "rw")) {
@@ -124,27 +124,33 @@ class KeptStatesTest {
   }
 
   @BeforeAll
-static void makeManifest(@TempDir Path data) {
-try (ShardStore store = ShardStore.open(data); Checkpoint checkpoint = store.checkpoint()) { manifest = checkpoint.manifest(); }
-}
+  static void makeManifest(@TempDir Path data) {
+    try (ShardStore store = ShardStore.open(data);
+        Checkpoint checkpoint = store.checkpoint()) {
+      manifest = checkpoint.manifest();
+    }
+  }
 
-@Test
-void aStateIsDurableBeforeItsWriteIsApplied(@TempDir Path shard) throws IOException {
-Path folder = shard.resolve("kept");
-try (ShardStore store = ShardStore.open(shard.resolve("data"))) {
-assertEquals(List.of("draft/manifest", "draft/unsure", "draft", ""), Syncs.under(folder, () -> new KeptStates(folder).keep(store, 1)));
-} }
+  @Test
+  void aStateIsDurableBeforeItsWriteIsApplied(@TempDir Path shard) throws IOException {
+    Path folder = shard.resolve("kept");
+    try (ShardStore store = ShardStore.open(shard.resolve("data"))) {
+      assertEquals(
+          List.of("draft/manifest", "draft/unsure", "draft", ""),
+          Syncs.under(folder, () -> new KeptStates(folder).keep(store, 1)));
+    }
+  }
 
-@Test
-void aPeersDamagedStateIsNotTakenOver(@TempDir Path folder) throws IOException {
-KeptStates kept = new KeptStates(folder);
-byte[] damaged = manifest.clone();
-damaged[8] ^= 4;
-adopt(kept, CompletableFuture.completedFuture(damaged));
-assertEquals("none", kept.describe());
-}
+  @Test
+  void aPeersDamagedStateIsNotTakenOver(@TempDir Path folder) throws IOException {
+    KeptStates kept = new KeptStates(folder);
+    byte[] damaged = manifest.clone();
+    damaged[8] ^= 4;
+    adopt(kept, CompletableFuture.completedFuture(damaged));
+    assertEquals("none", kept.describe());
+  }
 
-/** Takes the state of an empty shard from a peer that answers so. */
+  /** Takes the state of an empty shard from a peer that answers so. */
   private static void adopt(KeptStates kept, CompletableFuture<byte[]> answer) throws IOException {
     Network lender =
         new Network() {
@@ -159,7 +165,9 @@ assertEquals("none", kept.describe());
             return answer;
           }
         };
-    Loans.Offer loan = new Loans.Offer(1, 9, true, new byte[0], List.of(new Loans.Item("manifest", manifest.length)));
+    Loans.Offer loan =
+        new Loans.Offer(
+            1, 9, true, new byte[0], List.of(new Loans.Item("manifest", manifest.length)));
     kept.adoptWithData(
         new KeptStates.Lent(3, 3, Duration.ZERO, Map.of("manifest", 0)),
         new BorrowedFiles(new PeerFiles(lender), "lender", 0, loan));

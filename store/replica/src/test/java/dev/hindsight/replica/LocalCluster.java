@@ -1,31 +1,29 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.core.Release;
-import dev.hindsight.catalog.Change;
-import java.util.concurrent.CompletableFuture;
-import dev.hindsight.core.Decoder;
-import dev.hindsight.wire.Service;
-import dev.hindsight.wire.Network;
-import dev.hindsight.writer.protocol.ReplicaRequest;
-import java.util.function.BiPredicate;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
 import dev.hindsight.writer.CopyHolders;
 import dev.hindsight.writer.Write;
 import dev.hindsight.writer.Writer;
+import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +33,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -51,11 +51,11 @@ final class LocalCluster implements AutoCloseable {
   final LocalNetworks networks = new LocalNetworks();
   final MemoryLedger ledger;
   final Writer writer;
-  
-/** The requests between replicas, with their shards, that fail as if the peer were down. */
-volatile BiPredicate<Integer, ReplicaRequest> unreachable = (_, _) -> false;
 
-private final Path folder;
+  /** The requests between replicas, with their shards, that fail as if the peer were down. */
+  volatile BiPredicate<Integer, ReplicaRequest> unreachable = (_, _) -> false;
+
+  private final Path folder;
   private final Map<String, ReplicaServer> servers = new HashMap<>();
 
   /** Store left has shards 0 and 1, store right has shard 2, and every node holds them all. */
@@ -112,31 +112,46 @@ private final Path folder;
   }
 
   /** It begins at the first level. */
-void raiseLevel() {
-VOTERS.forEach(this::stop);
-Fiber.await(ledger.amend(new Change.RaiseLevel(Release.OWN.highestLevel())));
-VOTERS.forEach(this::start);
-VOTERS.forEach(node -> await(() -> serves(node)));
-}
+  void raiseLevel() {
+    VOTERS.forEach(this::stop);
+    Fiber.await(ledger.amend(new Change.RaiseLevel(Release.OWN.highestLevel())));
+    VOTERS.forEach(this::start);
+    VOTERS.forEach(node -> await(() -> serves(node)));
+  }
 
-private Network connect(String node) {
-Network real = networks.start(node);
-real.learnLevel(ledger.latest().level());
-return new Network() {
-@Override public String self() { return node; }
+  private Network connect(String node) {
+    Network real = networks.start(node);
+    real.learnLevel(ledger.latest().level());
+    return new Network() {
+      @Override
+      public String self() {
+        return node;
+      }
 
-@Override public int level() { return real.level(); }
+      @Override
+      public int level() {
+        return real.level();
+      }
 
-@Override public void serve(Service service, Handler handler) { real.serve(service, handler); }
+      @Override
+      public void serve(Service service, Handler handler) {
+        real.serve(service, handler);
+      }
 
-@Override public CompletableFuture<byte[]> call(String peer, Service service, byte[] request, long timeoutMillis) {
-Decoder in = new Decoder(request);
-return service == Service.REPLICA && unreachable.test(in.natural(), ReplicaRequest.decode(in))
-? CompletableFuture.failedFuture(new HindsightException(ErrorCode.NODE_UNREACHABLE, "held back")) : real.call(peer, service, request, timeoutMillis);
-} };
-}
+      @Override
+      public CompletableFuture<byte[]> call(
+          String peer, Service service, byte[] request, long timeoutMillis) {
+        Decoder in = new Decoder(request);
+        return service == Service.REPLICA
+                && unreachable.test(in.natural(), ReplicaRequest.decode(in))
+            ? CompletableFuture.failedFuture(
+                new HindsightException(ErrorCode.NODE_UNREACHABLE, "held back"))
+            : real.call(peer, service, request, timeoutMillis);
+      }
+    };
+  }
 
-void stop(String node) {
+  void stop(String node) {
     networks.stop(node);
     servers.remove(node).close();
   }

@@ -50,9 +50,11 @@ public final class FrozenSegments {
   }
 
   /** Whether a file is named like a segment of a store. */
-public static boolean isSegment(Path file) { return file.toString().endsWith(Segment.SUFFIX); }
+  public static boolean isSegment(Path file) {
+    return file.toString().endsWith(Segment.SUFFIX);
+  }
 
-/** Checks a segment, or a manifest and that its segments lie beside it. */
+  /** Checks a segment, or a manifest and that its segments lie beside it. */
   public static void check(Path file) throws IOException {
     if (file.endsWith(MANIFEST)) {
       for (Manifest.Entry entry : Manifest.read(file).segments()) {

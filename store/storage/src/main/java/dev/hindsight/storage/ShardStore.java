@@ -139,15 +139,14 @@ public final class ShardStore implements AutoCloseable {
     return Manifest.read(directory.resolve(Manifest.NAME)).version();
   }
 
-  
-
   private static void removeLeftovers(Path directory, List<Segment> segments) throws IOException {
     for (Path path : Folders.list(directory)) {
       if (path.getFileName().toString().startsWith(LinkedCheckpoint.PREFIX)
           && Files.isDirectory(path)) {
         removeLeftovers(path, List.of());
         Files.delete(path);
-      } else if (FrozenSegments.isSegment(path) && segments.stream().noneMatch(it -> it.path.equals(path))) {
+      } else if (FrozenSegments.isSegment(path)
+          && segments.stream().noneMatch(it -> it.path.equals(path))) {
         Files.delete(path);
       }
     }

@@ -1,6 +1,5 @@
 package dev.hindsight.cli.admin;
 
-import dev.hindsight.replica.Successors;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
@@ -25,6 +24,7 @@ import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.RolePlacement;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.node.sharding.MoveSteps;
+import dev.hindsight.replica.Successors;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Service;
@@ -262,13 +262,18 @@ final class Changer implements AutoCloseable {
         () -> members.hasHandedOver(node, version));
   }
 
-  /** A node may have the only copy of retained changes and rollback states until they are fetched. */
-void awaitHistory(String node) {
-await(node + " to hand over its retained changes and rollback states; if it is down, start or replace it", CATCH_UP_LIMIT,
-() -> new Successors(operator.network(), catalog()).canSpare(node));
-}
+  /**
+   * A node may have the only copy of retained changes and rollback states until they are fetched.
+   */
+  void awaitHistory(String node) {
+    await(
+        node
+            + " to hand over its retained changes and rollback states; if it is down, start or replace it",
+        CATCH_UP_LIMIT,
+        () -> new Successors(operator.network(), catalog()).canSpare(node));
+  }
 
-void awaitStore(String store) throws IOException {
+  void awaitStore(String store) throws IOException {
     awaitShards(shards(store, null));
   }
 

@@ -58,7 +58,7 @@ final class DrainCommand extends ChangeCommand {
       // An earlier run may have been cut short after its last change.
       changer.awaitHandover(name);
       Mirrors.complete(changer);
-changer.awaitHistory(name);
+      changer.awaitHistory(name);
     }
     System.out.println(name + " holds nothing.");
   }

@@ -241,7 +241,10 @@ final class NodeCommands {
       Usage.require(
           !node.has(Role.LEDGER) && !node.has(Role.PLANNER),
           "a ledger member or planner can be replaced, but not removed");
-if (node.has(Role.REPLICA)) { requireEmpty(changer); changer.awaitHistory(name); }
+      if (node.has(Role.REPLICA)) {
+        requireEmpty(changer);
+        changer.awaitHistory(name);
+      }
       cluster.reconfigure(
           present -> {
             requireEmpty(changer);

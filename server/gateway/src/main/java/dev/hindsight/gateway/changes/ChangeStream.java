@@ -144,13 +144,15 @@ public final class ChangeStream {
   private PatchAnswer answer(Exchange exchange, Range range) {
     PatchAnswer answer =
         new PatchAnswer(exchange, range.through(), range.catalog().history().era());
+    List<ShardCursor> cursors = new ArrayList<>();
     try (MemoryAccount.Holding pages = exchange.memory().open()) {
-      Map<Integer, List<LoggedChange>> atHand = recent.of(range);
-      List<ShardCursor> cursors = new ArrayList<>();
+      Map<Integer, List<LoggedChange>> atHand = recent.of(range, pages);
+      // From here on each cursor books its own.
+      pages.resize(0);
       for (Shard shard : range.shards()) {
         cursors.add(new ShardCursor(replicas, exchange, range, shard, pages));
         if (atHand.containsKey(shard.id())) {
-          cursors.getLast().take(new LoggedChange.Page(range.through(), atHand.get(shard.id())));
+          cursors.getLast().take(new LoggedChange.Page(range.through(), atHand.remove(shard.id())));
         }
       }
       Merger merger = new Merger(range, cursors, answer, exchange.parameters().flag("clears"));
@@ -164,6 +166,8 @@ public final class ChangeStream {
         pages.add(-bytes);
         reached = notes.through();
       }
+    } finally {
+      cursors.forEach(ShardCursor::close);
     }
     return answer;
   }

@@ -1,7 +1,6 @@
 package dev.hindsight.gateway.changes;
 
 import dev.hindsight.catalog.Store;
-import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.results.PatchAnswer;
 import dev.hindsight.ledger.CommitNotes;
@@ -91,12 +90,11 @@ final class Merger {
 
   /** All deletes come first, since a graph that changes its home leaves one store for another. */
   private void writeQuads(List<ShardCursor> parts) {
-    List<ShardChange> changes =
-        parts.stream().map(part -> ShardChange.decode(new Decoder(part.head().change()))).toList();
+
     answer.beginWrite();
     for (boolean added : new boolean[] {false, true}) {
-      for (int part = 0; part < parts.size(); part++) {
-        parts.get(part).write(changes.get(part), added, answer);
+      for (ShardCursor part : parts) {
+        part.write(added, answer);
       }
     }
     answer.endWrite();

@@ -4,6 +4,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.protocol.LoggedChange;
@@ -77,13 +78,16 @@ final class RecentCommits implements CommitListener {
     through = after;
   }
 
-  /** For each shard whose commits in a range are all here with their quads, those commits. */
-  Map<Integer, List<LoggedChange>> of(Range range) {
+  /**
+   * For each shard whose commits in a range are all here with their quads, those commits. They are
+   * copies, so there are none unless the holding can take them.
+   */
+  Map<Integer, List<LoggedChange>> of(Range range, MemoryAccount.Holding copies) {
     List<Heard> heard = within(range);
-    if (heard == null) {
-      return Map.of();
-    }
     Map<Integer, List<LoggedChange>> byShard = new HashMap<>();
+    if (heard == null || !copies.tryResize(heard.stream().mapToLong(Heard::weight).sum())) {
+      return byShard;
+    }
     for (Shard shard : range.shards()) {
       // Records from before a split name its parent.
       if (shard.bornVersion() <= range.since()) {

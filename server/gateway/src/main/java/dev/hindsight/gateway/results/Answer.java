@@ -42,6 +42,7 @@ public abstract sealed class Answer implements ResultSink
   private @Nullable Output output;
   private int sendAtBytes = HELD_BYTES;
   private int grownBytes;
+  private int longestTextBytes;
   private long count;
   private Served served = Served.STORES;
 
@@ -129,6 +130,7 @@ public abstract sealed class Answer implements ResultSink
   final Output output() {
     if (output == null) {
       output = Output.SPARES.borrow();
+      output.betweenPieces(this::wrotePiece);
       start(output);
     }
     return output;
@@ -137,6 +139,17 @@ public abstract sealed class Answer implements ResultSink
   /** Counts a row or a triple that was written, and sends a part if there is enough. */
   final void wrote(Output out) {
     count++;
+    sendIfFull(out);
+  }
+
+  /** A long text leaves in parts, so that the buffer never has to hold all of it. */
+  private void wrotePiece(int textBytes) {
+    longestTextBytes = Math.max(longestTextBytes, textBytes);
+    buffers.resize(grownBytes + termBytes());
+    sendIfFull(output());
+  }
+
+  private void sendIfFull(Output out) {
     if (out.grownBytes() > grownBytes) {
       if (!exchange.memory().isAnswering()) {
         exchange.recipient().checkRoom();
@@ -161,13 +174,15 @@ public abstract sealed class Answer implements ResultSink
     return 0;
   }
 
-  /** Long rows need more room, and only they make the buffer outgrow its usual size. */
+  /** Long rows need more room. They have a long text, or make the buffer outgrow its usual size. */
   private void begin() {
     if (exchange.mayRefuse() && exchange.memory().isCrowdedOut()) {
       throw MemoryAccount.spent();
     }
     long room =
-        roomBytes() + ROOM_PER_BUFFER_BYTE * Math.max(0, grownBytes - Output.MAX_SPARE_BYTES);
+        roomBytes()
+            + ROOM_PER_BUFFER_BYTE
+                * Math.max(longestTextBytes, grownBytes - Output.MAX_SPARE_BYTES);
     // Its connection holds a copy of what is sent.
     exchange.recipient().beginDownload(exchange.memory().heldBytes() + room + grownBytes);
     exchange.beginAnswer(room);

@@ -82,6 +82,15 @@ final class Escapes {
     return at;
   }
 
+  /** Fails as {@code NOT_ACCEPTABLE} if a text has a character that the syntax cannot carry. */
+  void requireWritable(byte[] text, int start, int end) {
+    if (this == XML) {
+      for (int at = next(text, start, end); at < end; at = next(text, at + 1, end)) {
+        var _ = of(text[at]);
+      }
+    }
+  }
+
   /** U+FFFE and U+FFFF, which are EF BF BE and EF BF BF. */
   private static void refuseNonCharacters(byte[] text, int start, int end) {
     for (int at = start; at + 2 < end; at++) {

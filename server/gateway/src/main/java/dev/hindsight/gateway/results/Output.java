@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Spares;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 
 /** A growing array of text. Each thread keeps a few for its next answers. */
 final class Output {
@@ -16,18 +17,29 @@ final class Output {
   static final int MAX_SPARE_BYTES = FIRST_BYTES << 5;
   private static final int MOST_SPARES = 6;
 
+  /** A longer text is written in pieces, each of which may be sent before the next. */
+  private static final int LONG_TEXT_BYTES = 1 << 20;
+
+  /** Escapes make a piece up to six times as long. */
+  private static final int PIECE_BYTES = 8 << 10;
+
   static final Spares<Output> SPARES =
       new Spares<>(
           MOST_SPARES,
           Output::new,
           spare -> {
             spare.clear();
+            spare.betweenPieces = _ -> {};
             return spare.bytes.length <= MAX_SPARE_BYTES;
           });
 
   private byte[] bytes = new byte[FIRST_BYTES];
   private final Passages passages = new Passages();
   private int length;
+  private IntConsumer betweenPieces = _ -> {};
+
+  /** Whether the cell that is being written has a long text, so that its start may be gone. */
+  private boolean cellIsLong;
 
   static byte[] encode(String text) {
     return text.getBytes(UTF_8);
@@ -46,6 +58,14 @@ final class Output {
     return length > FIRST_BYTES ? bytes.length : 0;
   }
 
+  /**
+   * Sets what runs before and after each piece of a long text, with that text's length. It may
+   * clear this.
+   */
+  void betweenPieces(IntConsumer step) {
+    betweenPieces = step;
+  }
+
   void clear() {
     length = 0;
     forgetIds();
@@ -53,7 +73,10 @@ final class Output {
 
   /** Notes that the text from a place on is a column's cell for an id. */
   void wrote(int column, int id, int start) {
-    passages.note(column, id, start, length);
+    if (!cellIsLong) {
+      passages.note(column, id, start, length);
+    }
+    cellIsLong = false;
   }
 
   /** Writes such a cell again, if it is remembered. */
@@ -96,6 +119,13 @@ final class Output {
     return escaped(term.array(), term.textOffset(), term.end(), escapes);
   }
 
+  /** The same for a text that is known to need none of the escapes. */
+  Output plain(Slice term, Escapes escapes) {
+    return term.length() > LONG_TEXT_BYTES
+        ? text(term, escapes)
+        : put(term.array(), term.textOffset(), term.end());
+  }
+
   /**
    * The rest of a string of JSON or N-Triples that is open: a term's text, and the closing quote.
    */
@@ -104,6 +134,9 @@ final class Output {
   }
 
   Output quoted(byte[] text, int start, int end) {
+    if (end - start > LONG_TEXT_BYTES) {
+      return escaped(text, start, end, Escapes.QUOTED).put('"');
+    }
     reserve(end - start + Long.BYTES);
     if (!Escapes.copyIfPlain(text, start, end, bytes, length)) {
       return escaped(text, start, end, Escapes.QUOTED).put('"');
@@ -121,12 +154,26 @@ final class Output {
   }
 
   Output escaped(byte[] text, int start, int end, Escapes escapes) {
+    if (end - start > LONG_TEXT_BYTES) {
+      return inPieces(text, start, end, escapes);
+    }
     int plain = start;
     for (int at = escapes.next(text, start, end); at < end; at = escapes.next(text, plain, end)) {
       put(text, plain, at).put(escapes.of(text[at]));
       plain = at + 1;
     }
     return put(text, plain, end);
+  }
+
+  private Output inPieces(byte[] text, int start, int end, Escapes escapes) {
+    betweenPieces.accept(end - start);
+    escapes.requireWritable(text, start, end);
+    for (int from = start; from < end; from += PIECE_BYTES) {
+      escaped(text, from, Math.min(end, from + PIECE_BYTES), escapes);
+      betweenPieces.accept(end - start);
+    }
+    cellIsLong = true;
+    return this;
   }
 
   private void reserve(int more) {

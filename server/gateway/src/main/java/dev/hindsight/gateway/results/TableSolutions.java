@@ -46,7 +46,7 @@ record TableSolutions(Format format, List<String> variables) implements Solution
         || format == Format.SPREADSHEET) {
       out.put('"').text(term, Escapes.CSV).put('"');
     } else {
-      out.put(term.array(), term.textOffset(), term.end());
+      out.plain(term, Escapes.CSV);
     }
   }
 

@@ -113,27 +113,31 @@ public sealed interface ReplicaRequest {
   record ReadChangeFile(long history, String path, long offset) implements ReplicaRequest {}
 
   /**
- * Like {@link ListChangeFiles}, but the reply also has the kept states, and says from where the folder still awaits history. From level 2.
- */
-record ListHistory(long history, long through) implements ReplicaRequest {}
+   * Like {@link ListChangeFiles}, but the reply also has the kept states, and says from where the
+   * folder still awaits history. From level 2.
+   */
+  record ListHistory(long history, long through) implements ReplicaRequest {}
 
-/** Asks for a chunk of a kept state's file that was listed so. From level 2. */
-record ReadStateFile( String state, String file, long offset) implements ReplicaRequest {}
+  /** Asks for a chunk of a kept state's file that was listed so. From level 2. */
+  record ReadStateFile(String state, String file, long offset) implements ReplicaRequest {}
 
-/**
- * Has a serving replica fetch the history in a folder that is about to be deleted. The reply says whether it has finished. From level 2.
- *
- * @param source the folder's shard: the replica's own, or one that it was split from
- * @param epoch of the layout. A node may hold a shard more than once
- */
-record OfferHistory(long history, String node, int source, long epoch) implements ReplicaRequest {}
+  /**
+   * Has a serving replica fetch the history in a folder that is about to be deleted. The reply says
+   * whether it has finished. From level 2.
+   *
+   * @param source the folder's shard: the replica's own, or one that it was split from
+   * @param epoch of the layout. A node may hold a shard more than once
+   */
+  record OfferHistory(long history, String node, int source, long epoch)
+      implements ReplicaRequest {}
 
-/**
- * Has a node offer the history of every shard that it has lost. The reply says whether all of it has been taken. The shard's id is ignored. From level 2.
- */
-record HandOver() implements ReplicaRequest {}
+  /**
+   * Has a node offer the history of every shard that it has lost. The reply says whether all of it
+   * has been taken. The shard's id is ignored. From level 2.
+   */
+  record HandOver() implements ReplicaRequest {}
 
-/** The tags are sent: never reuse one. */
+  /** The tags are sent: never reuse one. */
   default byte[] encode(int shard) {
     Encoder out = new Encoder(256).number(shard);
     switch (this) {
@@ -187,11 +191,14 @@ record HandOver() implements ReplicaRequest {}
           out.number(62).number(history).number(through);
       case ReadChangeFile(long history, String path, long offset) ->
           out.number(63).number(history).string(path).number(offset);
-      case ListHistory(long history, long through) -> out.number(64).number(history).number(through);
-case ReadStateFile( String state, String file, long offset) -> out.number(65).string(state).string(file).number(offset);
-case OfferHistory(long history, String node, int source, long epoch) -> out.number(66).number(history).string(node).number(source).number(epoch);
-case HandOver _ -> out.number(67);
-case ReadKept(long history, long reading, long page, long version, long lastCommit) ->
+      case ListHistory(long history, long through) ->
+          out.number(64).number(history).number(through);
+      case ReadStateFile(String state, String file, long offset) ->
+          out.number(65).string(state).string(file).number(offset);
+      case OfferHistory(long history, String node, int source, long epoch) ->
+          out.number(66).number(history).string(node).number(source).number(epoch);
+      case HandOver _ -> out.number(67);
+      case ReadKept(long history, long reading, long page, long version, long lastCommit) ->
           out.number(30)
               .number(history)
               .fixed(reading)
@@ -228,10 +235,10 @@ case ReadKept(long history, long reading, long page, long version, long lastComm
       case 62 -> new ListChangeFiles(in.number(), in.number());
       case 63 -> new ReadChangeFile(in.number(), in.string(), in.number());
       case 64 -> new ListHistory(in.number(), in.number());
-case 65 -> new ReadStateFile( in.string(), in.string(), in.number());
-case 66 -> new OfferHistory(in.number(), in.string(), in.natural(), in.number());
-case 67 -> new HandOver();
-default -> throw Decoder.malformed("unknown request to a replica");
+      case 65 -> new ReadStateFile(in.string(), in.string(), in.number());
+      case 66 -> new OfferHistory(in.number(), in.string(), in.natural(), in.number());
+      case 67 -> new HandOver();
+      default -> throw Decoder.malformed("unknown request to a replica");
     };
   }
 
