@@ -80,4 +80,3 @@ Two clusters of three nodes ran for 130 s under 1,398 writes of all kinds, with 
 ## Not done
 
 - Nothing merges changes into a new base, or removes old ones. A replacement of a store costs the backup twice that store's size.
-- Only a restore or a standby finds changed bytes in a folder. A backup checks its files' lengths.

@@ -1,9 +1,7 @@
 package dev.hindsight.cli.backup;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.hindsight.core.Folders;
-import dev.hindsight.node.config.TextFiles;
 import dev.hindsight.node.config.Usage;
 import java.io.Closeable;
 import java.io.IOException;
@@ -31,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BackupFolder {
   private static final String LOCK = "lock";
-  private static final String PRIMARY = "primary";
+
   private static final String BASE = "base-";
 
   private final Path folder;
@@ -161,17 +159,12 @@ final class BackupFolder {
     return Files.isDirectory(folder) ? nextPlace().resolve(Backup.DATA).toFile().length() : 0;
   }
 
-  /** The address from which it was last added to, if that is known. */
-  @Nullable String primary() throws IOException {
-    Path file = folder.resolve(PRIMARY);
-    String url = Files.exists(file) ? Files.readString(file, ISO_8859_1).strip() : "";
-    return url.matches("https?://[!-~]+") ? url : null;
+  @Nullable Origin origin() {
+    return Origin.read(folder);
   }
 
-  void notePrimary(String url) throws IOException {
-    if (!url.equals(primary())) {
-      TextFiles.writePrivate(folder.resolve(PRIMARY), url + "\n");
-    }
+  void note(Origin origin) throws IOException {
+    origin.write(folder);
   }
 
   /** Makes the caller its one writer, until that closes the result or dies. */

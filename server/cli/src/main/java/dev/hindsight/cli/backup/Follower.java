@@ -30,6 +30,7 @@ final class Follower {
   private final BackupFolder folder;
   private final StandbySteps steps;
   private @Nullable ChainReader reader;
+  private @Nullable Origin given;
 
   /** The standby's version at the last look. */
   private long heldVersion;
@@ -117,6 +118,7 @@ final class Follower {
     Restore restore = new Restore(client, null, new Progress());
     restore.requireStores(base.graphs().keySet());
     StandbySteps.requireEmpty(restore);
+    restore.compareFirstStore(base);
     Usage.require(
         !Backup.areOfOneCluster(
             folder.newest().head().eras(), Backup.eras(BaseBackup.listing(client))),
@@ -137,19 +139,21 @@ final class Follower {
   /** Applies all that the backup has now, and gives the standby's state. */
   Standby catchUp() throws IOException {
     Head goal = followed().head();
-    String primary = folder.primary();
+    Origin origin = folder.origin();
     return standby.advance(
         status -> {
           status.requireAvailable();
           Standby state = status.required();
           heldVersion = state.version();
-          if (step(state, goal)) {
-            return true;
+          if (origin != null && !origin.equals(given) && state.era() != 0) {
+            requireSamePrimary(state);
+            origin.giveGraphBases(client);
+            if (!origin.url().equals(status.primary())) {
+              standby.notePrimary(state, origin.url());
+            }
+            given = origin;
           }
-          if (primary != null && !primary.equals(status.primary())) {
-            standby.notePrimary(state, primary);
-          }
-          return false;
+          return step(state, goal);
         });
   }
 

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,17 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress) 
       throw new HindsightException(
           ErrorCode.UNKNOWN_STORE,
           "the cluster needs the backup's stores: " + String.join(",", saved));
+    }
+  }
+
+  /** The stores may be in any order, but the first one takes the writes that name none. */
+  void compareFirstStore(Backup backup) throws IOException {
+    String saved = backup.graphs().keySet().iterator().next();
+    String present = Backup.stores(client, null).keySet().iterator().next();
+    if (backup.store() == null && !saved.equals(present)) {
+      System.err.printf(
+          "Writes that name no store will go to %s in this cluster. In the backup's they went to %s.%n",
+          present, saved);
     }
   }
 
@@ -106,15 +118,30 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress) 
       }
       return;
     }
+    ifAllowed(
+        "idempotency keys",
+        () -> {
+          postSalts(backup.salts());
+          post(backup.keys(store), List.of(store));
+          post(backup.unplacedKeys(), List.of(store));
+        });
+  }
+
+  void graphBases(@Nullable Origin origin) throws IOException {
+    if (origin != null) {
+      ifAllowed("graph bases", () -> origin.giveGraphBases(client));
+    }
+  }
+
+  /** The owner of one store may restore it, but may change nothing of the whole cluster. */
+  private void ifAllowed(String what, IORunnable step) throws IOException {
     try {
-      postSalts(backup.salts());
-      post(backup.keys(store), List.of(store));
-      post(backup.unplacedKeys(), List.of(store));
+      step.run();
     } catch (HindsightException failure) {
-      if (failure.code() != ErrorCode.FORBIDDEN) {
+      if (store == null || failure.code() != ErrorCode.FORBIDDEN) {
         throw failure;
       }
-      System.err.println("The backup's idempotency keys are left out: they take admin on '*'.");
+      System.err.println("The backup's " + what + " are left out: they take admin on '*'.");
     }
   }
 

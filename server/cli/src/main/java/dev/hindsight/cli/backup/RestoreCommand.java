@@ -68,7 +68,7 @@ public final class RestoreCommand implements Callable<Integer> {
         try (SavedVersion saved = chosen(folder);
             Progress progress = new Progress()) {
           requireStoreIn(saved.manifest(), folder);
-          restore(new Restore(client, store, progress), saved);
+          restore(new Restore(client, store, progress), saved, folder.origin());
         }
       }
     }
@@ -119,7 +119,8 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void restore(Restore restore, SavedVersion saved) throws IOException {
+  private void restore(Restore restore, SavedVersion saved, @Nullable Origin origin)
+      throws IOException {
     Backup backup = saved.manifest();
     restore.requireStores(backup.graphs().keySet());
     if (store == null && restore.findsData()) {
@@ -127,6 +128,7 @@ public final class RestoreCommand implements Callable<Integer> {
           UnfinishedRestore.isIn(restore.client(), saved),
           "the cluster is not empty; --store replaces one store");
       new RestoredHomes(backup, restore.client(), null, restore.progress()).give();
+      restore.graphBases(origin);
       restore.keys(backup);
       System.out.printf(
           "The quads of version %d were in place. Restored their keys.%n", backup.version());
@@ -140,8 +142,12 @@ public final class RestoreCommand implements Callable<Integer> {
                   store == null
                       ? List.of("restore", true)
                       : List.of("restore", true, "store", store, "replace", true));
+      restore.graphBases(origin);
       restore.keys(backup);
       restore.progress().close();
+      if (store == null) {
+        restore.compareFirstStore(backup);
+      }
       System.out.printf("Restored the %,d quads of version %d.%n", quads, backup.version());
     }
   }

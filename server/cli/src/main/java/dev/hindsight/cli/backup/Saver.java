@@ -73,7 +73,7 @@ final class Saver implements AutoCloseable {
                     ? " is a backup of all stores; leave out --store"
                     : " is a backup of one store; give --store " + saved));
         erasOfOwnCluster();
-        folder.notePrimary(client.url());
+        folder.note(Origin.of(client));
         writer = new ChainWriter(folder.newest());
       }
       addChanges(writer);
@@ -176,7 +176,7 @@ final class Saver implements AutoCloseable {
 
   private void takeBase(Map<Long, Long> eras) throws IOException {
     Path place = folder.nextPlace();
-    folder.notePrimary(client.url());
+    folder.note(Origin.of(client));
     Backup base = new BaseBackup(client.givingUpAfter(LONG_SILENCE), store, eras).takeInto(place);
     close();
     System.out.printf(

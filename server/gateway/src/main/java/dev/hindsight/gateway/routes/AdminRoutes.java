@@ -62,7 +62,7 @@ record AdminRoutes(Learner learner, Runnable tellGateways) {
           default -> throw Route.notFound(call.exchange());
         };
     List<Object> answers = new ArrayList<>();
-    new Commits(
+    Commits.ofAdministration(
             call,
             () ->
                 order
@@ -112,7 +112,7 @@ record AdminRoutes(Learner learner, Runnable tellGateways) {
       try {
         String name = path.getFirst();
         boolean keepMade = call.parameters().flag("keep-made");
-        new Commits(call, () -> "revoke " + keepMade + " " + name)
+        Commits.ofAdministration(call, () -> "revoke " + keepMade + " " + name)
             .endOnce(
                 tokens.targetOf(name, keepMade, rights, call.catalog()),
                 () -> tokens.revoke(call.caller(), rights, call.catalog(), name, keepMade));

@@ -20,22 +20,29 @@ final class GraphPaths {
   private GraphPaths() {}
 
   /**
-   * A graph that exists under a usual spelling, with the base or the request's own origin, is the
-   * one that is meant. Next comes a name that has a home. Otherwise a new graph is spelled as the
-   * request is, if other clients would find that, and else in the normal form of RFC 3986.
+   * A graph that exists under a usual spelling, with any of the bases or the request's own origin,
+   * is the one that is meant. Next comes a name that has a home. Otherwise a new graph is spelled
+   * as the request is, if other clients would find that, and else in the normal form of RFC 3986.
    *
+   * @param bases a new graph gets the first
    * @param path has a character for each byte of the request
    */
   static Term graph(
-      String base, String origin, String path, Predicate<Term> exists, Predicate<Term> hasHome) {
+      List<String> bases,
+      String origin,
+      String path,
+      Predicate<Term> exists,
+      Predicate<Term> hasHome) {
     List<String> usual = usualSpellings(path);
-    Term fresh = TermRules.iri(base + (usual.contains(path) ? path : usual.getFirst()));
+    Term fresh = TermRules.iri(bases.getFirst() + (usual.contains(path) ? path : usual.getFirst()));
     List<String> spellings = new ArrayList<>(List.of(path));
     spellings.addAll(usual);
     spellings.add(respell(path, unit -> unit < 0x80 ? escaped(unit) : Character.toString(unit)));
     List<Term> names =
         spellings.stream()
-            .flatMap(spelling -> Stream.of(base + spelling, origin + spelling))
+            .flatMap(
+                spelling ->
+                    Stream.concat(bases.stream(), Stream.of(origin)).map(base -> base + spelling))
             .distinct()
             .map(Term::iri)
             .toList();
@@ -46,7 +53,10 @@ final class GraphPaths {
         .filter(other -> names.indexOf(other) < names.indexOf(fresh) || !exists.test(fresh))
         .or(
             () ->
-                Stream.concat(Stream.of(fresh), spellings.stream().map(it -> Term.iri(base + it)))
+                Stream.concat(
+                        Stream.of(fresh),
+                        bases.stream()
+                            .flatMap(base -> spellings.stream().map(it -> Term.iri(base + it))))
                     .filter(hasHome)
                     .findFirst())
         .orElse(fresh);

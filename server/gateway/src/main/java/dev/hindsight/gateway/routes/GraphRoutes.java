@@ -23,6 +23,7 @@ import dev.hindsight.gateway.results.PatchAnswer;
 import dev.hindsight.gateway.results.QuadAnswer;
 import dev.hindsight.gateway.write.Commits;
 import dev.hindsight.gateway.write.GraphClaim;
+import dev.hindsight.gateway.write.Inheritance;
 import dev.hindsight.gateway.write.Rollback;
 import dev.hindsight.gateway.write.UploadedFiles;
 import dev.hindsight.query.Query;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The Graph Store Protocol, the export of every graph, and bulk loads. */
@@ -99,6 +101,14 @@ final class GraphRoutes {
 
   void claim(Call call) {
     Exchange exchange = call.exchange();
+    if (exchange.path().equals("/claim/base")) {
+      WriteKind.OTHER_ADMINISTRATION.check(exchange);
+      String base = new String(exchange.bytes(), UTF_8);
+      long version = Inheritance.addGraphBase(call, base);
+      exchange.notes().put("base", base);
+      exchange.response().json(200, Map.of("version", version));
+      return;
+    }
     Route.segments(exchange, 0);
     exchange.allow("POST");
     String prefix = call.parameters().one("prefix");
@@ -195,10 +205,17 @@ final class GraphRoutes {
     return !Route.segments(exchange, Integer.MAX_VALUE).isEmpty();
   }
 
+  /** This cluster's own, and then those of the clusters whose data it has been given. */
+  List<String> bases(Call call) {
+    return Stream.concat(Stream.of(graphBase), Inheritance.graphBases(call.catalog()).stream())
+        .distinct()
+        .toList();
+  }
+
   private Term graphAtPath(Call call) {
     Exchange exchange = call.exchange();
     return GraphPaths.graph(
-        graphBase,
+        bases(call),
         exchange.origin(),
         exchange.path(),
         graph -> exists(call, graph),
@@ -296,7 +313,7 @@ final class GraphRoutes {
           ErrorCode.BAD_REQUEST,
           "delete=true needs a graph; name one with ?graph=IRI, ?store=NAME or ?default");
     } else if (graph == null) {
-      graph = commits.newGraph(graphBase + "/data/");
+      graph = commits.newGraph(bases(call).stream().map(base -> base + "/data/").toList());
       if (UploadedFiles.isForm(call)) {
         mode = UploadedFiles.Mode.ADD_FORM;
       } else {

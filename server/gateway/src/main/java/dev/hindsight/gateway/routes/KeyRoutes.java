@@ -9,6 +9,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.KeySalts;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.write.Inheritance;
 import dev.hindsight.gateway.write.StandbyGate;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.KeyTable;
@@ -111,6 +112,7 @@ final class KeyRoutes {
           ErrorCode.BAD_REQUEST,
           "a key has " + KeyTable.BARE_KEY_BYTES + " bytes, and the body is not whole keys");
     }
+    Inheritance.separateKeys(call);
     call.exchange().outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
     Outcome outcome =
         Fiber.await(

@@ -207,7 +207,7 @@ public final class Readiness {
     return catalog != null && catalog.version() < version ? Fiber.await(exact.current()) : shared;
   }
 
-  void serveStores(Call call) {
+  void serveStores(Call call, List<String> graphBases) {
     Route.segments(call.exchange(), 0);
     call.exchange().allow("GET", "HEAD");
     Rights rights = call.rights();
@@ -258,6 +258,8 @@ public final class Readiness {
                 "eras",
                 catalog.history().eras().stream()
                     .collect(Collectors.toMap(History.Era::number, History.Era::after)),
+                "graphBases",
+                graphBases,
                 "lastDrop",
                 catalog.layout().shards().stream()
                     .filter(shard -> shard.isDropped() && rights.canRead(shard.store()))

@@ -170,7 +170,7 @@ public final class Router implements Consumer<Exchange> {
       case SHAPES -> admin.shapes(call);
       case QUERIES -> running.serve(call);
       case TOKENS -> admin.tokens(call);
-      case STORES -> readiness.serveStores(call);
+      case STORES -> readiness.serveStores(call, graphs.bases(call));
       case PREDICATES -> AdminRoutes.predicates(call);
       case NODES -> probes.nodes(call);
       case COPIES -> copies.serve(call);

@@ -89,6 +89,17 @@ public final class Commits {
     request = idempotencyKey(call, content);
   }
 
+  /** For a change that is not of the data, whose key counts in this cluster alone. */
+  public static Commits ofAdministration(Call call, Supplier<String> content) {
+    Commits commits = new Commits(call, content);
+    if (commits.hasKey()) {
+      String scope = Inheritance.keyScope(call.catalog());
+      commits.request =
+          scope + commits.request.replace(Command.Commit.ALIAS, Command.Commit.ALIAS + scope);
+    }
+    return commits;
+  }
+
   /** Describes a request whose body is a stream. {@link #fingerprint} adds the body. */
   public static String outlineOf(Exchange exchange) {
     return exchange.method()
@@ -141,16 +152,20 @@ public final class Commits {
     request += HexFormat.of().formatHex(digest, 0, Long.BYTES);
   }
 
-  /** A name for a graph that the request makes. A repeat with the same key gets the same one. */
-  public Term newGraph(String prefix) {
+  /**
+   * A name for a graph that the request makes. A repeat with the same key gets the same one, under
+   * any of the prefixes.
+   */
+  public Term newGraph(List<String> prefixes) {
     if (!hasKey()) {
-      return TermRules.iri(prefix + UUID.randomUUID());
+      return TermRules.iri(prefixes.getFirst() + UUID.randomUUID());
     }
     List<Term> names =
         Command.Commit.formsOf(request).stream()
-            .map(form -> TermRules.iri(prefix + UUID.nameUUIDFromBytes(form.getBytes(UTF_8))))
+            .map(form -> UUID.nameUUIDFromBytes(form.getBytes(UTF_8)))
+            .flatMap(id -> prefixes.stream().map(prefix -> TermRules.iri(prefix + id)))
             .toList();
-    // An earlier release may have made it, under an alias of the key.
+    // An earlier release may have made it, under an alias of the key, or another cluster.
     return names.stream().skip(1).filter(this::wasMade).findFirst().orElse(names.getFirst());
   }
 

@@ -3,6 +3,7 @@ package dev.hindsight.conformance.http;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Standby;
 import dev.hindsight.cli.Main;
 import dev.hindsight.core.Folders;
 import java.io.IOException;
@@ -150,8 +151,17 @@ abstract class OnTwoClusters {
     }
   }
 
+  long newest() {
+    return primary.get("/stores").json().get("version").asLong();
+  }
+
+  boolean hasCaughtUp() {
+    Standby state = Standby.parse(other.get("/standby").json().get("state").asText());
+    return state != null && state.keysThrough() == newest();
+  }
+
   void awaitStandby() {
-    long version = primary.get("/stores").json().get("version").asLong();
+    long version = newest();
     SmallCluster.await(() -> other.get("/standby").json().path("through").asLong(-1) >= version);
     assertEquals(export(primary), export(other));
   }
@@ -160,7 +170,7 @@ abstract class OnTwoClusters {
   void attach() throws InterruptedException {
     save();
     Thread follower = Thread.ofPlatform().start(() -> run(other, "restore", "--follow", saved));
-    SmallCluster.await(() -> other.get("/standby").json().has("primary"));
+    SmallCluster.await(() -> other.get("/standby").json().has("primary") && hasCaughtUp());
     follower.interrupt();
     follower.join();
   }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,5 +81,56 @@ class PromotionTest extends OnTwoClusters {
     second.stopReplica("b");
     SmallCluster.await(() -> other.get("/ready").status() != 200);
     assertEquals(1, run(other, "standby"));
+  }
+
+  @Test
+  void aKeyedRevocationOnThePrimaryDoesNotStandInForOneOnTheStandby() throws Exception {
+    for (SmallCluster cluster : List.of(first, second)) {
+      Client gateway = cluster.gateway("root", List.of(), List.of());
+      Client root = gateway.token("root");
+      Client ann =
+          gateway.token(
+              root.send(
+                      "POST",
+                      "/tokens",
+                      "application/json",
+                      "{\"name\": \"ann\", \"read\": [\"*\"]}")
+                  .json()
+                  .get("token")
+                  .asText());
+      root.with("Idempotency-Key", "offboarding").send("DELETE", "/tokens/ann").ok();
+      assertEquals(401, ann.query("ASK {}").status());
+      if (cluster == first) {
+        attach();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPathReachesTheSameGraphInAClusterAtAnotherAddress(boolean restored) throws Exception {
+    second.graphBase = "http://elsewhere.example";
+    other = second.gateway();
+    primary.send("PUT", "/data/drugs/1", "text/turtle", "<urn:s> <urn:dose> 1 .").ok();
+    Function<Client, String> post =
+        client ->
+            client
+                .with("Idempotency-Key", "k")
+                .send("POST", "/data", "text/turtle", "<urn:s> <urn:p> 1 .")
+                .ok()
+                .header("Location");
+    String made = post.apply(primary);
+    if (restored) {
+      save();
+      assertEquals(0, run(other, "restore", saved));
+    } else {
+      attach();
+      assertEquals(0, promoteAlone());
+    }
+    assertEquals(made, post.apply(other));
+    for (Client cluster : List.of(primary, other)) {
+      cluster.send("PUT", "/data/drugs/1", "text/turtle", "<urn:s> <urn:dose> 2 .").ok();
+    }
+    assertEquals(export(primary), export(other));
   }
 }

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.catalog.Standby;
 import dev.hindsight.ledger.LedgerClient;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -102,10 +101,6 @@ class RandomBackupTest extends OnTwoClusters {
     }
   }
 
-  private long newest() {
-    return primary.get("/stores").json().get("version").asLong();
-  }
-
   /** Runs a command until it ends, is killed at one of its first requests, or has done enough. */
   private void runAndKill(Client at, int requests, BooleanSupplier enough, Object... arguments)
       throws Exception {
@@ -118,11 +113,6 @@ class RandomBackupTest extends OnTwoClusters {
       command.interrupt();
       command.join();
     }
-  }
-
-  private boolean hasCaughtUp() {
-    Standby state = Standby.parse(other.get("/standby").json().get("state").asText());
-    return state != null && state.keysThrough() == newest();
   }
 
   private void damage() throws IOException {

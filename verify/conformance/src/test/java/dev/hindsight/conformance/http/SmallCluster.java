@@ -65,6 +65,9 @@ final class SmallCluster implements AutoCloseable {
 
   volatile String hubName = "hub";
 
+  /** That of later gateways. */
+  String graphBase = GRAPH_BASE;
+
   /** How later gateways reach the ledger. */
   UnaryOperator<Network> toLedger = UnaryOperator.identity();
 
@@ -235,7 +238,7 @@ final class SmallCluster implements AutoCloseable {
             0,
             folder.resolve(name),
             auditFile(),
-            GRAPH_BASE,
+            graphBase,
             hash,
             null,
             policy,
