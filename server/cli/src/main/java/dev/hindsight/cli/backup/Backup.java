@@ -300,13 +300,14 @@ record Backup(
     return Homes.of(graphs, prefixes);
   }
 
-  /** The keys that name any store, by the stores of their writes. */
-  Map<List<String>, byte[]> keysByStores() {
+  /** The keys of writes to several stores, by those stores. */
+  Map<List<String>, byte[]> sharedKeys() {
     Map<Integer, List<String>> storesOf = new TreeMap<>();
     keysOf.forEach(
         (name, places) ->
             BitSet.valueOf(places).stream()
                 .forEach(key -> storesOf.computeIfAbsent(key, _ -> new ArrayList<>()).add(name)));
+    storesOf.values().removeIf(stores -> stores.size() == 1);
     return storesOf.keySet().stream()
         .collect(
             Collectors.groupingBy(

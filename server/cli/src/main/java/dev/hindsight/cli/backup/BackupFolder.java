@@ -1,6 +1,5 @@
 package dev.hindsight.cli.backup;
 
-
 import dev.hindsight.core.Folders;
 import dev.hindsight.node.config.Usage;
 import java.io.Closeable;

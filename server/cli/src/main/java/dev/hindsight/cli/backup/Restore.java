@@ -110,11 +110,14 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress) 
   void keys(Backup backup) throws IOException {
     if (store == null) {
       postSalts(backup.salts());
-      // All at first, in the order of their age. Then each gets all its stores at once, since the
-      // repeat of a write that is known in only some is refused.
+      // All at first, in the order of their age. The key of a write to several stores gets those at
+      // once, since its repeat is refused while it has only some.
       post(backup.keys(), List.of());
-      for (Map.Entry<List<String>, byte[]> group : backup.keysByStores().entrySet()) {
+      for (Map.Entry<List<String>, byte[]> group : backup.sharedKeys().entrySet()) {
         post(group.getValue(), group.getKey());
+      }
+      for (String each : backup.keysOf().keySet()) {
+        post(backup.keys(each), List.of(each));
       }
       return;
     }
