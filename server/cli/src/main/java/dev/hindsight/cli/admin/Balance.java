@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** A model of where read work falls, on which to choose read-only replicas to add. */
 final class Balance {
@@ -40,14 +41,14 @@ final class Balance {
   }
 
   /** Each addition relieves the node that is then the busiest of those that can be relieved. */
-  List<Addition> plan(int maxAdditions) {
+  List<Addition> plan(int maxAdditions, Predicate<Addition> allowed) {
     List<Addition> additions = new ArrayList<>();
     while (additions.size() < maxAdditions) {
       Map<String, Double> loads = loads();
       Optional<Addition> next =
           holders.keySet().stream()
               .sorted(Comparator.comparingDouble(shard -> -peak(shard, loads)))
-              .flatMap(shard -> relief(shard, loads).stream())
+              .flatMap(shard -> relief(shard, loads, allowed).stream())
               .findFirst();
       if (next.isEmpty()) {
         break;
@@ -58,13 +59,15 @@ final class Balance {
     return additions;
   }
 
-  private Optional<Addition> relief(int shard, Map<String, Double> loads) {
+  private Optional<Addition> relief(
+      int shard, Map<String, Double> loads, Predicate<Addition> allowed) {
     double share = shardCores.getOrDefault(shard, 0.0) / (replicas(shard).size() + 1);
     double peak = peak(shard, loads);
     double relieved = peak - share / replicas(shard).size();
     double mean = loads.values().stream().mapToDouble(load -> load).average().orElse(0);
     return loads.entrySet().stream()
         .filter(node -> !replicas(shard).contains(node.getKey()))
+        .filter(node -> allowed.test(new Addition(shard, node.getKey())))
         .min(Map.Entry.comparingByValue())
         .filter(node -> Math.max(relieved, node.getValue() + share) < WORTHWHILE * peak)
         .filter(_ -> WORTHWHILE * peak > mean)

@@ -23,6 +23,7 @@ import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.RolePlacement;
 import dev.hindsight.node.config.Usage;
+import dev.hindsight.node.sharding.Confinement;
 import dev.hindsight.node.sharding.MoveSteps;
 import dev.hindsight.replica.Successors;
 import dev.hindsight.wire.Address;
@@ -116,10 +117,15 @@ final class Changer implements AutoCloseable {
    * The folder may be an older copy, so its policy counts only while the ledger has none.
    */
   Policy publish(PolicyOptions options, Policy configured) {
-    Policy policy = options.over(configured.asOf(catalog()));
-    Fiber.await(operator.ledger().amend(policy.asSetting()));
+    Catalog catalog = catalog();
+    Policy policy = options.over(configured.asOf(catalog));
+    Fiber.await(operator.ledger().amend(policy.replacing(catalog)));
     AccessNews.tell(operator.network(), cluster.config().namesWith(Role.GATEWAY));
     return policy;
+  }
+
+  Confinement confinement() {
+    return Confinement.of(cluster.config().settings()).asOf(catalog());
   }
 
   /** Tells every node where this one is. */

@@ -11,6 +11,7 @@ import dev.hindsight.node.NodeReport;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Usage;
+import dev.hindsight.node.sharding.Confinement;
 import dev.hindsight.node.sharding.DiskReport;
 import dev.hindsight.node.sharding.Disks;
 import java.io.IOException;
@@ -169,8 +170,14 @@ final class DrainCommand extends ChangeCommand {
     ShardingSettings settings = new ShardingSettings(changer.catalog());
     Disks disks =
         new Disks(layout, DiskReport.ask(changer.operator().network(), candidates.keySet()));
-    return candidates.keySet().stream()
-        .filter(node -> !taken.contains(node))
+    List<String> free = candidates.keySet().stream().filter(node -> !taken.contains(node)).toList();
+    Confinement confinement = on.isEmpty() ? changer.confinement() : Confinement.NONE;
+    List<String> allowed =
+        free.stream().filter(node -> confinement.allowsMove(layout, shard, name, node)).toList();
+    Usage.require(
+        free.isEmpty() || !allowed.isEmpty() || !shard.voters().contains(name),
+        name + " holds a store with --no-copy; say with --on which nodes may have its data");
+    return allowed.stream()
         .min(
             Comparator.<String, Boolean>comparing(
                     node ->

@@ -6,11 +6,13 @@ import dev.hindsight.node.NodeReport;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Usage;
+import dev.hindsight.node.sharding.Confinement;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -45,8 +47,11 @@ final class RebalanceCommand extends ChangeCommand {
     Layout layout = changer.operator().layout();
     List<Balance> balances = measure(changer, layout);
     double before = busiest(balances);
+    Confinement confinement = changer.confinement();
+    Predicate<Balance.Addition> allowed =
+        addition -> confinement.allows(layout, layout.shard(addition.shard()), addition.node());
     List<Balance.Addition> additions =
-        balances.stream().flatMap(balance -> balance.plan(replicas).stream()).toList();
+        balances.stream().flatMap(balance -> balance.plan(replicas, allowed).stream()).toList();
     for (Balance.Addition addition : additions) {
       Shard shard = layout.shard(addition.shard());
       if (dryRun) {

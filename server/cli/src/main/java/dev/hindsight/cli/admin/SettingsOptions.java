@@ -9,6 +9,8 @@ import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Settings;
 import dev.hindsight.node.config.Topology;
 import dev.hindsight.node.config.Usage;
+import dev.hindsight.node.sharding.Confinement;
+import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -99,13 +101,23 @@ final class SettingsOptions {
     return !over(former, former.policy()).equals(former);
   }
 
-  /** Publishes the policy, and gives the configuration to save with it. */
-  ClusterConfig publishedOver(ClusterConfig present, Changer changer) {
+  /** Publishes what the ledger keeps, and gives the configuration to save with it. */
+  ClusterConfig publishedOver(ClusterConfig present, Changer changer) throws IOException {
     Settings former = present.settings();
-    return present.withSettings(over(former, changer.publish(policy, former.policy())));
+    Policy trusted = changer.publish(policy, former.policy());
+    List<String> confined = PolicyOptions.replacing(changer.confinement().stores(), noCopy);
+    if (noCopy != null) {
+      Fiber.await(changer.operator().ledger().amend(new Confinement(confined).asSetting()));
+      changer.alertPlanners();
+    }
+    return present.withSettings(over(former, trusted, confined));
   }
 
   private Settings over(Settings former, Policy trusted) {
+    return over(former, trusted, PolicyOptions.replacing(former.noCopy(), noCopy));
+  }
+
+  private Settings over(Settings former, Policy trusted, List<String> confined) {
     Map<Role, List<String>> options = new TreeMap<>();
     if (javaOptions != null) {
       javaOptions.forEach(
@@ -123,7 +135,7 @@ final class SettingsOptions {
         loops == null ? former.loops() : loops,
         javaOptions == null ? former.javaOptions() : options,
         copyMemory == null ? former.copyMemory() : copyMemory,
-        PolicyOptions.replacing(former.noCopy(), noCopy),
+        confined,
         trusted.limits());
   }
 }

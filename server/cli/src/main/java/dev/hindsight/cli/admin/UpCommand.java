@@ -57,7 +57,7 @@ final class UpCommand implements Callable<Integer> {
       cluster.up(
           ready -> progress.show(() -> "Starting: " + ready + " of " + count + " nodes are ready"));
     }
-    if (!isNew && settings.policy.isGiven()) {
+    if (!isNew && (settings.policy.isGiven() || settings.noCopy != null)) {
       try (Changer changer = new Changer(cluster)) {
         cluster.reconfigure(present -> settings.publishedOver(present, changer));
         changer.operator().audit(ChangeCommand.lineOf(requireNonNull(spec)), "OK");

@@ -6,6 +6,7 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.node.NodeReport;
 import dev.hindsight.node.NodeState;
+import dev.hindsight.node.sharding.Confinement;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,8 @@ class BalanceTest {
   void aHotShardSpreadsOverIdleNodes() {
     Balance balance = new Balance(LAYOUT, Map.of(0, 4.0, 1, 0.2), NODES);
     assertEquals(
-        List.of(new Balance.Addition(0, "b1"), new Balance.Addition(0, "b2")), balance.plan(10));
+        List.of(new Balance.Addition(0, "b1"), new Balance.Addition(0, "b2")),
+        balance.plan(10, _ -> true));
     assertEquals(1.1, Collections.max(balance.loads().values()), 1e-9);
   }
 
@@ -41,15 +43,25 @@ class BalanceTest {
             100);
     List<String> cell = List.of("a1", "b1");
 
-    assertEquals(List.of(), quietNow.balance(LAYOUT, cell, List.of(), false).plan(10));
+    assertEquals(List.of(), quietNow.balance(LAYOUT, cell, List.of(), false).plan(10, _ -> true));
     assertEquals(
         List.of(new Balance.Addition(0, "b1")),
-        quietNow.balance(LAYOUT, cell, List.of(), true).plan(10));
+        quietNow.balance(LAYOUT, cell, List.of(), true).plan(10, _ -> true));
   }
 
   @Test
   void evenOrIdleTrafficAddsNothing() {
-    assertEquals(List.of(), new Balance(LAYOUT, Map.of(0, 2.0, 1, 1.9), NODES).plan(10));
-    assertEquals(List.of(), new Balance(LAYOUT, Map.of(), NODES).plan(10));
+    assertEquals(List.of(), new Balance(LAYOUT, Map.of(0, 2.0, 1, 1.9), NODES).plan(10, _ -> true));
+    assertEquals(List.of(), new Balance(LAYOUT, Map.of(), NODES).plan(10, _ -> true));
+  }
+
+  @Test
+  void aConfinedStoreGetsNoReplicaOnOtherNodes() {
+    Confinement confinement = new Confinement(List.of("a"));
+
+    assertEquals(
+        List.of(),
+        new Balance(LAYOUT, Map.of(0, 4.0, 1, 0.2), NODES)
+            .plan(10, more -> confinement.allows(LAYOUT, LAYOUT.shard(more.shard()), more.node())));
   }
 }
