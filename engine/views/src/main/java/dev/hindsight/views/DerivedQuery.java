@@ -3,7 +3,6 @@ package dev.hindsight.views;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import dev.hindsight.query.Query;
@@ -24,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** A query that views made of another, with its baseline plans. History never hears of its runs. */
 final class DerivedQuery {
   private static final int MOST_PLANS = 64;
+
+  /** For the map in which a reader keeps a row. */
+  private static final int ENTRY_BYTES = 128;
 
   private record Planned(long statisticsEpoch, PreparedPlan plan) {}
 
@@ -59,37 +61,39 @@ final class DerivedQuery {
     }
   }
 
-  /** Hands over each row as terms, once all have come. */
+  /**
+   * Hands over each row as terms, once all have come. They stay booked until the runner's work
+   * ends.
+   */
   void run(Runner runner, int mostRows, Consumer<List<@Nullable Term>> reader) {
     List<List<@Nullable Term>> rows = new ArrayList<>();
-    try (MemoryAccount.Holding memory = MemoryAccount.PROCESS.open()) {
-      run(
-          runner,
-          new ResultSink() {
-            @Override
-            public void rows(int[][] columns, int count, Terms terms) {
-              if (rows.size() + count > mostRows) {
-                throw new TooLarge();
-              }
-              for (int row = 0; row < count; row++) {
-                terms.readAhead(columns, row, count);
-                @Nullable Term[] values = new Term[columns.length];
-                for (int i = 0; i < values.length; i++) {
-                  values[i] = columns[i][row] == Terms.UNBOUND ? null : terms.term(columns[i][row]);
-                }
-                rows.add(Arrays.asList(values));
-                memory.add(bytesOf(rows.getLast()));
-              }
-            }
 
-            @Override
-            public boolean reset() {
-              rows.clear();
-              return true;
+    run(
+        runner,
+        new ResultSink() {
+          @Override
+          public void rows(int[][] columns, int count, Terms terms) {
+            if (rows.size() + count > mostRows) {
+              throw new TooLarge();
             }
-          });
-      rows.forEach(reader);
-    }
+            for (int row = 0; row < count; row++) {
+              terms.readAhead(columns, row, count);
+              @Nullable Term[] values = new Term[columns.length];
+              for (int i = 0; i < values.length; i++) {
+                values[i] = columns[i][row] == Terms.UNBOUND ? null : terms.term(columns[i][row]);
+              }
+              rows.add(Arrays.asList(values));
+              runner.growth().borrow(ENTRY_BYTES + bytesOf(rows.getLast()));
+            }
+          }
+
+          @Override
+          public boolean reset() {
+            rows.clear();
+            return true;
+          }
+        });
+    rows.forEach(reader);
   }
 
   /** About the heap that a row takes. */

@@ -16,15 +16,18 @@ final class Dictionary {
   private volatile byte[] scales = {Magnitude.NO_SCALE};
   private volatile long bytes;
 
-  int intern(@Nullable Term term) {
-    return term == null ? Terms.UNBOUND : intern(term.bytes(), 0, term.bytes().length);
+  int intern(@Nullable Term term, Growth growth) {
+    return term == null ? Terms.UNBOUND : intern(term.bytes(), 0, term.bytes().length, growth);
   }
 
-  synchronized int intern(byte[] array, int offset, int length) {
+  synchronized int intern(byte[] array, int offset, int length, Growth growth) {
     int known = terms.find(array, offset, length);
     if (known != Terms.UNBOUND) {
       return known;
     }
+    long before = bytes;
+    long copied = terms.bytesToGrow(1, length);
+    growth.borrow(copied);
     Magnitude magnitude =
         Magnitude.of(Term.wrap(Arrays.copyOfRange(array, offset, offset + length)));
     int id = terms.intern(array, offset, length);
@@ -35,6 +38,8 @@ final class Dictionary {
     values[id] = magnitude.value();
     scales[id] = (byte) magnitude.scale();
     bytes = terms.bytesHeld() + 9L * values.length;
+    growth.borrow(-copied);
+    growth.keep(bytes - before);
     return id;
   }
 

@@ -3,7 +3,6 @@ package dev.hindsight.views;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Term;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.cache.SharedWork;
@@ -139,16 +138,15 @@ final class Fills {
     Map<List<Term>, Kept> filled = new HashMap<>();
     try (lead;
         Haste.Claim haste = shared.haste().claim();
-        MemoryAccount.Holding memory =
-            query.like().congestion().memory(MemoryAccount.PROCESS).open()) {
+        Growth growth = new Growth(shared)) {
       fillMissing(
           keys,
           new Runner(
               query.engine(),
               lead.query(haste::tryHasten),
               query.parameters(),
-              mostFillMicros(query.like())),
-          memory,
+              mostFillMicros(query.like()),
+              growth),
           filled);
       boolean alone = filled.keySet().containsAll(keys);
       Rows rows = alone ? lead.ownStep(() -> reading.apply(filled)) : null;
@@ -181,14 +179,10 @@ final class Fills {
     }
   }
 
-  private void fillMissing(
-      List<List<Term>> keys,
-      Runner runner,
-      MemoryAccount.Holding memory,
-      Map<List<Term>, Kept> into) {
+  private void fillMissing(List<List<Term>> keys, Runner runner, Map<List<Term>, Kept> into) {
     for (List<Term> key : keys) {
       if (!partitions.byKey().containsKey(key) && !into.containsKey(key)) {
-        into.put(key, fill(key, runner, memory));
+        into.put(key, fill(key, runner));
       }
     }
   }
@@ -218,11 +212,13 @@ final class Fills {
               Fiber.join(new Share(client));
               try (lead;
                   haste;
-                  MemoryAccount.Holding memory = MemoryAccount.PROCESS.open()) {
+                  Growth growth = new Growth(shared)) {
                 haste.tryHasten();
                 Map<List<Term>, Kept> filled = new HashMap<>();
                 fillMissing(
-                    keys, new Runner(shared.engine(), lead.query(), parameters), memory, filled);
+                    keys,
+                    new Runner(shared.engine(), lead.query(), parameters).charging(growth),
+                    filled);
                 keep(filled, query.catalog());
               } catch (HindsightException _) {
                 failed(missing, Fiber.computingNanos());
@@ -238,9 +234,9 @@ final class Fills {
     filled.keySet().forEach(key -> wanted.remove(key.hashCode()));
   }
 
-  private Kept fill(List<Term> key, Runner query, MemoryAccount.Holding memory) {
+  private Kept fill(List<Term> key, Runner query) {
     long start = Fiber.computingNanos();
-    long heldBefore = memory.bytes();
+    long[] booked = {0};
     Runner runner = query;
     for (int i = 0; i < definition.lifted().size(); i++) {
       runner = runner.with(definition.lifted().get(i), key.get(i));
@@ -253,10 +249,12 @@ final class Fills {
                 key.size() > definition.lifted().size(),
                 partitions.dictionary(),
                 bytes -> {
-                  if (bytes + partitions.dictionary().bytes() > shared.settings().limitBytes() / 2
-                      || !memory.tryResize(heldBefore + bytes)) {
+                  if (bytes + partitions.dictionary().bytes()
+                      > shared.settings().limitBytes() / 2) {
                     throw new TooLarge();
                   }
+                  query.growth().keep(bytes - booked[0]);
+                  booked[0] = bytes;
                 });
     long nanos = Fiber.computingNanos() - start;
     balance.filled(nanos);

@@ -173,9 +173,9 @@ final class Grouping implements Form {
     }
 
     @Override
-    public void add(List<@Nullable Term> row, long[] times) {
+    public void add(List<@Nullable Term> row, long[] times, Growth growth) {
       int[] ids = new int[row.size()];
-      Arrays.setAll(ids, i -> dictionary.intern(row.get(i)));
+      Arrays.setAll(ids, i -> dictionary.intern(row.get(i), growth));
       add(ids, times);
     }
 
@@ -210,7 +210,7 @@ final class Grouping implements Form {
         new ResultSink() {
           @Override
           public void rows(int[][] columns, int count, Terms terms) {
-            take(columns, count, terms, groups[0]);
+            take(columns, count, terms, groups[0], runner.growth());
             bytes.accept(groups[0].bytes());
           }
 
@@ -225,7 +225,7 @@ final class Grouping implements Form {
     return groups[0];
   }
 
-  private void take(int[][] columns, int count, Terms terms, Groups into) {
+  private void take(int[][] columns, int count, Terms terms, Groups into, Growth growth) {
     int[] ids = new int[inputSlots.size()];
     long[] times = new long[counts.size()];
     Slice term = new Slice();
@@ -242,7 +242,7 @@ final class Grouping implements Form {
         }
         terms.read(id, term);
         if (i < ids.length) {
-          ids[i] = into.dictionary.intern(term.array(), term.offset(), term.length());
+          ids[i] = into.dictionary.intern(term.array(), term.offset(), term.length(), growth);
         } else {
           times[i - ids.length] = countIn(term.array(), term.offset(), term.length());
         }

@@ -133,7 +133,7 @@ final class Ranking implements Form {
     Term @Nullable [] passing;
 
     @Override
-    public void add(List<@Nullable Term> values, long[] times) {
+    public void add(List<@Nullable Term> values, long[] times, Growth growth) {
       if (passing != null
           && !new Constants(passing, Deadline.afterMillis(Long.MAX_VALUE))
               .holds(conditions, slots, values::get)) {
@@ -186,7 +186,7 @@ final class Ranking implements Form {
             runner,
             depth,
             row -> {
-              leaders.add(row, new long[] {1});
+              leaders.add(row, new long[] {1}, runner.growth());
               count[0]++;
             });
     if (count[0] == depth) {

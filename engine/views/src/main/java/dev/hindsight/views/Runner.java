@@ -1,5 +1,7 @@
 package dev.hindsight.views;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
@@ -8,13 +10,20 @@ import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.run.QueryEngine;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the queries that views derive, with one query's snapshot, graphs, rights and limits.
  *
  * @param parameters in place of that query's
+ * @param charged null unless it works on a view
  */
-record Runner(QueryEngine engine, Query like, Term[] parameters, double budgetMicros) {
+record Runner(
+    QueryEngine engine,
+    Query like,
+    Term[] parameters,
+    double budgetMicros,
+    @Nullable Growth charged) {
   /** A run has done more work than its budget allows. */
   static final class OverBudget extends RuntimeException {
     OverBudget() {
@@ -23,7 +32,15 @@ record Runner(QueryEngine engine, Query like, Term[] parameters, double budgetMi
   }
 
   Runner(QueryEngine engine, Query like, Term[] parameters) {
-    this(engine, like, parameters, Double.POSITIVE_INFINITY);
+    this(engine, like, parameters, Double.POSITIVE_INFINITY, null);
+  }
+
+  Runner charging(Growth growth) {
+    return new Runner(engine, like, parameters, budgetMicros, growth);
+  }
+
+  Growth growth() {
+    return requireNonNull(charged);
   }
 
   Catalog catalog() {
@@ -33,16 +50,26 @@ record Runner(QueryEngine engine, Query like, Term[] parameters, double budgetMi
   Runner with(int parameter, Term value) {
     Term[] more = parameters.clone();
     more[parameter] = value;
-    return new Runner(engine, like, more, budgetMicros);
+    return new Runner(engine, like, more, budgetMicros, charged);
   }
 
   Runner inAllGraphs() {
-    return new Runner(engine, query(like.shape(), Dataset.EVERYTHING), parameters);
+    return new Runner(
+        engine,
+        query(like.shape(), Dataset.EVERYTHING),
+        parameters,
+        Double.POSITIVE_INFINITY,
+        charged);
   }
 
   /** The same on another snapshot, and for no request: it never waits in a lane. */
   Runner forUpkeep(Catalog snapshot, long millis) {
-    return new Runner(engine, like.replay(snapshot, Deadline.afterMillis(millis)), parameters);
+    return new Runner(
+        engine,
+        like.replay(snapshot, Deadline.afterMillis(millis)),
+        parameters,
+        Double.POSITIVE_INFINITY,
+        charged);
   }
 
   Query query(Shape shape, Dataset dataset) {

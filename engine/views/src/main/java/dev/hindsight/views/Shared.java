@@ -1,14 +1,18 @@
 package dev.hindsight.views;
 
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Sightings;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.run.QueryEngine;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToDoubleFunction;
 
 /**
  * What all views of a gateway have in common.
  *
  * @param predictedMicros what history says that a query takes without views
+ * @param memory what all fills and upkeep take together
+ * @param unweighedBytes what views have grown by since they were last weighed
  */
 record Shared(
     QueryEngine engine,
@@ -16,7 +20,9 @@ record Shared(
     ToDoubleFunction<Query> predictedMicros,
     Balance.Totals totals,
     Sightings sightings,
-    Haste haste) {
+    Haste haste,
+    MemoryAccount memory,
+    AtomicLong unweighedBytes) {
   boolean isHeavy(Query query) {
     return predictedMicros.applyAsDouble(query) >= settings.heavyMicros();
   }

@@ -26,6 +26,7 @@ final class Upkeep {
   private static final int MOST_VERSIONS_BACK = 2048;
 
   private final Definition definition;
+  private final Shared shared;
   private final ChangeLog log;
   private final Runner model;
   private final Outline outline;
@@ -36,8 +37,14 @@ final class Upkeep {
   private volatile long movedAtNanos = System.nanoTime();
 
   Upkeep(
-      Definition definition, ChangeLog log, Runner first, Partitions partitions, Balance balance) {
+      Definition definition,
+      Shared shared,
+      ChangeLog log,
+      Runner first,
+      Partitions partitions,
+      Balance balance) {
     this.definition = definition;
+    this.shared = shared;
     this.log = log;
     this.partitions = partitions;
     this.balance = balance;
@@ -115,7 +122,8 @@ final class Upkeep {
   }
 
   /**
-   * Takes some partitions from one version to another, or leaves them as they are and says false.
+   * Takes some partitions from one version to another, or says false. They are then as they were,
+   * or dropped.
    */
   private boolean bring(Map<List<Term>, Kept> some, Catalog from, Catalog to) {
     long start = Fiber.computingNanos();
@@ -123,19 +131,34 @@ final class Upkeep {
         Math.max(
             partitions.fillNanos(),
             some.values().stream().limit(1).mapToLong(kept -> kept.fillNanos).sum());
-    Difference difference =
-        Difference.between(
-            from, to, log, definition, model, worthNanos, isCopied(from) && isCopied(to));
+    try (Growth growth = new Growth(shared)) {
+      Difference difference =
+          Difference.between(
+              from,
+              to,
+              log,
+              definition,
+              model.charging(growth),
+              worthNanos,
+              isCopied(from) && isCopied(to));
+      return difference != null && tryApply(difference, some, growth);
+    } finally {
+      balance.keptUp(Fiber.computingNanos() - start);
+    }
+  }
+
+  private boolean tryApply(Difference difference, Map<List<Term>, Kept> some, Growth growth) {
     try {
-      if (difference != null) {
-        apply(difference, some);
-      }
+      apply(difference, some, growth);
+      return true;
     } catch (RuntimeException | Error halfApplied) {
-      reset();
+      // New partitions are brought up out of turn, while others read those that are kept.
+      some.values().forEach(partitions::drop);
+      if (halfApplied instanceof TooLarge) {
+        return false;
+      }
       throw halfApplied;
     }
-    balance.keptUp(Fiber.computingNanos() - start);
-    return difference != null;
   }
 
   private boolean isCopied(Catalog version) {
@@ -143,13 +166,15 @@ final class Upkeep {
     return outline.isLocal(version, query.stores(), query.copy().at(version).coverage());
   }
 
-  private void apply(Difference difference, Map<List<Term>, Kept> some) {
+  private void apply(Difference difference, Map<List<Term>, Kept> some, Growth growth) {
     Collection<Kept> reached =
         definition.narrowing().isEmpty() || difference.keys().isEmpty()
             ? difference.keys().stream().map(some::get).filter(Objects::nonNull).toList()
             : some.values();
     for (Kept kept : reached) {
-      if (difference.give(kept.key.subList(0, definition.lifted().size()), kept.partition::add)) {
+      if (difference.give(
+          kept.key.subList(0, definition.lifted().size()),
+          (row, counts) -> kept.partition.add(row, counts, growth))) {
         kept.rows = null;
         partitions.reweigh(kept);
       }

@@ -23,7 +23,7 @@ final class View {
     this.definition = definition;
     balance = new Balance(shared.totals(), shared.settings().firstCreditNanos());
     partitions = new Partitions(balance);
-    upkeep = new Upkeep(definition, log, first, partitions, balance);
+    upkeep = new Upkeep(definition, shared, log, first, partitions, balance);
     fills = new Fills(definition, shared, partitions, upkeep, balance);
   }
 

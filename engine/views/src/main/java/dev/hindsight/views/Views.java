@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
@@ -75,7 +76,14 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
     this.next = next;
     shared =
         new Shared(
-            engine, settings, predictedMicros, new Balance.Totals(), new Sightings(), new Haste());
+            engine,
+            settings,
+            predictedMicros,
+            new Balance.Totals(),
+            new Sightings(),
+            new Haste(),
+            MemoryAccount.PROCESS.share(settings.limitBytes()),
+            new AtomicLong());
     MemoryAccount.PROCESS.include(this);
   }
 
@@ -251,6 +259,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
 
   private void weigh() {
     Era now = era;
+    shared.unweighedBytes().set(0);
     bytes =
         (now == null ? 0 : now.log.bytes())
             + held().stream().mapToLong(each -> each.view.partitions().bytes()).sum();
@@ -258,7 +267,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
 
   @Override
   public long bytes() {
-    return bytes;
+    return bytes + shared.unweighedBytes().get();
   }
 
   /** The partitions that save least for their size go first. */

@@ -141,6 +141,38 @@ final class ViewsTest {
   }
 
   @Test
+  void theTermsOfAFillCountAsSoonAsTheyAreMade() {
+    insert(longTexts());
+    keep("SELECT (MAX(?t) AS ?last) { ?r :text ?t }");
+    assertTrue(federation.views.bytes() > 3_000_000, federation.views.bytes() + " bytes");
+  }
+
+  @Test
+  void upkeepThatWouldHoldMoreThanViewsMayGivesWayToAFill() {
+    federation.close();
+    federation =
+        new ViewedFederation(
+            folder.resolve("small"),
+            new ViewSettings(0, 0, 1, TimeUnit.SECONDS.toNanos(10), 2 << 20));
+    insert(longTexts());
+    insert(
+        IntStream.range(0, 300)
+            .mapToObj(i -> quad(0, "r" + i, "in", iri("c")))
+            .toArray(Quad[]::new));
+    String text = "SELECT * { ?r :text ?t ; :in ?c . ?c :name ?n } ORDER BY ?r LIMIT 2";
+    keep(text);
+    insert(quad(0, "c", "name", Term.string("News")));
+    federation.ask(text);
+    assertEquals(1, federation.metric("view_resets_total"));
+  }
+
+  private static Quad[] longTexts() {
+    return IntStream.range(0, 300)
+        .mapToObj(i -> quad(0, "r" + i, "text", Term.string("x".repeat(10_000) + i)))
+        .toArray(Quad[]::new);
+  }
+
+  @Test
   void aSumForgetsADoubleThatIsDeleted() {
     String text = "SELECT (SUM(?v) AS ?sum) { ?r :value ?v }";
     Quad huge = quad(0, "b", "value", Term.of(TermKind.DOUBLE, "1e100"));
