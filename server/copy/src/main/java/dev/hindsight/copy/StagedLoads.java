@@ -31,7 +31,8 @@ final class StagedLoads {
   /** A change of scope waits this long for a load's commit. */
   private static final long PRECEDENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  private record Staged(CopyScope scope, CompletableFuture<Load> load, long startNanos) {}
+  private record Staged(
+      long wornBefore, CopyScope scope, CompletableFuture<Load> load, long startNanos) {}
 
   private final Copy copy;
 
@@ -62,7 +63,13 @@ final class StagedLoads {
   CompletableFuture<?> expect(
       List<ShardBatch> batches, CopyScope scope, Supplier<CompletableFuture<Load>> staging) {
     return staged.computeIfAbsent(
-            keyOf(batches), _ -> new Staged(scope, staging.get(), System.nanoTime()))
+            keyOf(batches),
+            _ ->
+                new Staged(
+                    requireNonNull(copy.tables()).wornBytes(),
+                    scope,
+                    staging.get(),
+                    System.nanoTime()))
         .load;
   }
 
@@ -87,6 +94,12 @@ final class StagedLoads {
       Fiber.await(found.load.handle((_, _) -> true));
     }
     return take(batches, scope);
+  }
+
+  /** The copy's wear, but for that of these loads: a successor would have to take them in too. */
+  long curableWear() {
+    long worn = requireNonNull(copy.tables()).wornBytes();
+    return staged.values().stream().mapToLong(Staged::wornBefore).reduce(worn, Math::min);
   }
 
   boolean isEmpty() {

@@ -303,7 +303,7 @@ final class Upkeep implements AutoCloseable {
 
   /** A successor that does not fit beside it leaves a gap, so then only a lack of room counts. */
   boolean isWorn(Copy copy) {
-    long worn = requireNonNull(copy.tables()).wornBytes();
+    long worn = copy.loads.curableWear();
     long bytes = copy.bytes();
     if (held.outOfRoom().equals(copy.scope())) {
       return worn > bytes / BYTES_PER_WORN_BYTE;

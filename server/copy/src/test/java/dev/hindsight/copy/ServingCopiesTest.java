@@ -44,6 +44,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -258,6 +259,10 @@ class ServingCopiesTest {
     second.awaitCovered(P, A | B);
     write(first, List.of(), List.of(), wearingTexts());
 
+    assertReplacedOnce(first);
+  }
+
+  private void assertReplacedOnce(CopyCluster.Holder first) {
     first.askUntil(() -> first.copies.status().builds() >= 2);
 
     // A copy that was still worn would be replaced again within a second or two.
@@ -266,6 +271,26 @@ class ServingCopiesTest {
 
     assertEquals(2, first.copies.status().builds());
     assertExact(first.awaitCovered(P, A | B));
+  }
+
+  @Test
+  void aLoadThatIsSlowToCommitWearsOutOnlyOneCopy() {
+    // The writer waits for its notice to a gateway, after its own copy has taken the load in.
+    LocalNetworks.Filter slow =
+        (node, service, request) -> {
+          if (node.equals("second")
+              && service == Service.COPY
+              && new Decoder(request).natural() == LoadNotices.EXPECT) {
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(4));
+          }
+          return true;
+        };
+    cluster.toPeers = network -> LocalNetworks.filtered(network, slow);
+    CopyCluster.Holder first = cluster.holder("first", CopyCluster.SETTINGS);
+    write(first, List.of(), List.of(), draw(200));
+    first.awaitCovered(P, A | B);
+    write(first, List.of(), List.of(), wearingTexts());
+    assertReplacedOnce(first);
   }
 
   @Test
