@@ -1,13 +1,13 @@
 package dev.hindsight.rdf;
 
 import dev.hindsight.core.MemoryAccount;
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.compress.compressors.xz.XZUtils;
 import org.apache.commons.compress.compressors.zstandard.ZstdUtils;
+import org.apache.commons.io.input.ProxyInputStream;
 import org.tukaani.xz.ArrayCache;
 import org.tukaani.xz.XZInputStream;
 
@@ -50,7 +50,16 @@ public final class Compression {
   static InputStream undone(InputStream buffered, MemoryAccount.Holding window) throws IOException {
     byte[] start = RdfReader.peek(buffered, SIGNATURE_BYTES);
     if (XZUtils.matches(start, start.length)) {
-      return new XZInputStream(buffered, WINDOW_KIB, true, new ChargedArrays(window));
+      Padding padding = new Padding(buffered);
+      return new ProxyInputStream(
+          new XZInputStream(padding, WINDOW_KIB, true, new ChargedArrays(window))) {
+        @Override
+        protected void afterRead(int count) throws IOException {
+          if (count < 0) {
+            padding.checkEnd();
+          }
+        }
+      };
     }
     if (ZstdUtils.matches(start, start.length)) {
       return new ZstdFrames(buffered, window);
@@ -65,6 +74,6 @@ public final class Compression {
 
   /** The JDK's stream takes a later member's cut or damaged header for the end. */
   public static InputStream gunzip(InputStream packed) throws IOException {
-    return new JoinedMembers(new BufferedInputStream(packed), GzipCompressorInputStream::new);
+    return new JoinedMembers(packed, GzipCompressorInputStream::new);
   }
 }

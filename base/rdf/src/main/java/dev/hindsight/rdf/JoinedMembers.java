@@ -1,5 +1,6 @@
 package dev.hindsight.rdf;
 
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import org.apache.commons.io.function.IOFunction;
@@ -7,18 +8,20 @@ import org.apache.commons.io.input.CloseShieldInputStream;
 
 /** Unpacks one member of a file after another, up to its end or to the zeros that pad it. */
 final class JoinedMembers extends InputStream {
+  private final Padding padding;
   private final InputStream packed;
   private final IOFunction<InputStream, InputStream> unpacker;
   private InputStream member = nullInputStream();
 
   /**
-   * Takes a stream that has marks.
+   * Reads the first member's header.
    *
    * @param unpacker reads one member, and no byte past it
    */
   JoinedMembers(InputStream packed, IOFunction<InputStream, InputStream> unpacker)
       throws IOException {
-    this.packed = packed;
+    padding = new Padding(packed);
+    this.packed = new BufferedInputStream(padding);
     this.unpacker = unpacker;
     next();
   }
@@ -40,21 +43,12 @@ final class JoinedMembers extends InputStream {
     while ((count = member.read(into, at, length)) < 0) {
       byte[] following = RdfReader.peek(packed, 1);
       if (following.length == 0 || following[0] == 0) {
-        passPadding(packed);
+        padding.pass(packed);
         break;
       }
       next();
     }
     return count;
-  }
-
-  /** Reads the rest of a file, which must be zeros. Otherwise they stand for a lost part of it. */
-  static void passPadding(InputStream rest) throws IOException {
-    for (int unit = rest.read(); unit >= 0; unit = rest.read()) {
-      if (unit != 0) {
-        throw new IOException("more follows the zeros at its end");
-      }
-    }
   }
 
   @Override

@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
+import java.util.function.ToIntFunction;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,11 @@ public final class LastRows implements AutoCloseable {
     void accept(Slice row, long rank);
   }
 
+  /** The same, with the rank of the row that is nothing but this one's key, or -1. */
+  interface KeyedVisitor {
+    void accept(Slice row, long rank, long rankOfKey);
+  }
+
   private record Block(long offset, int length, int checksum) {}
 
   private static final class Partition {
@@ -46,6 +53,7 @@ public final class LastRows implements AutoCloseable {
   }
 
   private final Path scratch;
+  private final ToIntFunction<Slice> keyBytes;
   private final long tableBytes;
 
   /** So many of the hashes' highest bits are the same in all its rows. Tables use the lowest. */
@@ -53,16 +61,23 @@ public final class LastRows implements AutoCloseable {
 
   private final @Nullable Partition[] partitions = new Partition[1 << PARTITION_BITS];
   private final MemoryAccount.Holding memory = MemoryAccount.PROCESS.open();
+  private final Slice key = new Slice();
   private @Nullable RandomAccessFile file;
   private long fileBytes;
   private long heldBytes;
 
   /** Its file in the scratch folder has no name, so that no crash leaves it behind. */
   public LastRows(Path scratch) {
-    this(scratch, TABLE_BYTES, 0);
+    this(scratch, Slice::length);
   }
 
-  LastRows(Path scratch, long tableBytes, int usedBits) {
+  /** For rows that begin with a key, whose length the function gives. */
+  LastRows(Path scratch, ToIntFunction<Slice> keyBytes) {
+    this(scratch, keyBytes, TABLE_BYTES, 0);
+  }
+
+  LastRows(Path scratch, ToIntFunction<Slice> keyBytes, long tableBytes, int usedBits) {
+    this.keyBytes = keyBytes;
     this.scratch = scratch;
     this.tableBytes = tableBytes;
     this.usedBits = usedBits;
@@ -70,7 +85,7 @@ public final class LastRows implements AutoCloseable {
 
   /** Copies a row. No rank is negative. */
   public void add(Slice row, long rank) {
-    int index = (int) ((row.hash() << usedBits) >>> (Long.SIZE - PARTITION_BITS));
+    int index = (int) ((keyOf(row).hash() << usedBits) >>> (Long.SIZE - PARTITION_BITS));
     Partition partition = partitions[index];
     if (partition == null) {
       partition = new Partition();
@@ -86,6 +101,10 @@ public final class LastRows implements AutoCloseable {
     }
     heldBytes += partition.held.array().length;
     charge(heldBytes);
+  }
+
+  private Slice keyOf(Slice row) {
+    return key.set(row.array(), row.offset(), keyBytes.applyAsInt(row));
   }
 
   private void charge(long bytes) {
@@ -125,11 +144,17 @@ public final class LastRows implements AutoCloseable {
 
   /** Hands over the rows, in no order, as if those whose rank does not count had not been added. */
   public void drain(LongPredicate counts, Visitor visitor) {
+    drainReranked(
+        rank -> counts.test(rank) ? rank : -1, (row, rank, _) -> visitor.accept(row, rank));
+  }
+
+  /** The same, as if each row had been given another rank. A negative one does not count. */
+  void drainReranked(LongUnaryOperator ranking, KeyedVisitor visitor) {
     for (Partition partition : partitions) {
       if (partition != null) {
         try (Table table = new Table()) {
-          partition.written.forEach(block -> table.addAll(read(block), counts));
-          table.addAll(new Decoder(partition.held.array(), 0, partition.held.size()), counts);
+          partition.written.forEach(block -> table.addAll(read(block), ranking));
+          table.addAll(new Decoder(partition.held.array(), 0, partition.held.size()), ranking);
           table.drain(visitor);
         }
       }
@@ -153,12 +178,12 @@ public final class LastRows implements AutoCloseable {
     /** Has all the rows once they have proved too many. */
     private @Nullable LastRows finer;
 
-    void addAll(Decoder block, LongPredicate counts) {
+    void addAll(Decoder block, LongUnaryOperator ranking) {
       while (block.hasMore()) {
 
-        long rank = block.number();
+        long rank = ranking.applyAsLong(block.number());
         block.slice(row);
-        if (counts.test(rank)) {
+        if (rank >= 0) {
           if (finer == null) {
             add(rank);
           } else {
@@ -179,7 +204,7 @@ public final class LastRows implements AutoCloseable {
       ranks[id] = Math.max(ranks[id], rank);
       bytes += id > before ? row.length() + ROW_OVERHEAD_BYTES : 0;
       if (bytes > tableBytes && rows.size() > 1 && usedBits + PARTITION_BITS < Long.SIZE) {
-        finer = new LastRows(scratch, tableBytes, usedBits + PARTITION_BITS);
+        finer = new LastRows(scratch, keyBytes, tableBytes, usedBits + PARTITION_BITS);
         for (int each = 1; each <= rows.size(); each++) {
           rows.read(each, row);
           finer.add(row, ranks[each]);
@@ -188,15 +213,17 @@ public final class LastRows implements AutoCloseable {
       }
     }
 
-    void drain(Visitor visitor) {
+    void drain(KeyedVisitor visitor) {
       if (finer != null) {
         memory.resize(heldBytes);
-        finer.drain(_ -> true, visitor);
+        finer.drainReranked(rank -> rank, visitor);
       }
 
       for (int id = 1; id <= rows.size(); id++) {
         rows.read(id, row);
-        visitor.accept(row, ranks[id]);
+        int length = keyBytes.applyAsInt(row);
+        int ofKey = length == row.length() ? id : rows.find(row.array(), row.offset(), length);
+        visitor.accept(row, ranks[id], ofKey > 0 ? ranks[ofKey] : -1);
       }
     }
 

@@ -197,7 +197,9 @@ final class LineParser {
     at += 2;
     int start = at;
     boolean ascii = true;
-    while (isLabelByte(input[at]) || (at > start && (input[at] == '-' || input[at] == '.'))) {
+    while (isLabelByte(input[at])
+        || isColonOfPatch(input[at])
+        || (at > start && (input[at] == '-' || input[at] == '.'))) {
       ascii &= input[at++] >= 0;
     }
     if (!ascii && !restoring) {
@@ -231,7 +233,10 @@ final class LineParser {
     int[] label = new String(input, start, end - start, UTF_8).codePoints().toArray();
     for (int i = 0; i < label.length; i++) {
       int point = label[i];
-      if (!(i == 0 ? RiotChars.isPNChars_U_N(point) : point == '.' || RiotChars.isPNChars(point))) {
+      if (!isColonOfPatch(point)
+          && !(i == 0
+              ? RiotChars.isPNChars_U_N(point)
+              : point == '.' || RiotChars.isPNChars(point))) {
         throw new BadLine(start, "a blank node's label cannot hold U+%04X there".formatted(point));
       }
     }
@@ -253,6 +258,11 @@ final class LineParser {
     }
     at--;
     return unescapeUpTo(' ');
+  }
+
+  /** A patch can name the nodes of an export, whose labels may have colons. */
+  private boolean isColonOfPatch(int character) {
+    return patch && character == ':';
   }
 
   private static boolean isLabelByte(byte unit) {

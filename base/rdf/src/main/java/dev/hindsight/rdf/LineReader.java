@@ -99,6 +99,7 @@ final class LineReader {
     if (document.rejects() != null) {
       throw document.failure(ErrorCode.BAD_REQUEST, 0, 0, "no line of a patch can be skipped");
     }
+    patch.beginFile(document.name());
     Block block = new Block();
     if (cut(block)) {
       work(block, () -> new PatchParser(document, patch)::parse);

@@ -41,6 +41,7 @@ final class PatchParser {
 
   /** As {@link LineParser#parse}. */
   int parse(byte[] bytes, int start) throws BadLine {
+    patch.beginLine();
     int at = LineParser.afterByteOrderMark(bytes, start);
     while (bytes[at] == ' ' || bytes[at] == '\t') {
       at++;
@@ -58,6 +59,10 @@ final class PatchParser {
 
   private void control(List<Token> row, int offset) throws BadLine {
     String code = !row.isEmpty() && row.getFirst().isWord() ? row.getFirst().getImage() : "";
+    // rdflib writes "H prev" with no dot.
+    if (code.equals("H") && row.size() == 3 && !row.getLast().hasType(TokenType.DOT)) {
+      row.add(new Token(0, 0).setType(TokenType.DOT));
+    }
     int terms = row.size() - 2;
     boolean counted =
         switch (code) {
@@ -82,6 +87,8 @@ final class PatchParser {
       patch.begin();
     } else if (code.startsWith("T")) {
       patch.end(code.equals("TC"));
+    } else if (code.equals("H")) {
+      patch.header(String.valueOf(row.get(1).getImage()), String.valueOf(row.get(2).getImage()));
     }
   }
 

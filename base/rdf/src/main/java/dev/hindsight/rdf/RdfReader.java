@@ -170,6 +170,7 @@ public record RdfReader(
   private void readArchive(InputStream archive, Document document, List<? extends QuadSink> sinks)
       throws IOException {
     boolean found = false;
+    int patchFiles = 0;
     try (WholeZip zip = new WholeZip(CloseShieldInputStream.wrap(archive))) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         InputStream file = new BufferedInputStream(zip);
@@ -186,9 +187,13 @@ public record RdfReader(
               ErrorCode.BAD_DATA, 0, 0, entry.getName() + " is itself an archive; unpack it first");
         } else {
           found = true;
+          patchFiles += syntax == Syntax.PATCH ? 1 : 0;
           read(file, document.as(name, syntax), sinks);
         }
       }
+    }
+    if (patchFiles > 0) {
+      patches.apply(document).endArchive(patchFiles);
     }
     if (!found) {
       throw document.failure(

@@ -8,7 +8,9 @@ import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
+import org.apache.commons.io.input.CloseShieldInputStream;
 
 /** Unpacks zstd. The library's own stream misses a cut that comes soon after a frame's end. */
 final class ZstdFrames extends InputStream {
@@ -21,7 +23,7 @@ final class ZstdFrames extends InputStream {
   /** The library refuses a frame that asks for more. */
   private static final long MOST_WINDOW_BYTES = 128 << 20;
 
-  private final InputStream input;
+  private final Padding input;
   private final MemoryAccount.Holding window;
   private final ZstdDecompressCtx decoder = new ZstdDecompressCtx();
   private final ByteBuffer packed = ByteBuffer.allocateDirect(BUFFER_BYTES).flip();
@@ -29,7 +31,7 @@ final class ZstdFrames extends InputStream {
   private boolean betweenFrames = true;
 
   ZstdFrames(InputStream input, MemoryAccount.Holding window) {
-    this.input = input;
+    this.input = new Padding(input);
     this.window = window;
   }
 
@@ -57,8 +59,9 @@ final class ZstdFrames extends InputStream {
       if (betweenFrames && (ended || packed.get(packed.position()) == 0)) {
         byte[] held = new byte[packed.remaining()];
         packed.get(held);
-        JoinedMembers.passPadding(new ByteArrayInputStream(held));
-        JoinedMembers.passPadding(input);
+        input.pass(
+            new SequenceInputStream(
+                new ByteArrayInputStream(held), CloseShieldInputStream.wrap(input)));
         return false;
       }
       if (betweenFrames) {

@@ -106,12 +106,7 @@ class DamagedArchivesTest {
       }
       byte[] zeroed = file.clone();
       Arrays.fill(zeroed, at, Math.min(file.length, at + 63), (byte) 0);
-      // A whole member with only zeros after it is a sound file, with its padding.
-      if (betweenMembers < 0
-          || !Arrays.equals(
-              zeroed, Arrays.copyOf(Arrays.copyOf(file, betweenMembers), file.length))) {
-        assertWholeOrRefused(whole, zeroed, "zeros from " + at);
-      }
+      assertWholeOrRefused(whole, zeroed, "zeros from " + at);
     }
   }
 
@@ -239,11 +234,22 @@ class DamagedArchivesTest {
   void zerosMayFillTheLastBlockButHideNothing(String codec) throws IOException {
     byte[] member = packed(codec, triples("a", 5));
     byte[] file = ArrayUtils.addAll(member, member);
-    for (int zeros : new int[] {4, 512, 200_000}) {
+    for (int zeros :
+        new int[] {4, 512, 512 - file.length, 10_240 - file.length, (1 << 18) - file.length}) {
       byte[] padded = Arrays.copyOf(file, file.length + zeros);
       assertEquals(10, Reading.of(padded, FILE).quads().size());
       padded[padded.length - 1] = 'x';
       assertThrows(HindsightException.class, () -> Reading.of(padded, FILE));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gz", "bzip2", "xz", "zstd"})
+  void zerosInPlaceOfTheLastMembersAreNoPadding(String codec) throws IOException {
+    byte[] member = packed(codec, triples("a", 5));
+    for (int members = 2; members < 4; members++) {
+      byte[] file = Arrays.copyOf(member, members * member.length);
+      assertThrows(HindsightException.class, () -> Reading.of(file, FILE));
     }
   }
 }

@@ -38,8 +38,14 @@ class PatchTest {
     Function<String, QuadSink> sink =
         code ->
             (subject, predicate, object, graph) ->
-                rows.add(code + subject.toTerm() + " " + object.toTerm() + " " + graph.toTerm());
-    try (Patch patch = new Patch(scratch, Term.iri("urn:usual"), 1 << 20)) {
+                rows.add(
+                    code
+                        + subject.toTerm()
+                        + " "
+                        + object.toTerm()
+                        + " "
+                        + (graph == null ? "*" : graph.toTerm()));
+    try (Patch patch = new Patch(scratch, Term.iri("urn:usual"), true)) {
       new RdfReader(Runnable::run, _ -> null, null)
           .onPatch(_ -> patch)
           .read(
@@ -47,9 +53,6 @@ class PatchTest {
               new Document("p", Syntax.PATCH, null, null),
               List.of());
       patch.drainTo(sink.apply("D "), sink.apply("A "));
-      patch
-          .deletedEverywhere()
-          .forEach(triple -> rows.add("D " + triple.getFirst() + " " + triple.getLast() + " *"));
     }
     return rows.stream().sorted().toList();
   }
@@ -62,7 +65,6 @@ class PatchTest {
             "A <urn:s> \"4\" <urn:usual>",
             "D <urn:s> \"1\" <urn:g>",
             "D <urn:s> \"3\" *",
-            "D <urn:s> \"3\" <urn:g>",
             "D <urn:s> \"4\" *"),
         effectOf(
             """
@@ -163,7 +165,7 @@ class PatchTest {
     Random random = new Random(Long.getLong("seed", 1));
     Map<Term, Long> expected = new HashMap<>();
     Map<Term, Long> found = new HashMap<>();
-    try (LastRows rows = new LastRows(scratch, 2000, 0)) {
+    try (LastRows rows = new LastRows(scratch, Slice::length, 2000, 0)) {
       for (int i = 0; i < 200_000; i++) {
         Term row =
             Term.string("x".repeat(i % 50_000 == 0 ? 300_000 : 100) + random.nextInt(60_000));

@@ -23,16 +23,19 @@ import java.util.stream.Stream;
 /**
  * What a load's segments hold, as the ledger is told of it. No record grows with the load.
  *
- * <p>A <em>wide</em> load first declares its new names, in commits that change no data, and its own
- * record is then vague. Counts are only estimates, so they go to the largest predicates and take a
- * share of the room that is left. So what one catalog had room for fits into an empty one.
+ * <p>A <em>wide</em> load first declares its new predicates, in commits that change no data, and
+ * its own record is then vague. Counts are only estimates, so they go to the largest predicates and
+ * take a share of the room that is left. So what one catalog had room for fits into an empty one.
  */
 final class LoadContents {
   /** The most predicates whose heaviest terms are worth gathering. */
   static final int DETAILED_PREDICATES = 1500;
 
-  /** The most bytes of names in one record, which every gateway applies in one go. */
+  /** The most bytes of names in a record that can be split. Every gateway applies it in one go. */
   static final long LISTED_BYTES = 256 << 10;
+
+  /** A graph's home must not outlast a failed load, so new graphs commit with it while they fit. */
+  private static final long OWN_GRAPHS_BYTES = 9 << 20;
 
   private static final long COUNTS_BYTES = 2 << 20;
   private static final long HEAVY_TERMS_BYTES = 3 << 20;
@@ -75,7 +78,13 @@ final class LoadContents {
   /** The records that must commit before the load. It refuses a load whose names do not fit. */
   List<Consumer<CommitRecordBuilder>> declarations(Catalog catalog) {
     terse = withNames(catalog).contentBytes() - catalog.contentBytes() > LoadLimits.room(catalog);
-    List<Name> names = newNames(catalog);
+    long[] ownBytes = {0};
+    List<Name> names =
+        newNames(catalog).stream()
+            .filter(
+                name ->
+                    !name.isGraph || (ownBytes[0] += Catalog.bytes(name.term)) > OWN_GRAPHS_BYTES)
+            .toList();
     if (terse) {
       LoadLimits.requireRoom(
           catalog, 0, withNames(catalog).contentBytes() - catalog.contentBytes());
@@ -94,7 +103,7 @@ final class LoadContents {
     return records;
   }
 
-  private record Name(Term term, Consumer<CommitRecordBuilder> declaration) {}
+  private record Name(Term term, boolean isGraph, Consumer<CommitRecordBuilder> declaration) {}
 
   private Catalog withNames(Catalog catalog) {
     CommitRecordBuilder record = CommitRecord.builder();
@@ -108,12 +117,12 @@ final class LoadContents {
         (graph, store) -> {
           Homes.requireAtMost(catalog, graph, store);
           if (catalog.home(graph) == Homes.NONE) {
-            names.add(new Name(graph, record -> record.graph(graph, store)));
+            names.add(new Name(graph, true, record -> record.graph(graph, store)));
           }
         });
     for (Predicate predicate : predicates) {
       if (!predicate.side.deleting && !isDeclared(catalog.summary(), predicate)) {
-        names.add(new Name(predicate.name, record -> declare(record, predicate)));
+        names.add(new Name(predicate.name, false, record -> declare(record, predicate)));
       }
     }
     return names;

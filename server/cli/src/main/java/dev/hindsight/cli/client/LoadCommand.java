@@ -97,6 +97,9 @@ public final class LoadCommand implements Callable<Integer> {
     Usage.require(
         files.stream().map(this::isPatch).distinct().count() == 1,
         "a patch cannot be loaded along with other kinds of file; load them in turn");
+    if (isPatch(files.getFirst())) {
+      files = PatchOrder.of(files);
+    }
     totalBytes = sizeOf(files);
     long start = System.nanoTime();
     try (GatewayClient client = gateway.connect();

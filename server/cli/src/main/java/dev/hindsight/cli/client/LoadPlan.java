@@ -4,6 +4,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.rdf.ForeignFormat;
+import dev.hindsight.rdf.NameOrder;
 import dev.hindsight.rdf.Syntax;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +19,9 @@ import java.util.stream.Stream;
 
 /** Works out which files go to which store, and refuses a bad request before any is sent. */
 final class LoadPlan {
+  private static final Comparator<Path> BY_NUMBERS =
+      Comparator.comparing(Path::toString, NameOrder.BY_NUMBERS);
+
   private LoadPlan() {}
 
   /** The RDF files in a folder, in the order of their names, or else the file itself. */
@@ -31,7 +35,7 @@ final class LoadPlan {
     }
     List<Path> files = new ArrayList<>();
     try (Stream<Path> entries = Files.list(path)) {
-      for (Path entry : entries.sorted().toList()) {
+      for (Path entry : entries.sorted(BY_NUMBERS).toList()) {
         if (!Files.isDirectory(entry)
             && !nameOf(entry).startsWith(".")
             && Syntax.ofFile(nameOf(entry)) != null) {

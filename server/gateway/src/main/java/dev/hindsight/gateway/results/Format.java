@@ -129,7 +129,8 @@ public enum Format {
     return switch (this) {
       case JSON_LD -> new JsonLdTriples();
       case RDF_XML -> new XmlTriples();
-      default -> new LineTriples();
+      case TURTLE, TRIG -> new LineTriples(StrictLabels::of);
+      default -> new LineTriples(term -> term);
     };
   }
 }

@@ -1,9 +1,10 @@
 package dev.hindsight.gateway.results;
 
 import dev.hindsight.core.Slice;
+import java.util.function.UnaryOperator;
 
-/** N-Triples, which is also valid Turtle, N-Quads and TriG. */
-final class LineTriples implements TripleWriter {
+/** N-Triples, which is also valid N-Quads, and with {@link StrictLabels} Turtle and TriG. */
+record LineTriples(UnaryOperator<Slice> labels) implements TripleWriter {
   static Output term(Output out, Slice term) {
     return switch (term.kind()) {
       case IRI -> out.put('<').text(term, Escapes.IRI).put('>');
@@ -20,8 +21,8 @@ final class LineTriples implements TripleWriter {
 
   @Override
   public void triple(Output out, Slice subject, Slice predicate, Slice object, boolean first) {
-    term(out, subject).put(' ');
+    term(out, labels.apply(subject)).put(' ');
     term(out, predicate).put(' ');
-    term(out, object).put(' ').put('.').put('\n');
+    term(out, labels.apply(object)).put(' ').put('.').put('\n');
   }
 }

@@ -30,7 +30,7 @@ record TableSolutions(Format format, List<String> variables) implements Solution
       }
       terms.read(columns[at][row], term);
       if (format == Format.TSV || term.kind() == TermKind.BLANK) {
-        LineTriples.term(out, term);
+        LineTriples.term(out, StrictLabels.of(term));
       } else {
         cell(out, term);
       }

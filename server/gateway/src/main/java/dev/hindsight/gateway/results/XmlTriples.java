@@ -52,7 +52,7 @@ final class XmlTriples implements TripleWriter {
   private static Output resource(Output out, Slice term, String attribute) {
     // A label may start with a digit, and an XML name may not.
     out.put(term.kind() == TermKind.BLANK ? " rdf:nodeID=\"b" : attribute);
-    return out.text(term, Escapes.XML).put('"');
+    return out.text(StrictLabels.of(term), Escapes.XML).put('"');
   }
 
   @Override

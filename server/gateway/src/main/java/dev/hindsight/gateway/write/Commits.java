@@ -191,7 +191,7 @@ public final class Commits {
     try {
       return write.getAsLong();
     } catch (HindsightException failure) {
-      boolean ofTheData = failure.code().httpStatus() < ErrorCode.OVERLOADED.httpStatus();
+      boolean ofTheData = mayLast(failure);
       boolean mayBeOtherForm = creates != null && failure.code() == ErrorCode.WRITE_NOT_APPLIED;
       if (!hasKey() || !(ofTheData || mayBeOtherForm)) {
         throw failure;
@@ -202,6 +202,21 @@ public final class Commits {
       return version;
     } finally {
       noteIfRepeat();
+    }
+  }
+
+  /** Whether sending the request again may well fail in the same way. */
+  static boolean mayLast(HindsightException failure) {
+    return failure.code().httpStatus() < ErrorCode.OVERLOADED.httpStatus()
+        || failure.code() == ErrorCode.SERVICE_FAILED;
+  }
+
+  /** Whether a write of any content has this request's key. It may block. */
+  boolean isKeyTaken() {
+    try {
+      return Fiber.await(call.backend().writer().recall(key())).isPresent();
+    } catch (HindsightException refusal) {
+      return refusal.code() == ErrorCode.BAD_REQUEST;
     }
   }
 

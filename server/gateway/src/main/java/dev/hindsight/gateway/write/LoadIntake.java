@@ -9,6 +9,8 @@ import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.http.Parameters;
+import dev.hindsight.query.PseudoGraphs;
 import dev.hindsight.rdf.Document;
 import dev.hindsight.rdf.Patch;
 import dev.hindsight.rdf.QuadSink;
@@ -21,7 +23,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +35,6 @@ import org.jspecify.annotations.Nullable;
 final class LoadIntake {
   private static final int HELD_QUADS = 2000;
   private static final int HELD_BYTES = 512 << 10;
-
-  /** What is found of these goes in one message to each shard. */
-  private static final int GRAPHLESS_BYTES = 2 << 20;
 
   private final Call call;
   private final Commits commits;
@@ -48,7 +48,18 @@ final class LoadIntake {
   private final List<Sink> forParsers;
   private @Nullable BulkLoad bulk;
   private @Nullable Patch patch;
-  private int foundCount;
+
+  /** Null if the request names the graph of statements that have none. */
+  private final @Nullable GraphlessDeletions graphless;
+
+  /** The quads of those, as far as earlier attempts have found them. */
+  private final Sink found;
+
+  /** Those that deletions name. */
+  private final Set<Term> pseudoGraphs = ConcurrentHashMap.newKeySet();
+
+  /** Whether a bulk load's inlets are closed. */
+  private boolean sealed;
 
   /** Call it in the request's fiber. What is in {@code rest} commits along with the statements. */
   LoadIntake(
@@ -76,6 +87,21 @@ final class LoadIntake {
       sinks.add(new Sink(deleting));
     }
     forParsers = List.copyOf(sinks);
+    found = new Sink(true);
+    graphless =
+        namesGraph()
+            ? null
+            : new GraphlessDeletions(
+                call, call.parameters().one("store") == null ? null : commits.store());
+  }
+
+  /** In the Graph Store Protocol, a store's name stands for its own graph. */
+  private boolean namesGraph() {
+    Parameters given = call.parameters();
+    return (mode != UploadedFiles.Mode.ADD_FORM && !usualGraph.equals(commits.store().graph()))
+        || given.one("graph") != null
+        || given.one("default") != null
+        || (given.one("store") != null && !StorePatience.isLoad(call));
   }
 
   List<? extends QuadSink> sinks() {
@@ -92,17 +118,18 @@ final class LoadIntake {
     }
     if (patch == null) {
       Term graph = mode == UploadedFiles.Mode.ADD_FORM ? commits.store().graph() : usualGraph;
-      boolean placed =
-          !graph.equals(commits.store().graph())
-              || Stream.of("store", "graph", "default")
-                  .anyMatch(name -> call.parameters().one(name) != null);
-      patch = new Patch(call.backend().scratch(), graph, placed ? 0 : GRAPHLESS_BYTES);
+      patch = new Patch(call.backend().scratch(), graph, graphless != null);
     }
     return patch;
   }
 
   boolean isPatch() {
     return patch != null;
+  }
+
+  /** Whether the last file was a patch that ended as a file does which was cut after a row. */
+  boolean endsAbruptly() {
+    return patch != null && patch.endsAbruptly();
   }
 
   /** Says where the next file's statements go if they name no graph. */
@@ -114,12 +141,13 @@ final class LoadIntake {
     return count(false) + count(true);
   }
 
+  /** It follows from the files alone, so a repeat of the request has the same. */
   long count(boolean deleted) {
     return sinks.stream()
             .filter(sink -> sink.deletes == deleted)
             .mapToLong(sink -> sink.count)
             .sum()
-        + (deleted ? foundCount : 0);
+        + (deleted && graphless != null ? graphless.count() : 0);
   }
 
   /** Refuses early, and by name, what the commit would. */
@@ -157,8 +185,14 @@ final class LoadIntake {
 
     // However small, a replacement or a restore is a bulk write, so that it can be rolled back.
     if (bulk != null || rest.stores().bulk() != 0 || mode == UploadedFiles.Mode.REPLACE_STORE) {
-      sinks.forEach(sink -> sink.inlet().close());
+      sinks.forEach(Sink::inlet);
     }
+  }
+
+  /** It blocks. What later attempts find then goes beside the load. */
+  private void seal() {
+    sealed = true;
+    Stream.concat(sinks.stream(), Stream.of(found)).forEach(sink -> sink.inlet().close());
   }
 
   /** Whether its statements travel as segments. */
@@ -168,16 +202,23 @@ final class LoadIntake {
 
   /** Commits as one of the request's {@link Attempts}, and returns the version. */
   long commit(Pending pending) {
-    List<Quad> found = inAnyGraph(pending);
+    pseudoGraphs.forEach(new PseudoGraphs(new Reads(call, pending)::holdsTriples)::check);
+    if (graphless != null && graphless.count() > 0) {
+      graphless.search(pending, found);
+    }
+    if (bulk != null && !sealed) {
+      Fiber.await(CompletableFuture.runAsync(this::seal, call.backend().workers()));
+    }
     if (bulk != null) {
       Rewinds.noteRestore(
           call, bulk, mode == UploadedFiles.Mode.REPLACE_STORE ? commits.store() : null);
       return mode == UploadedFiles.Mode.REPLACE_STORE
           ? commits.replaceStore(bulk, rest.homes(), pending)
-          : commits.commit(bulk, rest.withQuads(found, List.of()), pending);
+          : commits.commit(bulk, rest.withQuads(List.copyOf(found.held), List.of()), pending);
     }
     return commits.commit(
-        rest.withQuads(Stream.concat(found.stream(), held(true)).toList(), held(false).toList()),
+        rest.withQuads(
+            Stream.concat(found.held.stream(), held(true)).toList(), held(false).toList()),
         pending);
   }
 
@@ -187,32 +228,14 @@ final class LoadIntake {
         .flatMap(sink -> sink.held.stream());
   }
 
-  /** The quads that the caller can see of the triples that a patch deletes with no graph. */
-  private List<Quad> inAnyGraph(Pending pending) {
-    List<Quad> found = new ArrayList<>();
-    if (patch != null) {
-      Set<List<Term>> triples = patch.deletedEverywhere();
-      Fiber.inOneGo(
-              triples.size(),
-              () ->
-                  triples.stream()
-                      .collect(
-                          Collectors.groupingBy(
-                              triple -> triple.get(1),
-                              Collectors.mapping(
-                                  triple -> List.of(triple.getFirst(), triple.getLast()),
-                                  Collectors.toList()))))
-          .forEach(
-              (predicate, pairs) ->
-                  new Reads(call, pending)
-                      .quadsOf(predicate, pairs, quad -> found.add(pending.hold(quad))));
-    }
-    foundCount = found.size();
-    return found;
-  }
-
-  /** Does nothing after a commit. */
+  /** Frees what it holds, and ends the load unless that has committed. */
   void abort() {
+    if (patch != null) {
+      patch.close();
+    }
+    if (graphless != null) {
+      graphless.close();
+    }
     if (bulk != null) {
       bulk.abort();
     }
@@ -241,22 +264,31 @@ final class LoadIntake {
             "the request replaces the one graph %s, and the body names another, %s; a plain POST adds to several"
                 .formatted(usualGraph, named.toTerm()));
       }
+      if (deleting && (subject.kind() == TermKind.BLANK || object.kind() == TermKind.BLANK)) {
+        throw new HindsightException(
+            ErrorCode.BAD_DATA, "a file cannot name a blank node to delete; use DELETE WHERE");
+      }
+      if (named == null && deletes && graphless != null) {
+        graphless.add(subject, predicate, object);
+        return;
+      }
       Slice graph = named == null ? usual : named;
       if (!Arrays.equals(checked, 0, checked.length, graph.array(), graph.offset(), graph.end())) {
         Term name = graph.toTerm();
         checkGraph(name);
         checked = name.bytes();
+        // A restore repeats what a cluster did, where such a graph was an ordinary one.
+        if (deletes && PseudoGraphs.include(name) && !call.parameters().flag("keep-labels")) {
+          pseudoGraphs.add(name);
+        }
       }
-      if (deleting && (subject.kind() == TermKind.BLANK || object.kind() == TermKind.BLANK)) {
-        throw new HindsightException(
-            ErrorCode.BAD_DATA, "a file cannot name a blank node to delete; use DELETE WHERE");
-      }
+
       if (++count % HELD_QUADS == 0) {
         call.deadline().check();
       }
       // What is held is charged to no account, so a long statement counts before it is held.
       bytes += subject.length() + predicate.length() + object.length() + graph.length();
-      if (inlet == null && count < HELD_QUADS && bytes < HELD_BYTES) {
+      if (sealed || (inlet == null && count < HELD_QUADS && bytes < HELD_BYTES)) {
         held.add(new Quad(subject.toTerm(), predicate.toTerm(), object.toTerm(), graph.toTerm()));
       } else {
         inlet().add(subject, predicate, object, graph);

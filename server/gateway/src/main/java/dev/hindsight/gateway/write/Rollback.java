@@ -64,7 +64,7 @@ public final class Rollback {
               Stream.generate(() -> CompletableFuture.runAsync(reader, call.backend().workers()))
                   .limit(SHARDS_AT_ONCE)
                   .toArray(CompletableFuture<?>[]::new)));
-      reclaim(call, catalog.releasedAfter(store.id(), version), load.filledGraphs());
+      reclaim(catalog.releasedAfter(store.id(), version), load);
       call.renewCatalog();
       return Attempts.run(call, commits, pending -> commits.replaceStore(load, Map.of(), pending));
     } finally {
@@ -73,11 +73,16 @@ public final class Rollback {
   }
 
   /** Later graphs under a prefix must go where they went before the write that is undone. */
-  private static void reclaim(Call call, List<GraphHomes.Claim> released, List<Term> graphs) {
+  private static void reclaim(List<GraphHomes.Claim> released, BulkLoad load) {
+    List<Term> graphs = load.filledGraphs();
     for (GraphHomes.Claim claim : released) {
-      if (call.catalog().homes().allows(claim)
-          && Fiber.inOneGo(graphs.size(), () -> graphs.stream().anyMatch(claim.prefix()::covers))) {
-        Fiber.await(call.backend().writer().claim(claim));
+      if (Fiber.inOneGo(graphs.size(), () -> graphs.stream().anyMatch(claim.prefix()::covers))) {
+        load.describe(
+            (catalog, record) -> {
+              if (catalog.homes().allows(claim)) {
+                record.claim(claim);
+              }
+            });
       }
     }
   }

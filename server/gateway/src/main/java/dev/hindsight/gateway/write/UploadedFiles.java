@@ -72,6 +72,7 @@ public final class UploadedFiles {
   public record Result(Map<String, Object> report, boolean meantForGraph, boolean created) {}
 
   private final Call call;
+  private final Commits commits;
   private final LoadIntake intake;
   private final @Nullable String format;
   private final @Nullable String givenBase;
@@ -91,6 +92,9 @@ public final class UploadedFiles {
   private final Omissions omissions = new Omissions();
   private boolean meantForGraph;
 
+  /** Of what may be a repeat. The rest of its body is then read only to recognise it. */
+  private @Nullable HindsightException failure;
+
   /** Of every file's syntax and bytes, if the request has an idempotency key. */
   private final @Nullable MessageDigest content;
 
@@ -106,6 +110,7 @@ public final class UploadedFiles {
     ownGraph = mode == Mode.ADD_FORM ? commits.store().graph() : null;
     meantForGraph = ownGraph == null;
     this.call = call;
+    this.commits = commits;
     this.intake = intake;
     format = call.parameters().one("format");
     String given = call.parameters().one("base");
@@ -181,7 +186,7 @@ public final class UploadedFiles {
                 } else {
                   upload.read(body, upload.document(name, syntax, upload.base, delivery));
                 }
-                intake.close();
+                upload.unlessFailed(intake::close);
               },
               call.backend().workers()));
       if (upload.content != null) {
@@ -189,6 +194,18 @@ public final class UploadedFiles {
       }
       // A token may have been revoked, or a graph made, while the files came.
       call.renewCatalog();
+      HindsightException failed = upload.failure;
+      if (failed != null) {
+        if (!newNames.isEmpty()) {
+          commits.creates(false);
+        }
+        long first =
+            commits.unlessRepeated(
+                () -> {
+                  throw failed;
+                });
+        return new Result(Json.object("version", first), upload.meantForGraph, commits.creates());
+      }
       long version =
           StorePatience.commit(
               call,
@@ -314,7 +331,7 @@ public final class UploadedFiles {
             // A parser may stop, and close its input, before the end.
           }
         };
-    parse(digested, document);
+    unlessFailed(() -> parse(digested, document));
     try {
       digested.transferTo(OutputStream.nullOutputStream());
     } catch (IOException broken) {
@@ -322,6 +339,19 @@ public final class UploadedFiles {
           ErrorCode.BAD_REQUEST, document.name() + " breaks off: " + broken.getMessage());
     }
     content.update(digest.digest(document.syntax().mediaType().getBytes(UTF_8)));
+  }
+
+  private void unlessFailed(Runnable step) {
+    try {
+      if (failure == null) {
+        step.run();
+      }
+    } catch (HindsightException refusal) {
+      if (!commits.hasKey() || !Commits.mayLast(refusal) || !commits.isKeyTaken()) {
+        throw refusal;
+      }
+      failure = refusal;
+    }
   }
 
   private void parse(InputStream file, Document document) {
@@ -405,6 +435,12 @@ public final class UploadedFiles {
     read(
         body,
         document(name, syntaxOf(format, type, name), other == null ? base : givenBase, delivery));
+    if (intake.endsAbruptly()) {
+      throw new HindsightException(
+          ErrorCode.BAD_DATA,
+          name
+              + ": the patch seems cut short: its last row has neither a line end nor a TC after it");
+    }
     return true;
   }
 

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Graphs keep their stores through replacements, drops, backups and old catalogs. */
 @Timeout(180)
@@ -269,6 +270,54 @@ class GraphHomesTest {
     client.send("POST", "/rollback?store=b&to=" + good).ok();
     assertEquals(List.of("urn:doc:1", "urn:recovered:b:urn%3Adoc%3A1"), graphs());
     assertEquals(List.of(1L, 1L), List.of(quadsOf(client, "b"), quadsOf(client, "lab")));
+  }
+
+  @Test
+  void aRepeatOfALoadThatCouldNoLongerApplyGetsItsVersion() {
+    claim();
+    Client keyed = client.with("Idempotency-Key", "tonight");
+    String quads = OnSmallCluster.numbered(3000).replace(" .", " <urn:doc:1> .");
+    long first = version(keyed.send("POST", "/load?store=b", "application/n-quads", quads));
+    replaceB("<urn:s> <urn:p> <urn:o> .");
+    client.send("POST", "/claim?store=a&prefix=urn:doc:").ok();
+    assertEquals(first, version(keyed.send("POST", "/load?store=b", "application/n-quads", quads)));
+  }
+
+  @Test
+  void aWideLoadThatIsRefusedGivesNoGraphAHome() {
+    assertRefusedLoadLeavesNoHome(6000, "urn:wide:");
+  }
+
+  /** Their names do not fit in one entry of the ledger. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void norDoesOneWithMoreThanNineMebibytesOfNewNames() {
+    assertRefusedLoadLeavesNoHome(6000, "urn:" + "wide".repeat(450));
+  }
+
+  private void assertRefusedLoadLeavesNoHome(int graphs, String prefix) {
+    Client keyed = client.with("Idempotency-Key", "used");
+    keyed.update("INSERT DATA { <urn:a> <urn:p> 1 }").ok();
+    int before = cluster.ledger().snapshot().join().homes().listed().size();
+    String quads =
+        IntStream.range(0, graphs)
+            .mapToObj(i -> "<urn:s> <urn:p> <urn:o> <%s%040d> .\n".formatted(prefix, i))
+            .collect(Collectors.joining());
+    assertEquals(400, keyed.send("POST", "/load?store=b", "application/n-quads", quads).status());
+    assertEquals(before, cluster.ledger().snapshot().join().homes().listed().size());
+  }
+
+  @Test
+  void onlyARollbackThatIsAppliedClaimsItsPrefixAgain() {
+    claim();
+    long good = version(insert(client, "", "urn:doc:1"));
+    replaceB("<urn:wrong> <urn:p> <urn:o> .");
+    Client keyed = client.with("Idempotency-Key", "used");
+    keyed.update("INSERT DATA { <urn:a> <urn:p> 1 }").ok();
+    assertEquals(400, keyed.send("POST", "/rollback?store=b&to=" + good).status());
+    assertEquals("[]", client.get("/stores").json().at("/stores/1/prefixes").toString());
+    client.send("POST", "/rollback?store=b&to=" + good).ok();
+    assertEquals(1, client.get("/stores").json().at("/stores/1/prefixes").size());
   }
 
   @Test

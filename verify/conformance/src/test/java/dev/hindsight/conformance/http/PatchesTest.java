@@ -1,15 +1,25 @@
 package dev.hindsight.conformance.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.apache.jena.riot.Lang;
+import org.apache.jena.riot.RDFParser;
+import org.apache.jena.riot.system.ErrorHandlerFactory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PatchesTest extends OnSmallCluster {
   private static final String TYPE = "application/rdf-patch";
@@ -126,5 +136,121 @@ class PatchesTest extends OnSmallCluster {
     }
     writer.send("POST", "/load", TYPE, "D <urn:s0> <urn:p> \"0\" .\nA <urn:s> <urn:p> 1 .").ok();
     assertEquals(List.of("s,p,1,store:a", "s0,p,0,store:b"), client.quads());
+  }
+
+  private static String dose(int step, boolean chained) {
+    // As rdflib writes the second header.
+    return (chained ? "H id <urn:id:%d> .\nH prev <urn:id:%d>\n".formatted(step, step - 1) : "")
+        + "TX .\nD <urn:s> <urn:p> %d .\nA <urn:s> <urn:p> %d .\nTC .".formatted(step - 1, step);
+  }
+
+  private Client.Reply sendFiles(String... patches) {
+    String head = "--b\r\nContent-Disposition: form-data; name=f; filename=p.rdfp\r\n\r\n";
+    return client.send(
+        "POST",
+        "/load",
+        "multipart/form-data; boundary=b",
+        head + String.join("\r\n" + head, patches) + "\r\n--b--\r\n");
+  }
+
+  @Test
+  void aPatchFollowsTheOneThatItNamesAsItsPrevious() {
+    sendFiles(dose(3, true), dose(1, true), dose(4, true), dose(2, true)).ok();
+    assertEquals(List.of("s,p,4,store:a"), client.quads());
+  }
+
+  @Test
+  void thePatchesOfAnArchiveGoByTheirNumbers() throws IOException {
+    ByteArrayOutputStream archive = new ByteArrayOutputStream();
+    try (ZipOutputStream zip = new ZipOutputStream(archive)) {
+      for (int step : new int[] {10, 9, 11, 8}) {
+        zip.putNextEntry(new ZipEntry(step + ".rdfp"));
+        zip.write(dose(step, false).getBytes(UTF_8));
+      }
+    }
+    client
+        .with("Content-Type", "application/zip")
+        .send("POST", "/load", archive.toByteArray())
+        .ok();
+    assertEquals(List.of("s,p,11,store:a"), client.quads());
+  }
+
+  @Test
+  void aFileThatBreaksOffAfterARowIsRefused() {
+    load("a", numbered(1));
+    String row = "D <urn:s0> <urn:p> \"0\" .";
+    assertEquals("400 BAD_DATA", sendFiles(row).problem());
+    assertEquals(1, export().size());
+    sendFiles(row + "\r\n").ok();
+    assertEquals(Set.of(), export());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"update, 3", "load, 3", "patch, 3", "load, 12000", "patch, 12000"})
+  void aDeleteWithNoGraphMeansTheSameInEveryKindOfWrite(String kind, int count) {
+    String triples = numbered(count).replace("urn:s", "urn:" + "long".repeat(50));
+    for (String target : List.of("a", "a&graph=urn:inA", "b", "b&graph=urn:inB")) {
+      load(target, triples + "<urn:kept> <urn:p> <urn:o> .\n");
+    }
+    String counts = "SELECT ?g (COUNT(*) - 1 AS ?n) { GRAPH ?g { ?s ?p ?o } } GROUP BY ?g";
+    for (String scope : List.of("store=b", "")) {
+      Client.Reply reply =
+          switch (kind) {
+            case "update" ->
+                client.send(
+                    "POST",
+                    "/update?" + scope,
+                    "application/sparql-update",
+                    "DELETE DATA {" + triples + "}");
+            case "load" ->
+                client.send("POST", "/load?delete=true&" + scope, "application/n-triples", triples);
+            default ->
+                client.send("POST", "/load?" + scope, TYPE, triples.replaceAll("(?m)^<", "D <"));
+          };
+      reply.ok();
+      int left = scope.isEmpty() ? 0 : count;
+      assertEquals(
+          List.of("urn:inA," + left, "urn:inB,0", "urn:store:a," + left, "urn:store:b,0"),
+          client.rows(counts));
+    }
+  }
+
+  @Test
+  void aRepeatGetsTheFirstAnswer() {
+    load("a", numbered(1));
+    Client keyed = client.with("Idempotency-Key", "tonight");
+    String patch = "D <urn:s0> <urn:p> \"0\" .\nA <urn:s0> <urn:p> \"1\" .\n";
+    Client.Reply first = keyed.send("POST", "/load", TYPE, patch).ok();
+    assertEquals(1, first.json().get("deleted").asInt());
+    assertEquals(first.body(), keyed.send("POST", "/load", TYPE, patch).body());
+  }
+
+  @Test
+  void aDeletionFromAnotherEnginesDefaultGraphIsRefused() {
+    load("a", numbered(1));
+    String row = "D <urn:s0> <urn:p> \"0\" <urn:x-arq:DefaultGraph> .\n";
+    assertEquals("400 UNSUPPORTED", client.send("POST", "/load", TYPE, row).problem());
+  }
+
+  @Test
+  void aLabelWithAColonCanBePatchedAndSpoilsNoAnswer() {
+    String triple = "_:genid:1 <http://example.org/p> _:genid:2 .\n";
+    client.send("POST", "/load?keep-labels=true", "application/n-triples", triple).ok();
+    for (Lang syntax : List.of(Lang.TURTLE, Lang.TRIG, Lang.RDFXML)) {
+      String answer =
+          client
+              .with("Accept", syntax.getHeaderString())
+              .query("CONSTRUCT WHERE { ?s ?p ?o }")
+              .ok()
+              .body();
+      assertEquals(
+          1,
+          RDFParser.fromString(answer, syntax)
+              .errorHandler(ErrorHandlerFactory.errorHandlerStrict)
+              .toGraph()
+              .size());
+    }
+    client.send("POST", "/load", TYPE, "D " + triple).ok();
+    assertEquals(Set.of(), export());
   }
 }

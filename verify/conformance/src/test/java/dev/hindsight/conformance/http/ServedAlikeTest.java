@@ -130,25 +130,24 @@ class ServedAlikeTest extends OnSmallCluster {
   }
 
   private String reports(int count) {
-    String form =
-        """
+    return Stream.generate(this::report).limit(count).collect(Collectors.joining());
+  }
+
+  private String report() {
+    return """
         <urn:r%1$d> <urn:kind> <urn:k%2$d> .
         <urn:r%1$d> <urn:name> "%3$s %4$d"@%5$s .
         <urn:r%1$d> <urn:dose> %6$s .
         <urn:r%1$d> <urn:at> %7$s .
-        """;
-    return Stream.generate(
-            () ->
-                form.formatted(
-                    random.nextInt(8000),
-                    random.nextInt(5),
-                    any(List.of("Warfarin", "warfarin¹", "Tylenol™", "hæm")),
-                    random.nextInt(900),
-                    any(TAGS).replace("\"", ""),
-                    any(NUMBERS),
-                    any(TIMES)))
-        .limit(count)
-        .collect(Collectors.joining());
+        """
+        .formatted(
+            random.nextInt(8000),
+            random.nextInt(5),
+            any(List.of("Warfarin", "warfarin¹", "Tylenol™", "hæm")),
+            random.nextInt(900),
+            any(TAGS).replace("\"", ""),
+            any(NUMBERS),
+            any(TIMES));
   }
 
   private String any(List<String> choices) {

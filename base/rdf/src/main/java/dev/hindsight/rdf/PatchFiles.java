@@ -1,0 +1,96 @@
+package dev.hindsight.rdf;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The order in which a request's patches apply. It is that of their arrival, but an archive's go by
+ * their names, and a patch always follows the one that its {@code H prev} names.
+ */
+final class PatchFiles {
+  private static final class File {
+    final String name;
+    final long firstRow;
+    long rows;
+    @Nullable String previous;
+
+    File(String name, long firstRow) {
+      this.name = name;
+      this.firstRow = firstRow;
+    }
+  }
+
+  private final List<File> files = new ArrayList<>();
+  private final Map<String, File> byId = new HashMap<>();
+  private long rows;
+
+  void begin(String name) {
+    files.add(new File(name, rows));
+  }
+
+  /** The rows of all files so far. */
+  long rows() {
+    return rows;
+  }
+
+  /** Counts a row of the current file, and gives its number. */
+  long nextRow() {
+    files.getLast().rows++;
+    return rows++;
+  }
+
+  /** Takes a header of the current file, and says whether it is kept. */
+  boolean header(String name, String value) {
+    File current = files.getLast();
+    if (name.equalsIgnoreCase("id")) {
+      return byId.putIfAbsent(value, current) == null;
+    }
+    boolean links =
+        current.previous == null
+            && (name.equalsIgnoreCase("prev") || name.equalsIgnoreCase("previous"));
+    if (links) {
+      current.previous = value;
+    }
+    return links;
+  }
+
+  /** Notes that the last so many files were an archive's. */
+  void sortLast(int count) {
+    files
+        .subList(files.size() - count, files.size())
+        .sort(Comparator.comparing(file -> file.name, NameOrder.BY_NUMBERS));
+  }
+
+  /** From a row's number to its place in the order. */
+  LongUnaryOperator places() {
+    NavigableMap<Long, Long> shifts = new TreeMap<>();
+    Set<File> placed = new HashSet<>();
+    long next = 0;
+    for (File file : files) {
+      Deque<File> chain = new ArrayDeque<>();
+      for (File each = file; each != null && placed.add(each); each = byId.get(each.previous)) {
+        chain.push(each);
+      }
+      for (File each : chain) {
+        if (each.rows > 0) {
+          shifts.put(each.firstRow, next - each.firstRow);
+          next += each.rows;
+        }
+      }
+    }
+    return row -> row + requireNonNull(shifts.floorEntry(row)).getValue();
+  }
+}

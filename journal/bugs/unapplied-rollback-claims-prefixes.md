@@ -1,0 +1,9 @@
+# A rollback that was not applied had claimed a prefix
+
+Status: fixed
+
+- **Found by** a tester of rights.
+- **How it showed.** After `WRITE_NOT_APPLIED`, a writer of another store got 403 for a new graph.
+- **Cause.** Each claim was committed by itself, before the rollback.
+- **Fix.** The claims are part of the rollback's own record. [Its sibling in large loads](failed-load-claims-prefixes.md) is open.
+- **Test.** `GraphHomesTest.onlyARollbackThatIsAppliedClaimsItsPrefixAgain`.

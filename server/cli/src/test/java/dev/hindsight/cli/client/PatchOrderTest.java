@@ -1,0 +1,49 @@
+package dev.hindsight.cli.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PatchOrderTest {
+  private static List<Path> patches(String names) {
+    return Stream.of(names.split(" ", -1)).map(name -> Path.of("v1", name + ".rdfp")).toList();
+  }
+
+  @Test
+  void aFolderGoesByNumbers(@TempDir Path folder) throws IOException {
+    List<Path> files = patches("p-1 p-02 p-9 p-10 q-1").stream().map(folder::resolve).toList();
+    Files.createDirectory(folder.resolve("v1"));
+    for (Path file : files) {
+      Files.createFile(file);
+    }
+    assertEquals(files, LoadPlan.expand(folder.resolve("v1")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1 10 2, 1 2 10",
+    "p-10 p-1 p-2, p-1 p-2 p-10",
+    "d1/x d10/x d2/x, d1/x d2/x d10/x",
+    "b a, b a",
+    "a B, a B",
+    "3 2 1, 3 2 1",
+    "11 10 9, 11 10 9"
+  })
+  void onlyTheOrderOfAWildcardIsChanged(String listed, String applied) {
+    assertEquals(patches(applied), PatchOrder.of(patches(listed)));
+  }
+
+  @Test
+  void aFallingOrderThatAWildcardGivesTooIsRefused() {
+    assertThrows(RuntimeException.class, () -> PatchOrder.of(patches("10 9")));
+  }
+}
