@@ -23,13 +23,14 @@ record ChangeFiles(String name, long ageMillis, Map<String, Long> files) {
 
   /** Lists a log's folder, which need not be open. It blocks. */
   static List<ChangeFiles> list(Path folder) {
+ChangeClock clock = new ChangeClock(folder);
     return SharedDisk.children(folder)
         .filter(path -> PATH.matcher(path.toFile().getName()).matches())
         .map(
             path ->
                 new ChangeFiles(
                     path.toFile().getName(),
-                    ageMillis(path),
+                    clock.ageMillis(path),
                     (Files.isDirectory(path) ? SharedDisk.children(path) : Stream.of(path))
                         .collect(
                             Collectors.toMap(
@@ -42,9 +43,7 @@ record ChangeFiles(String name, long ageMillis, Map<String, Long> files) {
     return new Encoder().list(all, (out, each) -> each.encode(out)).toBytes();
   }
 
-  static long ageMillis(Path path) {
-    return Math.max(0, System.currentTimeMillis() - path.toFile().lastModified());
-  }
+  
 
   /** It blocks. */
   static byte[] read(Path folder, ReplicaRequest.ReadChangeFile request) throws IOException {

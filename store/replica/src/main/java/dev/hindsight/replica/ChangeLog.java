@@ -50,7 +50,8 @@ final class ChangeLog implements AutoCloseable {
 
   private final Path folder;
   private final Shard shard;
-  private final ChangeParts parts;
+  private final ChangeClock clock;
+private final ChangeParts parts;
   private final BulkChanges bulk;
   private final BulkReadings readings;
   private final ScrubSchedule scrub;
@@ -90,8 +91,8 @@ final class ChangeLog implements AutoCloseable {
         Folders.delete(other);
       }
     }
-    parts = new ChangeParts(folder);
-    bulk = new BulkChanges(folder);
+    clock = new ChangeClock(folder);
+parts = new ChangeParts(folder, clock); bulk = new BulkChanges(folder, clock);
     scrub = new ScrubSchedule(() -> SharedDisk.children(folder), this::check);
     readings = new BulkReadings(bulk, shard, this::clearedBy, threads);
     savedBefore = new ChangeParts.Span(parts.lastMissing(parts.newest()), parts.newest());
@@ -302,7 +303,8 @@ final class ChangeLog implements AutoCloseable {
   /** Whether a peer's files have anything up to a version that is wanted here. */
   boolean lacks(ChangeFiles offered, long applied) {
     ChangeParts.Span span = ChangeParts.Span.named(offered.name());
-    return offered.ageMillis() < LONGEST.toMillis()
+    // Or peers would hand an expired file back and forth.
+return offered.ageMillis() + 2 * ChangeClock.MOST_LAG_MILLIS < LONGEST.toMillis()
         && !offered.files().isEmpty()
         && (span == null
             ? offered.version() <= applied && bulk.lacks(offered)
@@ -316,6 +318,7 @@ final class ChangeLog implements AutoCloseable {
   }
 
   void adopt(ChangeFiles offered, Path copy) throws IOException {
+clock.setAge(copy, offered.ageMillis());
     ChangeParts.Span span = ChangeParts.Span.named(offered.name());
     if (span == null) {
       bulk.adopt(offered.version(), copy);
@@ -340,8 +343,8 @@ final class ChangeLog implements AutoCloseable {
 
   /** Call it every second or two, from one thread. */
   void maintain() throws IOException {
-    trim();
-    readings.expire();
+    clock.save();
+trim(); readings.expire();
     long now = Clock.nanos();
     if (now - sealedNanos >= SEALED_EVERY.toNanos()) {
       sealedNanos = now;
@@ -396,8 +399,8 @@ final class ChangeLog implements AutoCloseable {
     }
   }
 
-  private static boolean hasExpired(Path path) {
-    return ChangeFiles.ageMillis(path) > LONGEST.toMillis();
+  private boolean hasExpired(Path path) {
+    return clock.ageMillis(path) > LONGEST.toMillis();
   }
 
   /** Ends work in the background. It does not block. */
@@ -409,6 +412,7 @@ final class ChangeLog implements AutoCloseable {
   public void close() {
     readings.close();
     budget.close();
+clock.save();
     try (parts) {
       // A successor may yet copy them from the closed folder.
       sealThrough(Long.MAX_VALUE);

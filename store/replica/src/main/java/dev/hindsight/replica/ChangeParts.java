@@ -64,6 +64,7 @@ final class ChangeParts implements AutoCloseable {
   }
 
   private final Path folder;
+private final ChangeClock clock;
 
   /** With their {@linkplain ChangeBudget#sizesOf sizes}. */
   private final NavigableMap<Span, Map<Object, Long>> sealed =
@@ -74,7 +75,8 @@ final class ChangeParts implements AutoCloseable {
   /** What the open file has, if there is one. */
   private @Nullable Span open;
 
-  ChangeParts(Path folder) throws IOException {
+  ChangeParts(Path folder, ChangeClock clock) throws IOException {
+this.clock = clock;
     this.folder = folder;
     SharedDisk.children(folder)
         .flatMap(file -> Stream.ofNullable(Span.named(file.toFile().getName())))
@@ -82,7 +84,10 @@ final class ChangeParts implements AutoCloseable {
     open = Files.exists(folder.resolve(OPEN)) ? spanIn(folder.resolve(OPEN)) : null;
   }
 
-  private void enter(Span span) {
+  /** Seals the last file of a folder that is not open, so that peers can list it. */
+static void sealIn(Path folder) throws IOException { new ChangeParts(folder, new ChangeClock(folder)).seal(); }
+
+private void enter(Span span) {
     sealed.put(span, ChangeBudget.sizesOf(Stream.of(folder.resolve(span.name()))));
   }
 
@@ -147,7 +152,8 @@ final class ChangeParts implements AutoCloseable {
   synchronized void seal() throws IOException {
     close();
     if (open != null && Files.exists(folder.resolve(OPEN))) {
-      DurableFiles.move(folder.resolve(OPEN), folder.resolve(open.name()));
+      clock.setAge(folder.resolve(OPEN), 0);
+DurableFiles.move(folder.resolve(OPEN), folder.resolve(open.name()));
       enter(open);
     }
     open = null;

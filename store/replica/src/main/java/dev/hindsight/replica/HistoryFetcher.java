@@ -135,8 +135,7 @@ record HistoryFetcher(ChangeLog log, KeptStates kept, long history, PeerFiles pe
         }
       }
       Path copy = incoming.resolve(wanted.name());
-      Files.setLastModifiedTime(
-          copy, FileTime.fromMillis(System.currentTimeMillis() - wanted.ageMillis()));
+      
       log.adopt(wanted, copy);
       return true;
     } finally {

@@ -260,9 +260,7 @@ final class Hosting implements AutoCloseable {
         () -> {
           if (get(shard.id()) == null) {
             // A crash leaves the last changes in a file that is not listed.
-            new ChangeParts(
-                    ChangeLog.folderIn(folders.of(shard.id()).path(), catalog.history().name()))
-                .seal();
+            ChangeParts.sealIn(ChangeLog.folderIn(folders.of(shard.id()).path(), catalog.history().name()));
           }
         });
     return successors.takeOver(shard);

@@ -1,5 +1,8 @@
 package dev.hindsight.replica;
 
+import java.util.function.Supplier;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.hindsight.core.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,10 +41,16 @@ final class RunningAges {
     return last.age.plus(since);
   }
 
-  void set(Path folder, Duration age) {
+  /** Has a folder start at some age, unless one was saved. It writes nothing. */
+void startAt(Path folder, Supplier<Duration> age) {
+Duration found = read(folder);
+saved.put(folder, new Saved(found.isZero() ? age.get() : found, nanos.getAsLong()));
+}
+
+void set(Path folder, Duration age) {
     saved.put(folder, new Saved(age, nanos.getAsLong()));
     try {
-      Files.writeString(fileOf(folder), Long.toString(age.toSeconds()));
+      DurableFiles.write(fileOf(folder), Long.toString(age.toSeconds()).getBytes(UTF_8));
     } catch (IOException failure) {
       LOG.debug("The age of {} is not saved: {}", folder, failure.getMessage());
     }
@@ -54,7 +63,7 @@ final class RunningAges {
 
   private static Duration read(Path folder) {
     try {
-      return Duration.ofSeconds(Integer.parseUnsignedInt(Files.readString(fileOf(folder))));
+      return Duration.ofSeconds(Integer.toUnsignedLong(Integer.parseUnsignedInt(Files.readString(fileOf(folder)))));
     } catch (IOException | NumberFormatException _) {
       return Duration.ZERO;
     }
