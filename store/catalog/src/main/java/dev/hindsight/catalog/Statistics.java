@@ -1,5 +1,6 @@
 package dev.hindsight.catalog;
 
+import java.util.Set;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
@@ -99,7 +100,17 @@ final class Statistics {
     return rest;
   }
 
-  private Statistics with(long newEpoch, Key key, Counts atEpoch, long now) {
+  /** Without some of a store's predicates, in a new epoch. The other tallies get new slots. */
+Statistics without(int store, Set<Term> predicates) {
+Statistics rest = new Statistics(epoch + 1, HashTreePMap.empty(), Longs.ZEROS, 0);
+for (Map.Entry<Key, Tally> each : tallies.entrySet()) {
+Key key = each.getKey();
+if (key.store != store || !predicates.contains(key.predicate)) { rest = rest.with(rest.epoch, key, each.getValue().atEpoch, triples.get(each.getValue().slot)); }
+}
+return rest;
+}
+
+private Statistics with(long newEpoch, Key key, Counts atEpoch, long now) {
     Tally old = tally(key);
     Tally tally = new Tally(atEpoch, old.slot);
     long growth =

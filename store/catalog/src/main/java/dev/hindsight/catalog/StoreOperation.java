@@ -1,5 +1,7 @@
 package dev.hindsight.catalog;
 
+import dev.hindsight.core.Term;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Decoder;
@@ -14,7 +16,7 @@ public sealed interface StoreOperation
         StoreOperation.Survey,
         StoreOperation.RelyOnHomes,
         StoreOperation.RelyOnDrop,
-        StoreOperation.Rewind {
+        StoreOperation.Rewind, StoreOperation.Forget {
   int store();
 
   /** All its graphs are cleared, and it gives up the prefixes that the record does not claim. */
@@ -38,11 +40,15 @@ public sealed interface StoreOperation
     public static final int LEVEL = 2;
   }
 
-  /** The tags are stored: never reuse one. */
+  /** It has no quad of these predicates, so the catalog drops what it knew of them. From level 2. */
+record Forget(int store, List<Term> predicates) implements StoreOperation {}
+
+/** The tags are stored: never reuse one. */
   static Encoder encode(Encoder out, StoreOperation operation) {
     out.number(operation.store());
     return switch (operation) {
-      case Empty _ -> out.number(0);
+      case Forget forget -> out.number(8).list(forget.predicates(), Encoder::term);
+case Empty _ -> out.number(0);
       case Tidy _ -> out.number(1);
       case Survey _ -> out.number(2);
       case RelyOnHomes _ -> out.number(3);
@@ -66,7 +72,8 @@ public sealed interface StoreOperation
       case 6 ->
           new Standby.Step(Standby.parse(in.string()), requireNonNull(Standby.parse(in.string())));
       case 7 -> new Rewind(store, in.number());
-      default -> throw Decoder.malformed("unknown operation on a store");
+      case 8 -> new Forget(store, in.list(Decoder::term));
+default -> throw Decoder.malformed("unknown operation on a store");
     };
   }
 }

@@ -13,7 +13,7 @@ import org.pcollections.PMap;
 
 /**
  * A superset of what each store holds, and so a proof of what it does not. A catalog keeps the same
- * object until the summary widens, so what is derived from it can be cached by identity.
+ * object until the summary changes, so what is derived from it can be cached by identity.
  */
 public final class Summary {
   static final Summary EMPTY = new Summary(HashTreePMap.empty(), 0, Longs.ZEROS, new Object());
@@ -128,7 +128,20 @@ public final class Summary {
         entries.isEmpty() ? new Object() : origin);
   }
 
-  /** False for the summary of a ledger that was rebuilt, and for any that was read anew. */
+  /** Without some of a store's predicates. It has a new origin, since it has not just grown. */
+Summary without(int store, List<Term> predicates) {
+Summary rest = this;
+for (Term predicate : predicates) {
+Entry old = rest.entry(predicate);
+long freed = Store.idsIn(old.stores).mapToLong(each -> bytes(predicate, old.get(old.subjects, each), old.get(old.objects, each))).sum();
+rest = new Summary(rest.entries.minus(predicate), rest.bytes - freed, rest.changes, new Object());
+for (int other : Store.idsIn(old.stores & ~(1L << store)).toArray()) {
+rest = rest.widened(other, predicate, old.get(old.subjects, other), old.get(old.objects, other));
+} }
+return rest;
+}
+
+/** False for one that has lost a predicate, is of a rebuilt ledger, or was read anew. */
   public boolean hasSameOrigin(Summary other) {
     return origin == other.origin;
   }

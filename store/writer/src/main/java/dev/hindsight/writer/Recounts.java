@@ -99,7 +99,7 @@ public final class Recounts {
     }
   }
 
-  private static long lastCommit(Catalog catalog, int store) {
+  static long lastCommit(Catalog catalog, int store) {
     return catalog.layout().shardsOf(store).stream()
         .mapToLong(shard -> catalog.lastCommit(shard.id()))
         .max()
@@ -142,13 +142,7 @@ public final class Recounts {
     }
     for (Shard shard : catalog.layout().shardsOf(store)) {
       Decoder counts =
-          ask(
-              shard,
-              new ReplicaRequest.Count(
-                  catalog.history().name(),
-                  catalog.version(),
-                  catalog.lastCommit(shard.id()),
-                  largest));
+          askAnyVoter(network, shard, request(catalog, shard, largest), ANSWER_MILLIS);
       largest.forEach(predicate -> excesses.merge(predicate, -counts.number(), Long::sum));
     }
     excesses.values().removeIf(excess -> excess <= 0);
@@ -156,7 +150,11 @@ public final class Recounts {
     return all >= Math.max(LEAST_EXCESS, total / 5) ? excesses : Map.of();
   }
 
-  private Decoder ask(Shard shard, ReplicaRequest request) {
+  static ReplicaRequest request(Catalog catalog, Shard shard, List<Term> predicates) {
+return new ReplicaRequest.Count(catalog.history().name(), catalog.version(), catalog.lastCommit(shard.id()), predicates);
+}
+
+static Decoder askAnyVoter(Network network, Shard shard, ReplicaRequest request, long millis) {
     List<String> nodes = new ArrayList<>(shard.voters());
     Collections.shuffle(nodes);
     HindsightException last = null;
@@ -164,7 +162,7 @@ public final class Recounts {
       try {
         return new Decoder(
             Fiber.await(
-                network.call(node, Service.REPLICA, request.encode(shard.id()), ANSWER_MILLIS)));
+                network.call(node, Service.REPLICA, request.encode(shard.id()), millis)));
       } catch (HindsightException failure) {
         last = failure;
       }

@@ -1,5 +1,6 @@
 package dev.hindsight.writer;
 
+import dev.hindsight.wire.Fiber;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -27,6 +28,7 @@ public final class Writer implements AutoCloseable {
   private final Committer committer;
   private final LoadWorkshop workshop;
   private final PrefixClaims claims;
+private final UnusedPredicates unused;
 
   /**
    * @param scratch a folder for the writer alone, for the files of running loads. What an earlier
@@ -43,6 +45,7 @@ public final class Writer implements AutoCloseable {
         new Committer(network, ledger, copies, Timers.SYSTEM, new SecureRandom().nextLong());
     workshop = new LoadWorkshop(network, scratch);
     claims = new PrefixClaims(committer, workshop.waiters());
+unused = new UnusedPredicates(committer, workshop.waiters());
   }
 
   /**
@@ -97,7 +100,8 @@ public final class Writer implements AutoCloseable {
               write
                   .inserts()
                   .forEach(quad -> graphs.put(quad.graph(), homes.forInsert(quad.graph())));
-              claims.makeRoom(graphs, SMALL_BYTES);
+              unused.reclaim(Fiber.await(committer.catalogs().snapshot()));
+claims.makeRoom(graphs, SMALL_BYTES);
             },
             workshop.waiters())
         .exceptionally(
@@ -146,7 +150,7 @@ public final class Writer implements AutoCloseable {
     return ledger
         .snapshot()
         .thenApplyAsync(
-            catalog -> new BulkLoad(workshop, committer, claims, catalog, rest), workshop.waiters())
+            catalog -> new BulkLoad(workshop, committer, claims, unused.reclaim(catalog), rest), workshop.waiters())
         .exceptionally(
             failure -> {
               throw Committer.notApplied(failure);
