@@ -1,6 +1,5 @@
 package dev.hindsight.catalog;
 
-import java.util.Set;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -11,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +20,9 @@ import org.pcollections.TreePMap;
 public final class Catalog {
 
   /** With a store's id, the setting that has its {@link #narrowedVersion}. */
-private static final String NARROWED = "narrowed/";
+  private static final String NARROWED = "narrowed/";
 
-private final int level;
+  private final int level;
   private final long version;
   private final Layout layout;
   private final Longs lastCommits;
@@ -174,17 +174,28 @@ private final int level;
   }
 
   /** The last version at which some of a store's predicates left the summary, or 0. */
-public long narrowedVersion(int store) { return Long.parseLong(settings.getOrDefault(NARROWED + store, "0")); }
+  public long narrowedVersion(int store) {
+    return Long.parseLong(settings.getOrDefault(NARROWED + store, "0"));
+  }
 
-/** Whether any did since an earlier catalog. It is quick if this one was derived from that. */
-public boolean wasNarrowedAfter(Catalog earlier) {
-return !summary.hasSameOrigin(earlier.summary) && layout.stores().stream().anyMatch(store -> narrowedVersion(store.id()) > earlier.version);
-}
+  /** Whether any did since an earlier catalog. It is quick if this one was derived from that. */
+  public boolean wasNarrowedAfter(Catalog earlier) {
+    return !summary.hasSameOrigin(earlier.summary)
+        && layout.stores().stream()
+            .anyMatch(store -> narrowedVersion(store.id()) > earlier.version);
+  }
 
-/** Whether a record relies on a claim, home or drop that has ended since its write began. A vague one also relies on the predicates that the summary had then. */
-public boolean hasWithdrawn(CommitRecord record) {
-if (record.wholeStores() != 0 && Store.idsIn(record.wholeStores()).anyMatch(store -> narrowedVersion(store) > record.id().begin())) { return true; }
-return record.operations().stream()
+  /**
+   * Whether a record relies on a claim, home or drop that has ended since its write began. A vague
+   * one also relies on the predicates that the summary had then.
+   */
+  public boolean hasWithdrawn(CommitRecord record) {
+    if (record.wholeStores() != 0
+        && Store.idsIn(record.wholeStores())
+            .anyMatch(store -> narrowedVersion(store) > record.id().begin())) {
+      return true;
+    }
+    return record.operations().stream()
         .anyMatch(
             operation ->
                 switch (operation) {
@@ -196,7 +207,8 @@ return record.operations().stream()
                   case StoreOperation.Empty _,
                       StoreOperation.Tidy _,
                       StoreOperation.Survey _,
-                      StoreOperation.Rewind _, StoreOperation.Forget _,
+                      StoreOperation.Rewind _,
+                      StoreOperation.Forget _,
                       Standby.Step _ ->
                       false;
                 });
@@ -370,10 +382,10 @@ return record.operations().stream()
       } else if (operation instanceof StoreOperation.Tidy(int store)) {
         next.emptyings = next.emptyings.tidied(store).releasing(homes, next.homes, next.version);
       } else if (operation instanceof StoreOperation.Forget(int store, List<Term> predicates)) {
-next.summary = next.summary.without(store, predicates);
-next.statistics = next.statistics.without(store, Set.copyOf(predicates));
-next.settings = next.settings.plus(NARROWED + store, Long.toString(next.version));
-} else if (operation instanceof Standby.Step step) {
+        next.summary = next.summary.without(store, predicates);
+        next.statistics = next.statistics.without(store, Set.copyOf(predicates));
+        next.settings = next.settings.plus(NARROWED + store, Long.toString(next.version));
+      } else if (operation instanceof Standby.Step step) {
         next.settings = settings.plus(Standby.SETTING, Standby.text(step.to()));
       }
     }

@@ -132,12 +132,12 @@ public final class CommitRecordBuilder {
   }
 
   /** Notes that a store has no quad of some predicates. The write's reads must prove that. */
-public CommitRecordBuilder forget(int store, List<Term> predicates) {
-operations.add(new StoreOperation.Forget(store, List.copyOf(predicates)));
-return this;
-}
+  public CommitRecordBuilder forget(int store, List<Term> predicates) {
+    operations.add(new StoreOperation.Forget(store, List.copyOf(predicates)));
+    return this;
+  }
 
-/** Has the record refused unless the store is still dropped. */
+  /** Has the record refused unless the store is still dropped. */
   public CommitRecordBuilder relyOnDrop(int store) {
     operations.add(new StoreOperation.RelyOnDrop(store));
     return this;

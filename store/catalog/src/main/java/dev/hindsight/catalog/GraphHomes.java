@@ -237,7 +237,8 @@ public final class GraphHomes {
         case StoreOperation.Tidy _,
             StoreOperation.RelyOnHomes _,
             StoreOperation.RelyOnDrop _,
-            StoreOperation.Rewind _, StoreOperation.Forget _,
+            StoreOperation.Rewind _,
+            StoreOperation.Forget _,
             Standby.Step _ -> {}
       }
     }

@@ -1,11 +1,11 @@
 package dev.hindsight.catalog;
 
-import java.util.Set;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
@@ -101,16 +101,19 @@ final class Statistics {
   }
 
   /** Without some of a store's predicates, in a new epoch. The other tallies get new slots. */
-Statistics without(int store, Set<Term> predicates) {
-Statistics rest = new Statistics(epoch + 1, HashTreePMap.empty(), Longs.ZEROS, 0);
-for (Map.Entry<Key, Tally> each : tallies.entrySet()) {
-Key key = each.getKey();
-if (key.store != store || !predicates.contains(key.predicate)) { rest = rest.with(rest.epoch, key, each.getValue().atEpoch, triples.get(each.getValue().slot)); }
-}
-return rest;
-}
+  Statistics without(int store, Set<Term> predicates) {
+    Statistics rest = new Statistics(epoch + 1, HashTreePMap.empty(), Longs.ZEROS, 0);
+    for (Map.Entry<Key, Tally> each : tallies.entrySet()) {
+      Key key = each.getKey();
+      if (key.store != store || !predicates.contains(key.predicate)) {
+        rest =
+            rest.with(rest.epoch, key, each.getValue().atEpoch, triples.get(each.getValue().slot));
+      }
+    }
+    return rest;
+  }
 
-private Statistics with(long newEpoch, Key key, Counts atEpoch, long now) {
+  private Statistics with(long newEpoch, Key key, Counts atEpoch, long now) {
     Tally old = tally(key);
     Tally tally = new Tally(atEpoch, old.slot);
     long growth =

@@ -1,11 +1,11 @@
 package dev.hindsight.catalog;
 
-import dev.hindsight.core.Term;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Term;
+import java.util.List;
 
 /** What a write does to a store as a whole, or takes for granted of it. */
 public sealed interface StoreOperation
@@ -16,7 +16,8 @@ public sealed interface StoreOperation
         StoreOperation.Survey,
         StoreOperation.RelyOnHomes,
         StoreOperation.RelyOnDrop,
-        StoreOperation.Rewind, StoreOperation.Forget {
+        StoreOperation.Rewind,
+        StoreOperation.Forget {
   int store();
 
   /** All its graphs are cleared, and it gives up the prefixes that the record does not claim. */
@@ -40,15 +41,17 @@ public sealed interface StoreOperation
     public static final int LEVEL = 2;
   }
 
-  /** It has no quad of these predicates, so the catalog drops what it knew of them. From level 2. */
-record Forget(int store, List<Term> predicates) implements StoreOperation {}
+  /**
+   * It has no quad of these predicates, so the catalog drops what it knew of them. From level 2.
+   */
+  record Forget(int store, List<Term> predicates) implements StoreOperation {}
 
-/** The tags are stored: never reuse one. */
+  /** The tags are stored: never reuse one. */
   static Encoder encode(Encoder out, StoreOperation operation) {
     out.number(operation.store());
     return switch (operation) {
       case Forget forget -> out.number(8).list(forget.predicates(), Encoder::term);
-case Empty _ -> out.number(0);
+      case Empty _ -> out.number(0);
       case Tidy _ -> out.number(1);
       case Survey _ -> out.number(2);
       case RelyOnHomes _ -> out.number(3);
@@ -73,7 +76,7 @@ case Empty _ -> out.number(0);
           new Standby.Step(Standby.parse(in.string()), requireNonNull(Standby.parse(in.string())));
       case 7 -> new Rewind(store, in.number());
       case 8 -> new Forget(store, in.list(Decoder::term));
-default -> throw Decoder.malformed("unknown operation on a store");
+      default -> throw Decoder.malformed("unknown operation on a store");
     };
   }
 }

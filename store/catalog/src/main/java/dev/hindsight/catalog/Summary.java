@@ -129,19 +129,28 @@ public final class Summary {
   }
 
   /** Without some of a store's predicates. It has a new origin, since it has not just grown. */
-Summary without(int store, List<Term> predicates) {
-Summary rest = this;
-for (Term predicate : predicates) {
-Entry old = rest.entry(predicate);
-long freed = Store.idsIn(old.stores).mapToLong(each -> bytes(predicate, old.get(old.subjects, each), old.get(old.objects, each))).sum();
-rest = new Summary(rest.entries.minus(predicate), rest.bytes - freed, rest.changes, new Object());
-for (int other : Store.idsIn(old.stores & ~(1L << store)).toArray()) {
-rest = rest.widened(other, predicate, old.get(old.subjects, other), old.get(old.objects, other));
-} }
-return rest;
-}
+  Summary without(int store, List<Term> predicates) {
+    Summary rest = this;
+    for (Term predicate : predicates) {
+      Entry old = rest.entry(predicate);
+      long freed =
+          Store.idsIn(old.stores)
+              .mapToLong(
+                  each -> bytes(predicate, old.get(old.subjects, each), old.get(old.objects, each)))
+              .sum();
+      rest =
+          new Summary(
+              rest.entries.minus(predicate), rest.bytes - freed, rest.changes, new Object());
+      for (int other : Store.idsIn(old.stores & ~(1L << store)).toArray()) {
+        rest =
+            rest.widened(
+                other, predicate, old.get(old.subjects, other), old.get(old.objects, other));
+      }
+    }
+    return rest;
+  }
 
-/** False for one that has lost a predicate, is of a rebuilt ledger, or was read anew. */
+  /** False for one that has lost a predicate, is of a rebuilt ledger, or was read anew. */
   public boolean hasSameOrigin(Summary other) {
     return origin == other.origin;
   }

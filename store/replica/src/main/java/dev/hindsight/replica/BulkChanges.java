@@ -42,13 +42,13 @@ final class BulkChanges {
   private static final long BUILDER_BYTES = 32 << 20;
 
   private final Path folder;
-private final ChangeClock clock;
+  private final ChangeClock clock;
 
   /** By version, the size of each file, by its identity on the disk. */
   private final NavigableMap<Long, Map<Object, Long>> sizes = new ConcurrentSkipListMap<>();
 
   BulkChanges(Path folder, ChangeClock clock) throws IOException {
-this.clock = clock;
+    this.clock = clock;
     this.folder = folder;
     for (Path child : SharedDisk.children(folder).toList()) {
       String name = child.toFile().getName();
@@ -104,7 +104,7 @@ this.clock = clock;
       KeptStates.link(cleared, draft);
     }
     clock.setAge(draft, 0);
-place(version, draft);
+    place(version, draft);
   }
 
   private Path newDraft(String name) throws IOException {
@@ -153,8 +153,9 @@ place(version, draft);
         Folders.sync(file);
       }
       synchronized (this) {
-        FrozenSegments.replace(pathOf(version), built); measure(version);
-clock.setAge(pathOf(version), 0);
+        FrozenSegments.replace(pathOf(version), built);
+        measure(version);
+        clock.setAge(pathOf(version), 0);
       }
     } catch (IOException | UncheckedIOException | HindsightException failure) {
       LOG.info("All of the shard before version {} is kept: {}", version, failure.getMessage());

@@ -14,19 +14,21 @@ import java.time.Duration;
 final class ChangeClock {
   static final long MOST_LAG_MILLIS = 60_000;
 
-private final RunningAges saved = new RunningAges(Clock::nanos);
+  private final RunningAges saved = new RunningAges(Clock::nanos);
   private final Path name;
-private long savedMillis;
+  private long savedMillis;
 
   /** If no reading was saved, it goes on from the date of the folder's newest file. */
   ChangeClock(Path folder) {
     name = folder.resolveSibling("changes");
-    saved.startAt(name, () ->
-          Duration.ofMillis(
-              SharedDisk.children(folder)
-                  .mapToLong(file -> file.toFile().lastModified())
-                  .max()
-                  .orElseGet(System::currentTimeMillis)));
+    saved.startAt(
+        name,
+        () ->
+            Duration.ofMillis(
+                SharedDisk.children(folder)
+                    .mapToLong(file -> file.toFile().lastModified())
+                    .max()
+                    .orElseGet(System::currentTimeMillis)));
   }
 
   private synchronized long nowMillis() {
@@ -34,8 +36,11 @@ private long savedMillis;
   }
 
   /** Call it often. It saves the reading once a minute, for restarts and listings. */
-synchronized void save() {
-if (nowMillis() - savedMillis > MOST_LAG_MILLIS) { savedMillis = nowMillis(); saved.set(name, Duration.ofMillis(savedMillis)); }
+  synchronized void save() {
+    if (nowMillis() - savedMillis > MOST_LAG_MILLIS) {
+      savedMillis = nowMillis();
+      saved.set(name, Duration.ofMillis(savedMillis));
+    }
   }
 
   long ageMillis(Path path) {

@@ -23,7 +23,7 @@ record ChangeFiles(String name, long ageMillis, Map<String, Long> files) {
 
   /** Lists a log's folder, which need not be open. It blocks. */
   static List<ChangeFiles> list(Path folder) {
-ChangeClock clock = new ChangeClock(folder);
+    ChangeClock clock = new ChangeClock(folder);
     return SharedDisk.children(folder)
         .filter(path -> PATH.matcher(path.toFile().getName()).matches())
         .map(
@@ -42,8 +42,6 @@ ChangeClock clock = new ChangeClock(folder);
   static byte[] encode(List<ChangeFiles> all) {
     return new Encoder().list(all, (out, each) -> each.encode(out)).toBytes();
   }
-
-  
 
   /** It blocks. */
   static byte[] read(Path folder, ReplicaRequest.ReadChangeFile request) throws IOException {

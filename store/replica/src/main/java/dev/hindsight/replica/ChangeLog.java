@@ -51,7 +51,7 @@ final class ChangeLog implements AutoCloseable {
   private final Path folder;
   private final Shard shard;
   private final ChangeClock clock;
-private final ChangeParts parts;
+  private final ChangeParts parts;
   private final BulkChanges bulk;
   private final BulkReadings readings;
   private final ScrubSchedule scrub;
@@ -92,7 +92,8 @@ private final ChangeParts parts;
       }
     }
     clock = new ChangeClock(folder);
-parts = new ChangeParts(folder, clock); bulk = new BulkChanges(folder, clock);
+    parts = new ChangeParts(folder, clock);
+    bulk = new BulkChanges(folder, clock);
     scrub = new ScrubSchedule(() -> SharedDisk.children(folder), this::check);
     readings = new BulkReadings(bulk, shard, this::clearedBy, threads);
     savedBefore = new ChangeParts.Span(parts.lastMissing(parts.newest()), parts.newest());
@@ -304,7 +305,7 @@ parts = new ChangeParts(folder, clock); bulk = new BulkChanges(folder, clock);
   boolean lacks(ChangeFiles offered, long applied) {
     ChangeParts.Span span = ChangeParts.Span.named(offered.name());
     // Or peers would hand an expired file back and forth.
-return offered.ageMillis() + 2 * ChangeClock.MOST_LAG_MILLIS < LONGEST.toMillis()
+    return offered.ageMillis() + 2 * ChangeClock.MOST_LAG_MILLIS < LONGEST.toMillis()
         && !offered.files().isEmpty()
         && (span == null
             ? offered.version() <= applied && bulk.lacks(offered)
@@ -318,7 +319,7 @@ return offered.ageMillis() + 2 * ChangeClock.MOST_LAG_MILLIS < LONGEST.toMillis(
   }
 
   void adopt(ChangeFiles offered, Path copy) throws IOException {
-clock.setAge(copy, offered.ageMillis());
+    clock.setAge(copy, offered.ageMillis());
     ChangeParts.Span span = ChangeParts.Span.named(offered.name());
     if (span == null) {
       bulk.adopt(offered.version(), copy);
@@ -344,7 +345,8 @@ clock.setAge(copy, offered.ageMillis());
   /** Call it every second or two, from one thread. */
   void maintain() throws IOException {
     clock.save();
-trim(); readings.expire();
+    trim();
+    readings.expire();
     long now = Clock.nanos();
     if (now - sealedNanos >= SEALED_EVERY.toNanos()) {
       sealedNanos = now;
@@ -412,7 +414,7 @@ trim(); readings.expire();
   public void close() {
     readings.close();
     budget.close();
-clock.save();
+    clock.save();
     try (parts) {
       // A successor may yet copy them from the closed folder.
       sealThrough(Long.MAX_VALUE);

@@ -64,7 +64,7 @@ final class ChangeParts implements AutoCloseable {
   }
 
   private final Path folder;
-private final ChangeClock clock;
+  private final ChangeClock clock;
 
   /** With their {@linkplain ChangeBudget#sizesOf sizes}. */
   private final NavigableMap<Span, Map<Object, Long>> sealed =
@@ -76,7 +76,7 @@ private final ChangeClock clock;
   private @Nullable Span open;
 
   ChangeParts(Path folder, ChangeClock clock) throws IOException {
-this.clock = clock;
+    this.clock = clock;
     this.folder = folder;
     SharedDisk.children(folder)
         .flatMap(file -> Stream.ofNullable(Span.named(file.toFile().getName())))
@@ -85,9 +85,11 @@ this.clock = clock;
   }
 
   /** Seals the last file of a folder that is not open, so that peers can list it. */
-static void sealIn(Path folder) throws IOException { new ChangeParts(folder, new ChangeClock(folder)).seal(); }
+  static void sealIn(Path folder) throws IOException {
+    new ChangeParts(folder, new ChangeClock(folder)).seal();
+  }
 
-private void enter(Span span) {
+  private void enter(Span span) {
     sealed.put(span, ChangeBudget.sizesOf(Stream.of(folder.resolve(span.name()))));
   }
 
@@ -153,7 +155,7 @@ private void enter(Span span) {
     close();
     if (open != null && Files.exists(folder.resolve(OPEN))) {
       clock.setAge(folder.resolve(OPEN), 0);
-DurableFiles.move(folder.resolve(OPEN), folder.resolve(open.name()));
+      DurableFiles.move(folder.resolve(OPEN), folder.resolve(open.name()));
       enter(open);
     }
     open = null;

@@ -12,7 +12,6 @@ import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -135,7 +134,7 @@ record HistoryFetcher(ChangeLog log, KeptStates kept, long history, PeerFiles pe
         }
       }
       Path copy = incoming.resolve(wanted.name());
-      
+
       log.adopt(wanted, copy);
       return true;
     } finally {

@@ -260,7 +260,8 @@ final class Hosting implements AutoCloseable {
         () -> {
           if (get(shard.id()) == null) {
             // A crash leaves the last changes in a file that is not listed.
-            ChangeParts.sealIn(ChangeLog.folderIn(folders.of(shard.id()).path(), catalog.history().name()));
+            ChangeParts.sealIn(
+                ChangeLog.folderIn(folders.of(shard.id()).path(), catalog.history().name()));
           }
         });
     return successors.takeOver(shard);

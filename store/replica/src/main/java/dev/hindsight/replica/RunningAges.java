@@ -1,7 +1,7 @@
 package dev.hindsight.replica;
 
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.hindsight.core.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,12 +43,12 @@ final class RunningAges {
   }
 
   /** Has a folder start at some age, unless one was saved. It writes nothing. */
-void startAt(Path folder, Supplier<Duration> age) {
-Duration found = read(folder);
-saved.put(folder, new Saved(found.isZero() ? age.get() : found, nanos.getAsLong()));
-}
+  void startAt(Path folder, Supplier<Duration> age) {
+    Duration found = read(folder);
+    saved.put(folder, new Saved(found.isZero() ? age.get() : found, nanos.getAsLong()));
+  }
 
-void set(Path folder, Duration age) {
+  void set(Path folder, Duration age) {
     saved.put(folder, new Saved(age, nanos.getAsLong()));
     try {
       DurableFiles.write(fileOf(folder), Long.toString(age.toSeconds()).getBytes(UTF_8));
@@ -63,7 +64,8 @@ void set(Path folder, Duration age) {
 
   private static Duration read(Path folder) {
     try {
-      return Duration.ofSeconds(Integer.toUnsignedLong(Integer.parseUnsignedInt(Files.readString(fileOf(folder)))));
+      return Duration.ofSeconds(
+          Integer.toUnsignedLong(Integer.parseUnsignedInt(Files.readString(fileOf(folder)))));
     } catch (IOException | NumberFormatException _) {
       return Duration.ZERO;
     }

@@ -245,19 +245,30 @@ class RetainedChangesTest {
   }
 
   /** All that the node has dated is put a month back, which is the same as a clock that jumps. */
-@Test
-void aTimeOfDayThatJumpsAheadDeletesNone() throws IOException {
-VOTERS.forEach(cluster::stop);
-Path shard = cluster.folderOf("a").resolve("shard-0");
-Instant then = Instant.now().minus(Duration.ofDays(30));
-List<Path> kept = Folders.list(shard.resolve("changes-0"));
-for (Path each : kept) { Files.setLastModifiedTime(each, FileTime.from(then)); }
-Files.writeString(shard.resolve("changes.age"), Long.toString(then.getEpochSecond()));
-try (ChangeLog log = new ChangeLog(shard, cluster.ledger.latest().layout().shard(0), 0, new ChangeBudget(shard.toFile()), Runnable::run)) { log.maintain(); }
-assertEquals(kept, Folders.list(shard.resolve("changes-0")));
-}
+  @Test
+  void aTimeOfDayThatJumpsAheadDeletesNone() throws IOException {
+    VOTERS.forEach(cluster::stop);
+    Path shard = cluster.folderOf("a").resolve("shard-0");
+    Instant then = Instant.now().minus(Duration.ofDays(30));
+    List<Path> kept = Folders.list(shard.resolve("changes-0"));
+    for (Path each : kept) {
+      Files.setLastModifiedTime(each, FileTime.from(then));
+    }
+    Files.writeString(shard.resolve("changes.age"), Long.toString(then.getEpochSecond()));
+    try (ChangeLog log =
+        new ChangeLog(
+            shard,
+            cluster.ledger.latest().layout().shard(0),
+            0,
+            new ChangeBudget(shard.toFile()),
+            Runnable::run)) {
+      log.maintain();
+    }
+    assertEquals(kept, Folders.list(shard.resolve("changes-0")));
+  }
 
-@Test void theyGoAfterSevenDays() throws IOException {
+  @Test
+  void theyGoAfterSevenDays() throws IOException {
     cluster.stop("a");
     Path changes = cluster.folderOf("a").resolve("shard-0/changes-0");
     for (Path each : Folders.list(changes)) {

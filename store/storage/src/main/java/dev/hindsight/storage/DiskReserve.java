@@ -1,6 +1,7 @@
 package dev.hindsight.storage;
 
 import java.io.File;
+import java.io.IOException;
 import java.time.Duration;
 
 /**
@@ -19,6 +20,20 @@ public final class DiskReserve {
 
   public static long bytes(long diskBytes) {
     return Math.min(diskBytes / 16, MOST_BYTES);
+  }
+
+  /**
+   * Gives a check for a long write that can be put off, such as a merge. It fails once the write
+   * would leave logs and flushes less than half of the reserve. On a disk that is fuller already, a
+   * write may take half of what is free, since merging is also what frees the room of deleted data.
+   */
+  static Maintenance.Work guard(File disk) {
+    long floor = Math.min(bytes(disk.getTotalSpace()), disk.getUsableSpace()) / 2;
+    return () -> {
+      if (disk.getUsableSpace() < floor) {
+        throw new IOException("it would fill the disk");
+      }
+    };
   }
 
   /** What is free beyond the reserve. */

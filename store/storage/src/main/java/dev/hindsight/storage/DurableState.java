@@ -2,6 +2,7 @@ package dev.hindsight.storage;
 
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,14 +17,16 @@ import java.util.stream.Stream;
  */
 final class DurableState {
   private final Path directory;
+  private final File disk;
   private final ReadableVersions timeline;
   private final Object flushing = new Object();
   private volatile List<Segment> segments;
   private volatile long version;
   volatile Runnable beforeFlush = () -> {};
 
-  DurableState(Path directory, ReadableVersions timeline, List<Segment> segments) {
+  DurableState(Path directory, File disk, ReadableVersions timeline, List<Segment> segments) {
     this.directory = directory;
+    this.disk = disk;
     this.timeline = timeline;
     this.segments = List.copyOf(segments);
     this.version = timeline.applied();
@@ -186,7 +189,10 @@ final class DurableState {
     if (content.outline().termCount() == 0) {
       return List.of();
     }
-    Path file = SegmentWriter.write(directory, content);
+    Path file =
+        replaced.isEmpty()
+            ? SegmentWriter.write(directory, content)
+            : SegmentWriter.write(directory, content, DiskReserve.guard(disk));
     replaced.forEach(Segment::retire);
     return List.of(Segment.open(file, false));
   }

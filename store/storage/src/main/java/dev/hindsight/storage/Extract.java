@@ -81,7 +81,8 @@ public record Extract(Predicate<Term> predicates, LongPredicate subjects, Runnab
     try (Tables tables = new Tables()) {
       Merge merge = new Merge(inputs, around, this, tables);
       return merge.outline().termCount() > 0
-          ? Optional.of(SegmentWriter.write(directory, merge))
+          ? Optional.of(
+              SegmentWriter.write(directory, merge, DiskReserve.guard(directory.toFile())))
           : Optional.empty();
     }
   }

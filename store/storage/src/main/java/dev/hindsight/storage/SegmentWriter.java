@@ -26,10 +26,17 @@ final class SegmentWriter {
 
   /** Writes a new file in a folder, without syncing its end. A failure leaves no file. */
   static Path write(Path directory, Content content) throws IOException {
+    return write(directory, content, () -> {});
+  }
+
+  /** The same, unless a {@linkplain DiskReserve#guard check for room} fails on the way. */
+  static Path write(Path directory, Content content, Maintenance.Work checkRoom)
+      throws IOException {
     Outline outline = content.outline();
     Path path = Segment.newPath(directory);
     try (StoredFile.Output output = new StoredFile.Output(path, Segment.MARKER);
         Tables tables = new Tables()) {
+      output.checkRoom = checkRoom;
       Encoder metadata = new Encoder();
       writeTerms(directory, output, content, metadata);
       boolean tagged = outline.hasDeletions() || outline.graphs().size() > 1;

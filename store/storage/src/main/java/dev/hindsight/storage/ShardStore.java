@@ -33,10 +33,11 @@ public final class ShardStore implements AutoCloseable {
   private final Maintenance maintenance;
   private final PreparedLoads loads;
 
-  private ShardStore(Path directory, long version, List<Segment> segments, PastVersions past) {
+  private ShardStore(
+      Path directory, File disk, long version, List<Segment> segments, PastVersions past) {
     timeline = new ReadableVersions(version, segments, past);
     loads = new PreparedLoads(directory, timeline);
-    durable = new DurableState(directory, timeline, segments);
+    durable = new DurableState(directory, disk, timeline, segments);
     maintenance = new Maintenance(timeline, durable);
   }
 
@@ -61,7 +62,8 @@ public final class ShardStore implements AutoCloseable {
    * The same, but nothing is merged before {@link #keepSubjects}, which would make that needless.
    */
   public static ShardStore openToRewrite(Path directory, Supplier<List<Path>> onDisk) {
-    ShardStore store = openIdle(directory, pastOf(directory, onDisk, directory.toFile()));
+    ShardStore store =
+        openIdle(directory, directory.toFile(), pastOf(directory, onDisk, directory.toFile()));
     store.maintenance.expectRewrite();
     return store;
   }
@@ -77,7 +79,7 @@ public final class ShardStore implements AutoCloseable {
   }
 
   static ShardStore open(Path directory, Supplier<List<Path>> onDisk, File disk) {
-    return open(directory, pastOf(directory, onDisk, disk));
+    return openMerging(directory, disk, pastOf(directory, onDisk, disk));
   }
 
   private static PastVersions pastOf(Path directory, Supplier<List<Path>> onDisk, File disk) {
@@ -86,12 +88,16 @@ public final class ShardStore implements AutoCloseable {
   }
 
   static ShardStore open(Path directory, PastVersions past) {
-    ShardStore store = openIdle(directory, past);
+    return openMerging(directory, directory.toFile(), past);
+  }
+
+  private static ShardStore openMerging(Path directory, File disk, PastVersions past) {
+    ShardStore store = openIdle(directory, disk, past);
     store.maintenance.mergeSoon();
     return store;
   }
 
-  private static ShardStore openIdle(Path directory, PastVersions past) {
+  private static ShardStore openIdle(Path directory, File disk, PastVersions past) {
     List<Segment> segments = new ArrayList<>();
     try {
       Files.createDirectories(directory);
@@ -109,7 +115,7 @@ public final class ShardStore implements AutoCloseable {
       Folders.sync(directory);
       removeLeftovers(directory, segments);
       Folders.delete(directory.resolve(PastFiles.FOLDER));
-      return new ShardStore(directory, manifest.version(), segments, past);
+      return new ShardStore(directory, disk, manifest.version(), segments, past);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     } finally {

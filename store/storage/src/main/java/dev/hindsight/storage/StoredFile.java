@@ -107,6 +107,9 @@ final class StoredFile {
     private long drained;
     private long synced;
 
+    /** Runs after each part of a long file has been written, and may fail the rest. */
+    Maintenance.Work checkRoom = () -> {};
+
     Output(Path path, int marker) throws IOException {
       file = new FileOutputStream(path.toFile());
       buffer.fixed((long) FORMAT << Integer.SIZE | marker);
@@ -120,6 +123,7 @@ final class StoredFile {
     Encoder buffer() throws IOException {
       if (buffer.size() >= WRITE_BYTES) {
         drain();
+        checkRoom.run();
       }
       return buffer;
     }

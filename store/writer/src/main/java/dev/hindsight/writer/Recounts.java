@@ -141,8 +141,7 @@ public final class Recounts {
       return Map.of();
     }
     for (Shard shard : catalog.layout().shardsOf(store)) {
-      Decoder counts =
-          askAnyVoter(network, shard, request(catalog, shard, largest), ANSWER_MILLIS);
+      Decoder counts = askAnyVoter(network, shard, request(catalog, shard, largest), ANSWER_MILLIS);
       largest.forEach(predicate -> excesses.merge(predicate, -counts.number(), Long::sum));
     }
     excesses.values().removeIf(excess -> excess <= 0);
@@ -151,18 +150,18 @@ public final class Recounts {
   }
 
   static ReplicaRequest request(Catalog catalog, Shard shard, List<Term> predicates) {
-return new ReplicaRequest.Count(catalog.history().name(), catalog.version(), catalog.lastCommit(shard.id()), predicates);
-}
+    return new ReplicaRequest.Count(
+        catalog.history().name(), catalog.version(), catalog.lastCommit(shard.id()), predicates);
+  }
 
-static Decoder askAnyVoter(Network network, Shard shard, ReplicaRequest request, long millis) {
+  static Decoder askAnyVoter(Network network, Shard shard, ReplicaRequest request, long millis) {
     List<String> nodes = new ArrayList<>(shard.voters());
     Collections.shuffle(nodes);
     HindsightException last = null;
     for (String node : nodes) {
       try {
         return new Decoder(
-            Fiber.await(
-                network.call(node, Service.REPLICA, request.encode(shard.id()), millis)));
+            Fiber.await(network.call(node, Service.REPLICA, request.encode(shard.id()), millis)));
       } catch (HindsightException failure) {
         last = failure;
       }

@@ -66,7 +66,8 @@ final class UnusedPredicates {
     Seen seen = new Seen(Recounts.lastCommit(catalog, store.id()), catalog.contentBytes());
     if (seen.equals(examined.get(store.id()))
         || catalog.outages().covers(store.id())
-        || committer.timers.nowMillis() < restsUntilMillis.getOrDefault(store.id(), Long.MIN_VALUE)) {
+        || committer.timers.nowMillis()
+            < restsUntilMillis.getOrDefault(store.id(), Long.MIN_VALUE)) {
       return;
     }
     try {
@@ -80,7 +81,8 @@ final class UnusedPredicates {
     } catch (ReadsChanged _) {
       LOG.debug("Store {} was written while its predicates were counted", store.name());
     } catch (HindsightException failure) {
-      LOG.info("Store {} keeps its unused predicates for now: {}", store.name(), failure.getMessage());
+      LOG.info(
+          "Store {} keeps its unused predicates for now: {}", store.name(), failure.getMessage());
       restsUntilMillis.put(store.id(), committer.timers.nowMillis() + REST_MILLIS);
     }
   }
@@ -116,10 +118,13 @@ final class UnusedPredicates {
 
   private void forget(Catalog counted, Store store, List<Term> predicates) {
     List<Region> absent = predicates.stream().map(name -> Region.of(null, name, null)).toList();
-    ReadSet reads = new ReadSet(counted.version(), absent, store.mask()).under(store.mask(), List.of());
+    ReadSet reads =
+        new ReadSet(counted.version(), absent, store.mask()).under(store.mask(), List.of());
     Fiber.await(
         committer.describe(
-            Write.EMPTY.withReads(reads), record -> record.forget(store.id(), predicates), waiters));
+            Write.EMPTY.withReads(reads),
+            record -> record.forget(store.id(), predicates),
+            waiters));
   }
 
   private static List<List<Term>> batches(List<Term> predicates) {

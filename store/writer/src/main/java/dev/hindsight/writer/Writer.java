@@ -1,11 +1,11 @@
 package dev.hindsight.writer;
 
-import dev.hindsight.wire.Fiber;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.writer.protocol.Timers;
 import java.nio.file.Path;
@@ -28,7 +28,7 @@ public final class Writer implements AutoCloseable {
   private final Committer committer;
   private final LoadWorkshop workshop;
   private final PrefixClaims claims;
-private final UnusedPredicates unused;
+  private final UnusedPredicates unused;
 
   /**
    * @param scratch a folder for the writer alone, for the files of running loads. What an earlier
@@ -45,7 +45,7 @@ private final UnusedPredicates unused;
         new Committer(network, ledger, copies, Timers.SYSTEM, new SecureRandom().nextLong());
     workshop = new LoadWorkshop(network, scratch);
     claims = new PrefixClaims(committer, workshop.waiters());
-unused = new UnusedPredicates(committer, workshop.waiters());
+    unused = new UnusedPredicates(committer, workshop.waiters());
   }
 
   /**
@@ -101,7 +101,7 @@ unused = new UnusedPredicates(committer, workshop.waiters());
                   .inserts()
                   .forEach(quad -> graphs.put(quad.graph(), homes.forInsert(quad.graph())));
               unused.reclaim(Fiber.await(committer.catalogs().snapshot()));
-claims.makeRoom(graphs, SMALL_BYTES);
+              claims.makeRoom(graphs, SMALL_BYTES);
             },
             workshop.waiters())
         .exceptionally(
@@ -150,7 +150,8 @@ claims.makeRoom(graphs, SMALL_BYTES);
     return ledger
         .snapshot()
         .thenApplyAsync(
-            catalog -> new BulkLoad(workshop, committer, claims, unused.reclaim(catalog), rest), workshop.waiters())
+            catalog -> new BulkLoad(workshop, committer, claims, unused.reclaim(catalog), rest),
+            workshop.waiters())
         .exceptionally(
             failure -> {
               throw Committer.notApplied(failure);

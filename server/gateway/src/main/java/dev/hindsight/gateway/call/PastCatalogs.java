@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Gives a catalog with which to read an earlier version. For any thread.
  *
  * <p>A later catalog will do, since its summary only widens and its graphs keep their homes. So a
- * gateway need not have heard of the version. The exceptions are a split, the emptying of a store and the forgetting of predicates, and only the catalog from just before each of those is kept.
+ * gateway need not have heard of the version. The exceptions are a split, the emptying of a store
+ * and the forgetting of predicates, and only the catalog from just before each of those is kept.
  */
 public final class PastCatalogs implements CommitListener {
   /** Longer than replicas keep a version that nobody reads. */
@@ -40,7 +41,8 @@ public final class PastCatalogs implements CommitListener {
     heard = to;
     if (before != null
         && (to.layout().shards().size() != before.layout().shards().size()
-            || to.wasEmptiedAfter(before) || to.wasNarrowedAfter(before))) {
+            || to.wasEmptiedAfter(before)
+            || to.wasNarrowedAfter(before))) {
       kept.put(before.version(), before);
       EXPIRY.execute(() -> kept.remove(before.version(), before));
     }
@@ -77,7 +79,9 @@ public final class PastCatalogs implements CommitListener {
     return shardsOf(stores, later)
         .allMatch(
             shard ->
-                shard.bornVersion() <= version && later.emptiedVersion(shard.store()) <= version && later.narrowedVersion(shard.store()) <= version);
+                shard.bornVersion() <= version
+                    && later.emptiedVersion(shard.store()) <= version
+                    && later.narrowedVersion(shard.store()) <= version);
   }
 
   private static Stream<Shard> shardsOf(long stores, Catalog catalog) {

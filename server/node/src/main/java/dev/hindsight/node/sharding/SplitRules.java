@@ -62,7 +62,10 @@ record SplitRules(Layout layout, Disks disks, long chosenBound) {
     return tooFullToSplit(shard, disk -> disk.freeBytes);
   }
 
-  /** A node whose disk could not take the halves beside the whole, while another shard merges. */
+  /**
+   * A node whose disk could not take the halves beside the whole. Other shards' merges get no room
+   * set aside, since they are put off when there is none.
+   */
   private Optional<String> tooFullToSplit(Shard shard, ToLongFunction<Disk> room) {
     List<Disk> used = disks.holders(shard).map(disks::of).toList();
     return disks
@@ -71,14 +74,8 @@ record SplitRules(Layout layout, Disks disks, long chosenBound) {
             node -> {
               Disk disk = disks.of(node);
               long halves = disks.bytes(shard) * Collections.frequency(used, disk);
-              long merging =
-                  disks
-                      .shardsOn(disk)
-                      .filter(other -> other.id() != shard.id())
-                      .mapToLong(disks::bytes)
-                      .max()
-                      .orElse(0);
-              return room.applyAsLong(disk) < halves + halves / 4 + merging;
+
+              return room.applyAsLong(disk) < halves + halves / 4;
             })
         .findFirst();
   }

@@ -358,7 +358,6 @@ class SharderTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aShardIsSplitBesideKeptStates() {
     assertEquals(4, fullOfKeptStates().live().count());
   }

@@ -60,28 +60,31 @@ class WideDataTest extends OnSmallCluster {
   }
 
   @Test
-void predicatesThatNoTripleHasAnyMoreMakeRoomForNewOnes(@TempDir Path folder) throws Exception {
-try (SmallCluster own = new SmallCluster(folder)) {
-Client gateway = own.gateway();
-String kept = "<urn:kept" + "k".repeat(100_000) + ">";
-gateway.update("INSERT DATA { <urn:s> " + kept + " 1 }").ok();
-loadQuads(gateway, "<urn:s> " + kept + " <urn:o> <urn:passing> .").ok();
-// Each kind of write passes the limit in all.
-for (String name : List.of("a", "b", "c", "d")) {
-gateway.update("CLEAR GRAPH <urn:passing>").ok();
-loadQuads(gateway, longPredicates(name, 2600).replace(" .", " <urn:passing> .")).ok();
-}
-for (int i = 0; i < 24; i++) {
-String triple = "{ <urn:s> <urn:%d%s> 1 }".formatted(i, "p".repeat(1 << 20));
-gateway.update("INSERT DATA " + triple).ok();
-gateway.update("DELETE DATA " + triple).ok();
-}
-assertEquals(List.of("1"), gateway.rows("SELECT ?o { ?s " + kept + " ?o }"));
-assertEquals(List.of("urn:o"), gateway.rows("SELECT ?o { ?s <urn:" + "d".repeat(4000) + "7> ?o }"));
-assertEquals(List.of("2601"), gateway.rows("SELECT (COUNT(*) AS ?n) { ?s ?p ?o }"));
-} }
+  void predicatesThatNoTripleHasAnyMoreMakeRoomForNewOnes(@TempDir Path folder) throws Exception {
+    try (SmallCluster own = new SmallCluster(folder)) {
+      Client gateway = own.gateway();
+      String kept = "<urn:kept" + "k".repeat(100_000) + ">";
+      gateway.update("INSERT DATA { <urn:s> " + kept + " 1 }").ok();
+      loadQuads(gateway, "<urn:s> " + kept + " <urn:o> <urn:passing> .").ok();
+      // Each kind of write passes the limit in all.
+      for (String name : List.of("a", "b", "c", "d")) {
+        gateway.update("CLEAR GRAPH <urn:passing>").ok();
+        loadQuads(gateway, longPredicates(name, 2600).replace(" .", " <urn:passing> .")).ok();
+      }
+      for (int i = 0; i < 24; i++) {
+        String triple = "{ <urn:s> <urn:%d%s> 1 }".formatted(i, "p".repeat(1 << 20));
+        gateway.update("INSERT DATA " + triple).ok();
+        gateway.update("DELETE DATA " + triple).ok();
+      }
+      assertEquals(List.of("1"), gateway.rows("SELECT ?o { ?s " + kept + " ?o }"));
+      assertEquals(
+          List.of("urn:o"), gateway.rows("SELECT ?o { ?s <urn:" + "d".repeat(4000) + "7> ?o }"));
+      assertEquals(List.of("2601"), gateway.rows("SELECT (COUNT(*) AS ?n) { ?s ?p ?o }"));
+    }
+  }
 
-@Test void aWideLoadIsSeenByCachedQueriesAndOldPredicates() {
+  @Test
+  void aWideLoadIsSeenByCachedQueriesAndOldPredicates() {
     String members =
         lines(
             8000,
