@@ -1,5 +1,8 @@
 package dev.hindsight.replica;
 
+import java.util.stream.Stream;
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.GraphHomes;
@@ -72,6 +75,12 @@ public final class Salvage {
   private FencedStore fenced;
   private List<Shard> exportedShards = List.of();
 
+  /** The branches that were left behind. The export is of the last. */
+  private List<Branch> lost = List.of();
+
+  /** By whether the export is loaded. */
+  private final Map<Boolean, SavedWrites> saved = new HashMap<>();
+
   /** In the versions of the export's branch. */
   private Coverage coverage = Coverage.ALL;
 
@@ -82,7 +91,7 @@ public final class Salvage {
    * Looks at the store, and fails if it is still waived.
    *
    * @param nodes the replica nodes of the cluster's configuration
-   * @param folder for this store's salvage alone. It needs room for about three times the store
+   * @param folder for this store's salvage alone. It needs room for about five times the store
    */
   public Salvage(
       Network network,
@@ -159,7 +168,7 @@ public final class Salvage {
     tidy();
     Path scratch = Folders.create(folder).resolve("scratch");
     Branch present = fenced.present();
-    List<Branch> lost = fenced.lostBranches(network, scratch);
+    lost = fenced.lostBranches(network, scratch);
     List<Branch> branches = lost.isEmpty() ? List.of(present) : lost;
     Branch own = branches.getLast();
     List<String> losses = new ArrayList<>(doubtsAbout(own));
@@ -242,7 +251,7 @@ public final class Salvage {
     boolean anyCommit = false;
     for (Shard shard : exportedShards) {
       ShardReplay.Result result =
-          new ShardReplay(network, own, shard, fenced, scratch).exportTo(folder);
+          new ShardReplay(network, own, shard, fenced, scratch).exportTo(folder, Long.MAX_VALUE);
       result.segment().ifPresent(file -> segments.add(String.valueOf(file.getFileName())));
       String which = name + "/" + exportedShards.indexOf(shard);
       long last = own.lastCommit(shard.id());
@@ -292,8 +301,34 @@ public final class Salvage {
             .toList());
   }
 
+  /**
+   * Saves the writes that a load, or else a discard, would take out of service. Both do so first.
+   * It changes nothing in the cluster.
+   */
+  public SavedWrites save(boolean forLoad) throws IOException {
+    SavedWrites writes = saved.get(forLoad);
+    if (writes != null) {
+      return writes;
+    }
+    writes = new SavedWrites(network, fenced, folder.resolve("patches"), patchFolder());
+    Branch staying = forLoad && !lost.isEmpty() ? lost.getLast() : fenced.present();
+    for (Branch branch : Stream.concat(lost.stream(), Stream.of(fenced.present())).toList()) {
+      if (branch != staying) {
+        writes.save(branch, staying);
+      }
+    }
+    saved.put(forLoad, writes);
+    return writes;
+  }
+
+  /** Where all salvages of the store keep their patches. No store's name begins like it. */
+  public Path patchFolder() {
+    return folder.resolveSibling("_saved").resolve(name);
+  }
+
   /** Replaces the store with the export, which ends the fence. Gives the version. */
   public long load() throws IOException {
+ save(true);
     StoreExport export = requireNonNull(StoreExport.in(folder));
     if (fenced.store() == null) {
       Fiber.await(
@@ -319,6 +354,7 @@ public final class Salvage {
 
   /** Ends the fence without the export. Only if its findings allow that. */
   public void discard() throws IOException {
+ save(false);
     if (fenced.store() != null) {
       decide(requireNonNull(StoreExport.in(folder)), false);
     }

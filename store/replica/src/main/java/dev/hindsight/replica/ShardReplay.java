@@ -63,18 +63,32 @@ final class ShardReplay {
   private final Map<Long, Link> links = new HashMap<>();
   private final Map<WriteId, WritePart> batches = new HashMap<>();
 
+  /** One for the export. If no log was left behind, the folders' own commits stand in for it. */
   ShardReplay(Network network, Branch branch, Shard shard, FencedStore found, Path scratch) {
+    this(network, branch, shard, found, scratch, branch.partsFrom(found.present()), branch == found.present());
+  }
+
+  /**
+   * One that takes only the branch's own commits.
+   *
+   * @param lastShared the last version that it shares with the other branch whose folders there are
+   */
+  static ShardReplay exact(Network network, Branch branch, Shard shard, FencedStore found, Path scratch, long lastShared) {
+    return new ShardReplay(network, branch, shard, found, scratch, lastShared, false);
+  }
+
+  private ShardReplay(Network network, Branch branch, Shard shard, FencedStore found, Path scratch, long lastShared, boolean trustsFolders) {
     this.network = network;
     this.branch = branch;
     this.shard = shard;
-    trustsFolders = branch == found.present();
+    this.trustsFolders = trustsFolders;
     storeIsGone =
         trustsFolders
             && branch.shards().stream().noneMatch(found::isStranded)
             && found.replicas().stream()
                 .allMatch(replica -> replica.setAside() || replica.lastCommit() == 0);
     boolean stranded = trustsFolders && found.isStranded(shard);
-    lastShared = branch.partsFrom(found.present());
+    this.lastShared = lastShared;
     this.scratch = scratch;
     for (int id = shard.id(); id != Shard.NO_PARENT; id = ancestors.getLast().parent()) {
       ancestors.add(branch.layout().shard(id));
@@ -89,7 +103,14 @@ final class ShardReplay {
             .toList();
   }
 
-  Result exportTo(Path folder) throws IOException {
+  /** Whether a commit that an export reached is known to be the shard's last up to a version. */
+  boolean isLastThrough(long commit, long version) {
+    Link next = links.get(commit);
+    return commit == branch.lastCommit(shard.id()) || (next != null && next.version() > version);
+  }
+
+  /** Applies no commit after a version. */
+  Result exportTo(Path folder, long version) throws IOException {
     if (storeIsGone) {
       // The ledger may still have the writes of some shards, which would be parts of larger ones.
       return new Result(0, Optional.empty());
@@ -105,14 +126,14 @@ final class ShardReplay {
       for (FoundReplica replica : replicas) {
         if (readLog(replica)
             && counts(replica, replica.flushedVersion())
-            && replica.flushedVersion() > 0) {
+            && replica.flushedVersion() > 0 && replica.flushedVersion() <= version) {
           bases.add(replica);
         }
       }
       try (ShardStore data = openFirstSound(bases)) {
         for (Link link; (link = links.get(data.appliedVersion())) != null; ) {
           WritePart batch = batches.get(link.id());
-          if (batch == null || !obtain(batch.files())) {
+          if (link.version() > version || batch == null || !obtain(batch.files())) {
             break;
           }
           data.apply(

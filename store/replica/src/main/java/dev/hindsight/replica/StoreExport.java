@@ -93,6 +93,10 @@ record StoreExport(
         : Strays.recovered(new Store(home, store), graph);
   }
 
+  static Quad renamed(Quad quad, String store, Catalog catalog) {
+    return new Quad(quad.subject(), quad.predicate(), quad.object(), nameFor(quad.graph(), store, catalog));
+  }
+
   /** Replaces all of a store that has just got new shards, and gives the version. */
   long load(Writer writer, Store store, Catalog catalog) throws IOException {
     restoreHomes(writer, store, catalog);
@@ -117,12 +121,7 @@ record StoreExport(
           SegmentQuads.read(
               folder.resolve(segment),
               quad ->
-                  inlet.add(
-                      new Quad(
-                          quad.subject(),
-                          quad.predicate(),
-                          quad.object(),
-                          nameFor(quad.graph(), store.name(), catalog))));
+                  inlet.add(renamed(quad, store.name(), catalog)));
         }
       }
       return Fiber.await(load.commit());

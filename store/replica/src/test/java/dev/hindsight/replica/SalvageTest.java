@@ -1,5 +1,6 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.catalog.Shard;
 import static dev.hindsight.replica.KeptCluster.LEDGER;
 import static dev.hindsight.replica.LocalCluster.LEFT;
 import static dev.hindsight.replica.LocalCluster.PREDICATE;
@@ -417,6 +418,66 @@ class SalvageTest {
     assertEquals(expected, cluster.content("b", "c"));
   }
 
+  private boolean hasFlushed(String shard, long version) {
+    return new ShardFolder(folder.resolve(shard)).flushedVersion() == version;
+  }
+
+  private List<Quad> ofFirstShard(List<Quad> quads) {
+    Shard first = cluster.catalog().layout().shard(1);
+    return quads.stream().filter(quad -> first.owns(quad.subject().hash())).toList();
+  }
+
+  private static void assertRows(List<Quad> deleted, List<Quad> added, SavedWrites.Patch patch) throws IOException {
+    Set<String> rows = new HashSet<>(List.of("TX .", "TC ."));
+    Map.of("D", deleted, "A", added)
+        .forEach((code, quads) -> quads.forEach(quad -> rows.add("%s %s %s %s %s .".formatted(code, quad.subject(), quad.predicate(), quad.object(), quad.graph()))));
+    assertEquals(rows, Set.copyOf(Files.readAllLines(patch.file())));
+  }
+
+  @Test
+  void eitherSideIsSavedAsJustWhatItChanged() throws IOException {
+    List<Quad> lost = ofFirstShard(quads(GRAPH, 0, 30));
+    forceWithoutTheLastWitnessOf(lost, "c");
+    cluster.awaitReady();
+    cluster.write(Write.of(List.of(), quads(RIGHT, 0, 9), quads(RIGHT, 40, 50)));
+    cluster.amend(new LayoutChange.SplitShard(2));
+    cluster.awaitReady();
+    cluster.write(Write.of(List.of(), quads(RIGHT, 45, 50), List.of()));
+    cluster.start("b");
+    Salvage salvage = cluster.salvage("right");
+    salvage.export();
+
+    assertRows(List.of(), lost, salvage.save(false).patches().getFirst());
+    salvage.load();
+    assertEquals(List.of(), salvage.save(true).gaps());
+    assertEquals(1, salvage.save(true).patches().size());
+    assertRows(quads(RIGHT, 0, 9), quads(RIGHT, 40, 45), salvage.save(true).patches().getFirst());
+  }
+
+  @Test
+  void deletionsAreSavedApartIfNoReplicaHasTheStateThatBothSidesBeganWith() throws IOException {
+    add(ofFirstShard(quads(RIGHT, 0, 3 * LOAD)));
+    List<Quad> lost = ofFirstShard(quads(GRAPH, 0, 3 * LOAD));
+    forceWithoutTheLastWitnessOf(lost, "c");
+    cluster.awaitReady();
+    cluster.write(Write.of(List.of(), quads(RIGHT, 0, 9), List.of()));
+    List<Quad> later = ofFirstShard(quads(RIGHT, 3 * LOAD, 6 * LOAD));
+    long version = cluster.write(insert(later));
+    await(() -> hasFlushed("a/shard-1", version) && hasFlushed("c/shard-1", version));
+    cluster.stop("a", "c");
+    for (String node : List.of("a", "b", "c")) {
+      cluster.wipe(node + "/shard-1/" + SegmentShelf.FOLDER);
+      cluster.start(node);
+    }
+    Salvage salvage = cluster.salvage("right");
+    salvage.export();
+
+    List<SavedWrites.Patch> patches = salvage.save(true).patches();
+    assertRows(List.of(), later, patches.getFirst());
+    assertTrue(patches.getLast().doubtful());
+    assertRows(Stream.concat(lost.stream(), quads(RIGHT, 0, 9).stream()).toList(), List.of(), patches.getLast());
+  }
+
   private GraphHomes.Claim claim(String prefix) {
     GraphHomes.Claim claim = new GraphHomes.Claim(GraphPrefix.parse(prefix), 1);
     Fiber.await(cluster.writer.claim(claim));
@@ -478,7 +539,7 @@ class SalvageTest {
     await(
         () ->
             lost.size() < LOAD
-                || new ShardFolder(folder.resolve("c/shard-2")).flushedVersion() == version);
+                || hasFlushed("b/shard-1", version) || hasFlushed("c/shard-2", version));
     cluster.stop(LEDGER, "b", "c");
     cluster.wipe(LEDGER, putBack);
     Files.move(folder.resolve("old"), folder.resolve(putBack));

@@ -97,10 +97,14 @@ class SalvageCommandTest {
     assertTrue(asked.out().contains("to a and b"), asked::toString);
     assertTrue(asked.error().matches("(?s).*--load.*--discard.*"), asked::toString);
     failsWith("cluster salvage b", client("query", VALUES));
-    succeeds("cluster", "salvage", "b", choice, "--dir", out);
+    String said = succeeds("cluster", "salvage", "b", choice, "--dir", out);
 
     machines.awaitReady();
     assertEquals(values, succeeds(client("query", VALUES)).strip().replace('\n', ' '));
+    for (String line : said.lines().filter(each -> each.contains("hindsight load")).toList()) {
+      succeeds(client("load", line.replace("hindsight load", "").strip()));
+    }
+    assertEquals("?o \"1\" \"3\" \"4\"", succeeds(client("query", VALUES)).strip().replace('\n', ' '));
     assertTrue(succeeds("cluster", "salvage", "b", "--dir", out).contains("not fenced"));
     failsWith("no store c", "cluster", "salvage", "c", "--dir", out);
     failsWith("a store's name", "cluster", "salvage", "../b", "--dir", out);

@@ -1,5 +1,7 @@
 package dev.hindsight.cli.admin;
 
+import java.nio.file.Files;
+import dev.hindsight.replica.SavedWrites;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.Folders;
@@ -22,6 +24,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Bring back a store that a forced start has fenced.",
       "It exports the store with the writes that were left behind, and replaces the store with that. If that would lose a write, or bring back only part of one, it says which and changes nothing.",
+      "Writes that leave service are first saved as a patch, which 'hindsight load' takes.",
       "The store's old files are set aside, and never deleted."
     })
 final class SalvageCommand extends ChangeCommand {
@@ -86,7 +89,8 @@ final class SalvageCommand extends ChangeCommand {
           found.mayDiscard(),
           "no replica still has store %s as the present history knows it, so the export cannot be discarded; load it, or drop the store"
               .formatted(store));
-      salvage.discard();
+      save(salvage, false);
+ salvage.discard();
       if (changer.operator().layout().store(store) != null) {
         changer.awaitStore(store);
       }
@@ -95,21 +99,47 @@ final class SalvageCommand extends ChangeCommand {
       return;
     }
     requireConsent(found);
-    long version = salvage.load();
+    save(salvage, true);
+ long version = salvage.load();
     changer.awaitStore(store);
     System.out.printf("Store %s is back, as of version %d.%n", store, version);
+  }
+
+  private void save(Salvage salvage, boolean forLoad) throws IOException {
+    SavedWrites saved = salvage.save(forLoad);
+    for (SavedWrites.Patch patch : saved.patches()) {
+      if (patch.doubtful()) {
+        System.out.printf(
+            "That side lacks %,d quads of the other. No replica still tells whether it deleted them or the other added them. Their deletions are in a patch of their own; keep only the rows that you want:%n  %s%n",
+            patch.deleted(), patch.file().toAbsolutePath());
+      } else {
+        System.out.printf(
+            "The writes that leave service added %,d quads and deleted %,d. They are saved as a patch. To apply them again, run:%n  hindsight load %s%n",
+            patch.added(), patch.deleted(), patch.file().toAbsolutePath());
+      }
+    }
+    if (saved.patches().isEmpty() && Files.exists(salvage.patchFolder())) {
+      System.out.println("What earlier runs saved is in " + salvage.patchFolder().toAbsolutePath());
+    }
+    list("Not all that leaves service could be saved:", saved.gaps());
+    Usage.require(
+        saved.gaps().isEmpty() || acceptLoss,
+        "store %s stays fenced. Start all its nodes, or run this again with --accept-loss too.".formatted(store));
   }
 
   private void requireConsent(Salvage.Findings found) {
     boolean lossy = !found.losses().isEmpty();
     Usage.require(
         (load || !found.needsChoice()) && (acceptLoss || !lossy),
-        "store %s stays fenced. To replace it with the export, run this again with%s%s.%s"
+        "store %s stays fenced. To replace it with the export, run this again with%s%s.%s%s"
             .formatted(
                 store,
                 found.needsChoice() ? " --load" : "",
                 lossy ? " --accept-loss" : "",
-                found.mayDiscard() ? " To end the fence without the export, use --discard." : ""));
+                found.mayDiscard() ? " To end the fence without the export, use --discard." : "",
+                found.undone().isEmpty()
+                    ? ""
+                    : " Both sides may have acknowledged writes. Those that leave service are first saved as a patch: load it afterwards to have both."));
   }
 
   private static void list(String heading, List<String> lines) {

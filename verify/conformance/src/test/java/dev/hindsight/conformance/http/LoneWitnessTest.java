@@ -1,5 +1,6 @@
 package dev.hindsight.conformance.http;
 
+import dev.hindsight.replica.SavedWrites;
 import static dev.hindsight.conformance.http.LostHistoryTest.catalog;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -92,7 +93,8 @@ class LoneWitnessTest {
         .toList();
   }
 
-  private void salvage(SmallCluster cluster, String store) throws IOException {
+  /** Gives the patches with the writes that it undoes. */
+ private List<SavedWrites.Patch> salvage(SmallCluster cluster, String store) throws IOException {
     Salvage salvage =
         new Salvage(
             cluster.networks.start("salvor"),
@@ -103,6 +105,7 @@ class LoneWitnessTest {
             folder.resolve("export"));
     assertEquals(List.of(), salvage.export().losses());
     salvage.load();
+ return salvage.save(true).patches();
   }
 
   private static void assertRefused(String cause, Client.Reply reply) {
@@ -170,6 +173,26 @@ class LoneWitnessTest {
     }
   }
 
+  @Test
+  void aKeyThatOnlyTheWaivedStoreKnewCountsAfterItsSalvage() throws Exception {
+    String increment = "DELETE { ?s <urn:p> 7 } INSERT { ?s <urn:p> 8 } WHERE { ?s <urn:p> 7 }";
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      branchOff(cluster, client);
+      client.with("Idempotency-Key", "k").send("POST", "/update?store=b", UPDATE, increment).ok();
+      insertInto("b", client, 7);
+    }
+    loseLedgerAndWaiveB();
+
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      assertEquals(List.of("b"), endWaiver(cluster));
+      salvage(cluster, "b");
+      Client client = cluster.gateway();
+      client.with("Idempotency-Key", "k").send("POST", "/update?store=b", UPDATE, increment).ok();
+      assertEquals(List.of("7"), client.rows(ALL));
+    }
+  }
+
   /** The other branch gives the same ids to the halves of another shard. */
   @Test
   void aSplitThatOnlyAWaivedStoreKeptFencesItWithItsWrites() throws Exception {
@@ -216,8 +239,14 @@ class LoneWitnessTest {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       SmallCluster.await(() -> endWaiver(cluster).equals(List.of("c")));
       assertRefused("cluster salvage c", cluster.partlyReadyGateway().query(ALL));
-      salvage(cluster, "c");
-      assertEquals(List.of("1"), cluster.gateway().rows(ALL));
+      List<SavedWrites.Patch> undone = salvage(cluster, "c");
+      Client client = cluster.gateway();
+      assertEquals(List.of("1"), client.rows(ALL));
+
+      for (SavedWrites.Patch patch : undone) {
+        client.send("POST", "/load?store=c", "application/rdf-patch", Files.readString(patch.file())).ok();
+      }
+      assertEquals(writesInWaiver ? List.of("1", "2") : List.of("1"), client.rows(ALL));
     }
     assertOnDisk("a", writesInWaiver ? 2 : 0);
   }
