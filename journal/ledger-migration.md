@@ -25,7 +25,7 @@ Otherwise a member that had missed a rebuild would win by its higher term. The s
 The old ledger's gaps became settings. A replica that was absent when the ledger went on without a commit sets its folder aside at its first start.
 `History`'s skipped versions would not do for that, since the old gaps differ from shard to shard.
 
-Dossiers are not read. So if every member is put back between the old release's last stop and the upgrade, and only a change of tokens or settings is lost with it, nothing notices.
+Dossiers are not read. So if every member is put back between the old release's last stop and the upgrade, and only a change of tokens or settings is lost with it, nothing notices. That was [mended later](bugs/upgrade-misses-a-lost-revocation.md).
 
 ## How it was checked
 

@@ -28,14 +28,18 @@ public final class RestoredKeys {
    * @param keys those of the store's own branch, {@linkplain SharedKeys#counted(byte[], long)
    *     counted}
    * @param store the store's mask in that branch
+   * @param lastShared the last version that the branch shares with the running history. A later
+   *     update that changed nothing is of no store, and its repeat might change this one
    */
-  public static byte[] salvaged(byte[] keys, long store, Coverage export) {
+  public static byte[] salvaged(byte[] keys, long store, Coverage export, long lastShared) {
     Encoder out = new Encoder();
     for (int at = 0; at < keys.length; at += KeyTable.KEY_BYTES) {
       Decoder in = new Decoder(keys, at + 2 * Long.BYTES, 3 * Long.BYTES);
       long version = in.fixed();
       long fingerprint = in.fixed();
-      if ((in.fixed() & store) != 0 && version <= export.noneAfter()) {
+      long stores = in.fixed();
+      if (((stores & store) != 0 || (stores == 0 && version > lastShared))
+          && version <= export.noneAfter()) {
         out.raw(keys, at, 2 * Long.BYTES);
         out.fixed(version).fixed(export.judge(version, fingerprint));
       }

@@ -191,6 +191,12 @@ final class Branch implements KeptLog.Observer {
         .orElse(0);
   }
 
+  /** Whether both have given some version to different entries. */
+  boolean reusesVersionsOf(Branch other) {
+    long next = partsFrom(other) + 1;
+    return includes(next) && other.includes(next);
+  }
+
   private Map<Long, Long> endsOfEras() {
     Map<Long, Long> ends = new HashMap<>();
     long end = catalog().version();

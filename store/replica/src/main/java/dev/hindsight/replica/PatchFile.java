@@ -46,7 +46,7 @@ final class PatchFile implements AutoCloseable {
       case IRI -> bracketed(term.text());
       case BLANK -> bracketed("_:" + term.text());
       case STRING, LANGUAGE -> term.toString();
-      default -> Term.string(term.text()) + "^^" + bracketed(term.datatype());
+      default -> Term.string(term.text()) + "^^" + bracketed(requireNonNull(term.datatype()));
     };
   }
 

@@ -10,6 +10,7 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.keeper.Delivery;
 import dev.hindsight.ledger.keeper.Keeper;
 import dev.hindsight.ledger.keeper.Replicas;
+import dev.hindsight.ledger.keeper.Report;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.storage.StoredView;
 import dev.hindsight.wire.Network;
@@ -137,6 +138,9 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
         ASIDE,
         () -> {
           Map<Integer, Long> applied = new TreeMap<>();
+          folders
+              .versionNotedByEarlierRelease()
+              .ifPresent(version -> applied.put(Report.NO_SHARD, version));
           for (int shard : folders.ids()) {
             HostedShard.Life life = findLife(shard);
             if (!folders.isForeign(shard, keeper.firstEra())) {

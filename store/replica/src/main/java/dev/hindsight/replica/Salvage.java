@@ -1,8 +1,5 @@
 package dev.hindsight.replica;
 
-import java.util.stream.Stream;
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.GraphHomes;
@@ -32,10 +29,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Brings back a store that a forced start has fenced: {@link #export}, and then {@link #load} or
@@ -202,13 +202,15 @@ public final class Salvage {
         lost.stream()
             .allMatch(
                 each -> each.catalog().history().name() != present.catalog().history().name());
+    // Nor can it if an old log's tail has taken the versions that a later era gave to others.
+    boolean distinct = lost.stream().noneMatch(present::reusesVersionsOf);
     return new Findings(
         quads,
         losses,
         own.writesAfter(lastShared, true),
         undone,
         List.copyOf(renamed),
-        forked && fenced.canGoOn(lastShared));
+        forked && distinct && fenced.canGoOn(lastShared));
   }
 
   private List<String> doubtsAbout(Branch own) {
@@ -281,7 +283,8 @@ public final class Salvage {
             own.state().keysToSave(Long.MAX_VALUE),
             own.layout().liveStores().stream().mapToLong(Store::mask).sum()),
         store == null ? 0 : store.mask(),
-        coverage);
+        coverage,
+        lastShared);
   }
 
   /** With the prefixes that the store has claimed since, which the load would otherwise release. */
@@ -328,7 +331,7 @@ public final class Salvage {
 
   /** Replaces the store with the export, which ends the fence. Gives the version. */
   public long load() throws IOException {
- save(true);
+    save(true);
     StoreExport export = requireNonNull(StoreExport.in(folder));
     if (fenced.store() == null) {
       Fiber.await(
@@ -354,7 +357,7 @@ public final class Salvage {
 
   /** Ends the fence without the export. Only if its findings allow that. */
   public void discard() throws IOException {
- save(false);
+    save(false);
     if (fenced.store() != null) {
       decide(requireNonNull(StoreExport.in(folder)), false);
     }

@@ -151,7 +151,8 @@ public final class SavedWrites {
       store.apply(1, ShardChange.NONE.withSegments(List.of(), quads.of));
       store.apply(2, ShardChange.NONE.withSegments(quads.without, List.of()));
       try (StoredView view = store.view(2)) {
-        for (QuadScan scan = new QuadScan(view, List.of(ShardChange.EVERY_GRAPH)); scan.advance(); ) {
+        for (QuadScan scan = new QuadScan(view, List.of(ShardChange.EVERY_GRAPH));
+            scan.advance(); ) {
           patch.row(added, renamed(scan.quad()));
         }
       }

@@ -3,14 +3,17 @@ package dev.hindsight.replica;
 import dev.hindsight.catalog.FirstEra;
 import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.DurableFiles;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.SealedFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
@@ -111,6 +114,17 @@ final class ShardFolders {
     }
     setAside(shard);
     finishRewind(shard);
+  }
+
+  /** The first field of its dossier, while that is there. Other nodes have one too. */
+  OptionalLong versionNotedByEarlierRelease() {
+    try {
+      Decoder in = new SealedFile("hindsight-dossier", 1).read(root.resolve("dossier"));
+      in.fixed();
+      return OptionalLong.of(in.number());
+    } catch (IOException missingOrDamaged) {
+      return OptionalLong.empty();
+    }
   }
 
   private Path rewound(int shard) {

@@ -65,7 +65,14 @@ final class ShardReplay {
 
   /** One for the export. If no log was left behind, the folders' own commits stand in for it. */
   ShardReplay(Network network, Branch branch, Shard shard, FencedStore found, Path scratch) {
-    this(network, branch, shard, found, scratch, branch.partsFrom(found.present()), branch == found.present());
+    this(
+        network,
+        branch,
+        shard,
+        found,
+        scratch,
+        branch.partsFrom(found.present()),
+        branch == found.present());
   }
 
   /**
@@ -73,11 +80,24 @@ final class ShardReplay {
    *
    * @param lastShared the last version that it shares with the other branch whose folders there are
    */
-  static ShardReplay exact(Network network, Branch branch, Shard shard, FencedStore found, Path scratch, long lastShared) {
+  static ShardReplay exact(
+      Network network,
+      Branch branch,
+      Shard shard,
+      FencedStore found,
+      Path scratch,
+      long lastShared) {
     return new ShardReplay(network, branch, shard, found, scratch, lastShared, false);
   }
 
-  private ShardReplay(Network network, Branch branch, Shard shard, FencedStore found, Path scratch, long lastShared, boolean trustsFolders) {
+  private ShardReplay(
+      Network network,
+      Branch branch,
+      Shard shard,
+      FencedStore found,
+      Path scratch,
+      long lastShared,
+      boolean trustsFolders) {
     this.network = network;
     this.branch = branch;
     this.shard = shard;
@@ -126,7 +146,8 @@ final class ShardReplay {
       for (FoundReplica replica : replicas) {
         if (readLog(replica)
             && counts(replica, replica.flushedVersion())
-            && replica.flushedVersion() > 0 && replica.flushedVersion() <= version) {
+            && replica.flushedVersion() > 0
+            && replica.flushedVersion() <= version) {
           bases.add(replica);
         }
       }

@@ -94,7 +94,8 @@ record StoreExport(
   }
 
   static Quad renamed(Quad quad, String store, Catalog catalog) {
-    return new Quad(quad.subject(), quad.predicate(), quad.object(), nameFor(quad.graph(), store, catalog));
+    return new Quad(
+        quad.subject(), quad.predicate(), quad.object(), nameFor(quad.graph(), store, catalog));
   }
 
   /** Replaces all of a store that has just got new shards, and gives the version. */
@@ -119,9 +120,7 @@ record StoreExport(
       try (Inlet inlet = load.inserter()) {
         for (String segment : segments) {
           SegmentQuads.read(
-              folder.resolve(segment),
-              quad ->
-                  inlet.add(renamed(quad, store.name(), catalog)));
+              folder.resolve(segment), quad -> inlet.add(renamed(quad, store.name(), catalog)));
         }
       }
       return Fiber.await(load.commit());

@@ -14,6 +14,7 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.client.RemoteLedger;
+import dev.hindsight.ledger.keeper.Report;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.ledger.raft.LedgerServer;
@@ -48,6 +49,12 @@ final class KeptCluster implements AutoCloseable {
 
   /** These nodes keep the log, and their shards hear of no commit. */
   final Set<String> deaf = ConcurrentHashMap.newKeySet();
+
+  /** These nodes never answer when they are sent entries. */
+  final Set<String> starved = ConcurrentHashMap.newKeySet();
+
+  /** Whether keepers tell a cold start what their nodes' shards have applied. */
+  volatile boolean reportsFolders = true;
 
   private final Network client = networks.start("client");
   private final Map<String, ReplicaServer> replicas = new TreeMap<>();
@@ -107,6 +114,11 @@ final class KeptCluster implements AutoCloseable {
       return deaf.contains(self()) && LedgerRequest.of(new Decoder(request)) == kind;
     }
 
+    private static byte[] withoutFolders(byte[] reply) {
+      Report whole = Report.decode(new Decoder(reply));
+      return new Report(whole.notes(), whole.log(), Map.of(), whole.notedFirstEra()).toBytes();
+    }
+
     private static CompletableFuture<byte[]> lost() {
       return CompletableFuture.failedFuture(new HindsightException(ErrorCode.NOT_READY, "deaf"));
     }
@@ -133,10 +145,21 @@ final class KeptCluster implements AutoCloseable {
     public void serve(Service service, Handler handler) {
       network.serve(
           service,
-          request ->
-              service == Service.KEEPER && loses(request, LedgerRequest.DELIVER)
-                  ? lost()
-                  : handler.handle(request));
+          request -> {
+            if (service == Service.KEEPER
+                && starved.contains(self())
+                && LedgerRequest.of(new Decoder(request)) == LedgerRequest.KEEP) {
+              return new CompletableFuture<>();
+            }
+            if (service == Service.KEEPER
+                && !reportsFolders
+                && LedgerRequest.of(new Decoder(request)) == LedgerRequest.SURVEY) {
+              return handler.handle(request).thenApply(Ears::withoutFolders);
+            }
+            return service == Service.KEEPER && loses(request, LedgerRequest.DELIVER)
+                ? lost()
+                : handler.handle(request);
+          });
     }
   }
 
@@ -156,6 +179,11 @@ final class KeptCluster implements AutoCloseable {
     for (String name : names) {
       Folders.delete(folder.resolve(name));
     }
+  }
+
+  /** Of the last entry that the ledger has committed. */
+  long ledgerIndex() {
+    return new LedgerAdmin(client, MEMBERS).statuses().getFirst().index();
   }
 
   String ledgerState() {

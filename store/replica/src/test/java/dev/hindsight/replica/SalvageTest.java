@@ -1,6 +1,5 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.catalog.Shard;
 import static dev.hindsight.replica.KeptCluster.LEDGER;
 import static dev.hindsight.replica.LocalCluster.LEFT;
 import static dev.hindsight.replica.LocalCluster.PREDICATE;
@@ -15,10 +14,12 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.Strays;
@@ -30,6 +31,7 @@ import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Coverage;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.client.RemoteLedger;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.Write;
 import dev.hindsight.writer.protocol.ReplicaRequest;
@@ -264,6 +266,61 @@ class SalvageTest {
     assertTrue(Files.exists(folder.resolve("c/aside/shard-2.1")));
   }
 
+  /** A replica's data does not say which write a version was, so it could keep the wrong one. */
+  @Test
+  void aStoreCannotGoOnIfBothBranchesGaveOutTheSameVersions() throws IOException {
+    cluster.start("a");
+    long shared = cluster.write(insert(quads(LEFT, 3, 6)));
+    cluster.awaitReady();
+    cluster.starved.addAll(List.of("a", "b", "c"));
+    LedgerClient other = RemoteLedger.connect(cluster.networks.start("other"), List.of(LEDGER));
+    for (int number = 0; number < 5; number++) {
+      long before = cluster.ledgerIndex();
+      other.submit(
+          new Command.Amend(new WriteId(shared, number, 0), new Change.Setting("tail", "yes")));
+      await(() -> cluster.ledgerIndex() > before);
+    }
+    other.close();
+    cluster.networks.stop("other");
+    cluster.stop(LEDGER);
+    Files.move(folder.resolve(LEDGER), folder.resolve("old"));
+    cluster.starved.removeAll(List.of("b", "c"));
+    cluster.start(LEDGER);
+    cluster.awaitReady();
+    add(quads(RIGHT, 30, 60));
+    cluster.stop(LEDGER, "b", "c");
+    cluster.wipe(LEDGER);
+    Files.move(folder.resolve("old"), folder.resolve(LEDGER));
+    cluster.starved.clear();
+    cluster.start(LEDGER);
+    cluster.force(List.of("right"), List.of());
+    cluster.start("b", "c");
+    Salvage salvage = cluster.salvage("right");
+
+    assertFalse(salvage.export().mayDiscard());
+    salvage.load();
+    assertEquals(written, cluster.content("b", "c"));
+  }
+
+  /** Each salvage used to be followed by a new fence. */
+  @Test
+  void aLogThatIsDamagedWhereItWasSetAsideIsReportedAndFencesOnlyOnce() throws IOException {
+    add(quads(GRAPH, 0, 30));
+    cluster.content("b", "c");
+    fence();
+    try (Stream<Path> files = Files.walk(folder.resolve("b/keeper/aside"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Files.write(file, new byte[(int) Files.size(file)]);
+      }
+    }
+    Salvage salvage = cluster.salvage("right");
+
+    assertTrue(salvage.export().losses().toString().contains("is damaged"));
+    salvage.load();
+    assertEquals(written, cluster.content("b", "c"));
+    assertFalse(cluster.salvage("right").isNeeded());
+  }
+
   @Test
   void aStandbyKeepsItsShardsSinceItWouldRefuseTheirLoad() throws IOException {
     add(quads(GRAPH, 0, 30));
@@ -427,10 +484,22 @@ class SalvageTest {
     return quads.stream().filter(quad -> first.owns(quad.subject().hash())).toList();
   }
 
-  private static void assertRows(List<Quad> deleted, List<Quad> added, SavedWrites.Patch patch) throws IOException {
+  private static void assertRows(List<Quad> deleted, List<Quad> added, SavedWrites.Patch patch)
+      throws IOException {
     Set<String> rows = new HashSet<>(List.of("TX .", "TC ."));
     Map.of("D", deleted, "A", added)
-        .forEach((code, quads) -> quads.forEach(quad -> rows.add("%s %s %s %s %s .".formatted(code, quad.subject(), quad.predicate(), quad.object(), quad.graph()))));
+        .forEach(
+            (code, quads) ->
+                quads.forEach(
+                    quad ->
+                        rows.add(
+                            "%s %s %s %s %s ."
+                                .formatted(
+                                    code,
+                                    quad.subject(),
+                                    quad.predicate(),
+                                    quad.object(),
+                                    quad.graph()))));
     assertEquals(rows, Set.copyOf(Files.readAllLines(patch.file())));
   }
 
@@ -475,7 +544,10 @@ class SalvageTest {
     List<SavedWrites.Patch> patches = salvage.save(true).patches();
     assertRows(List.of(), later, patches.getFirst());
     assertTrue(patches.getLast().doubtful());
-    assertRows(Stream.concat(lost.stream(), quads(RIGHT, 0, 9).stream()).toList(), List.of(), patches.getLast());
+    assertRows(
+        Stream.concat(lost.stream(), quads(RIGHT, 0, 9).stream()).toList(),
+        List.of(),
+        patches.getLast());
   }
 
   private GraphHomes.Claim claim(String prefix) {
@@ -519,6 +591,7 @@ class SalvageTest {
    * ledger.
    */
   private void forceWithoutTheLastWitnessOf(List<Quad> lost, String putBack) throws IOException {
+
     cluster.start("a");
     for (String node : List.of("a", "c")) {
       cluster.amend(new LayoutChange.AddFollower(1, node));
@@ -539,24 +612,34 @@ class SalvageTest {
     await(
         () ->
             lost.size() < LOAD
-                || hasFlushed("b/shard-1", version) || hasFlushed("c/shard-2", version));
+                || hasFlushed("b/shard-1", version)
+                || hasFlushed("c/shard-2", version));
     cluster.stop(LEDGER, "b", "c");
     cluster.wipe(LEDGER, putBack);
     Files.move(folder.resolve("old"), folder.resolve(putBack));
+
     cluster.start(LEDGER, "a", "c");
     cluster.force(List.of(), List.of("b"));
   }
 
-  @Test
-  void aShardWhoseReplicasAllAbsorbedALostWriteComesBackThoughNoKeeperFencesIt()
+  /** If the forced start hears of the shard's folder, it fences the store itself. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShardWhoseReplicasAllAbsorbedALostWriteComesBackThoughNoKeeperFencesIt(boolean heard)
       throws IOException {
     add(quads(RIGHT, 0, LOAD));
+    cluster.reportsFolders = heard;
     forceWithoutTheLastWitnessOf(
         quads(GRAPH, 0, 3 * LOAD).stream()
             .filter(quad -> cluster.ledger.latest().layout().shard(2).owns(quad.subject().hash()))
             .toList(),
         "c/keeper");
-    await(() -> Files.exists(folder.resolve("c/aside/shard-2.1")));
+    if (heard) {
+      assertTrue(cluster.catalog().outages().covers(1));
+    } else {
+
+      await(() -> Files.exists(folder.resolve("c/aside/shard-2.1")));
+    }
 
     Salvage salvage = cluster.salvage("right");
     assertTrue(salvage.isNeeded());

@@ -65,7 +65,7 @@ final class Branch implements KeptLog.Observer {
 
   void append(Entry entry) {
     if (entry.position().term() == 0) {
-      log.begin((Command.Begin) KeptLog.commandsOf(entry).getFirst(), entry.content().millis());
+      log.begin(KeptLog.commandsOf(entry), entry.content().millis());
     } else {
       log.append(entry, this);
     }

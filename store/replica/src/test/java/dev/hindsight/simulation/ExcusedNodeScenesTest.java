@@ -66,6 +66,20 @@ class ExcusedNodeScenesTest extends Scene {
     assertFenced("A");
   }
 
+  @Test
+  void aReplicaThatIsAheadOfTheForcedStartFencesItsStoreAtOnce() {
+    begin("abc,d");
+    SimulatedNode.Disk old = cluster.copyOf("a");
+    writeWithoutC(GATEWAY);
+    cluster.putBack("a", old);
+    startWithout("b");
+
+    assertFalse(answers(GATEWAY, 1, "d"));
+    assertFenced("A");
+    start("b");
+    simulator.run(3_000);
+  }
+
   /** Only a and c have the write, and a loses it. C is the only other store that c keeps. */
   @ParameterizedTest
   @CsvSource({"A, A", "AC, AC", "B, ''"})

@@ -9,8 +9,10 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.keeper.Fence;
 import dev.hindsight.ledger.keeper.Keep;
 import dev.hindsight.ledger.keeper.Kept;
+import dev.hindsight.ledger.keeper.KeptOutlines;
 import dev.hindsight.ledger.keeper.Report;
 import dev.hindsight.ledger.keeper.Standing;
 import dev.hindsight.ledger.keeper.Survey;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts below the quorum, and the meeting of their branches. */
 class ForcedStartScenesTest extends Scene {
@@ -382,6 +385,34 @@ class ForcedStartScenesTest extends Scene {
   }
 
   @Test
+  void norDoThoseThatCameOverToASiblingHistory() {
+    begin("acd b cde f");
+    starve("bdf");
+    write("A");
+    kill("acdef");
+    loseLedger();
+    waive("ACD");
+    wipe("c");
+    start("de");
+    simulator.run(5_000);
+    write("C");
+    wipe("pqr");
+    loseLedger();
+    cutOff("bcde");
+    start("f");
+    sealAbove(catalog().history().name(), "f");
+    assertEquals("", force("ABC", ""));
+    assertServes();
+    long sibling = catalog().history().name();
+    starve("cde");
+    assertEquals("", choose(sibling, ""));
+    assertServes();
+    simulator.run(10_000);
+
+    assertTrue(catalog().outages().covers(0));
+  }
+
+  @Test
   void aStoreThatHasRejoinedRefusesTheOldLedger() {
     begin("a b");
     List<String> old = Plan.letters("123aG");
@@ -437,14 +468,22 @@ class ForcedStartScenesTest extends Scene {
   }
 
   @Test
+  @ExpectedToFail("No node that runs knows that a forced start has been made")
+  void untilThenItDoesNotAnswerWithoutTheOthersWrites() {
+    long forced = fork();
+
+    assertEquals(
+        forced,
+        cluster
+            .await(cluster.clients.snapshot(GATEWAY))
+            .map(seen -> seen.history().name())
+            .orElse(forced));
+  }
+
+  @Test
   void aKeeperDoesNotGoBackToAReplacedHistoryEvenInALaterEra() {
     long forced = fork();
-    LogOwner.keeper("b")
-        .call(
-            cluster.host(OPERATOR),
-            new Survey(ColdStart.eraAbove(forced, 1, simulator.random), null).encode(),
-            1_000,
-            Report::decode);
+    sealAbove(forced, "b");
     await(() -> catalog().history().era() > forced);
     assertServes();
     simulator.lose = message -> shipsTo("a", message) && message.touches(cluster.members);
@@ -471,6 +510,15 @@ class ForcedStartScenesTest extends Scene {
     await(() -> !serves());
 
     assertEquals(forced, cluster.node("a").notes().ancestry().name());
+  }
+
+  private void sealAbove(long era, String node) {
+    LogOwner.keeper(node)
+        .call(
+            cluster.host(OPERATOR),
+            new Survey(ColdStart.eraAbove(era, 1, simulator.random), null).encode(),
+            1_000,
+            Report::decode);
   }
 
   private String choose(long history, String waived) {
@@ -553,6 +601,19 @@ class ForcedStartScenesTest extends Scene {
     wipe("a");
 
     assertFenced("A");
+  }
+
+  @Test
+  void aFencedLogIsOnDiskWhereItsFenceSaysAsSoonAsTheNodeHasComeOver() {
+    begin("a b");
+    leaveBehind(() -> write("A"));
+    start("a");
+    await(() -> cluster.node("a").notes().isFenced("A"));
+    Fence fence = cluster.node("a").notes().fences().getFirst();
+
+    for (int cut = 0; cut < 20; cut++) {
+      assertTrue(KeptOutlines.behind(fence, cluster.copyOf("a").keeperFolder()).isPresent());
+    }
   }
 
   @Test

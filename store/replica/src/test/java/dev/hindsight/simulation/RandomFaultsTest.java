@@ -25,6 +25,7 @@ class RandomFaultsTest {
           "lost disk of a node",
           "lost ledger",
           "two ledgers",
+          "replaced member",
           "cold start",
           "forced start",
           "Rejoin",

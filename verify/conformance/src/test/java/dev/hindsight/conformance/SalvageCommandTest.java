@@ -104,7 +104,8 @@ class SalvageCommandTest {
     for (String line : said.lines().filter(each -> each.contains("hindsight load")).toList()) {
       succeeds(client("load", line.replace("hindsight load", "").strip()));
     }
-    assertEquals("?o \"1\" \"3\" \"4\"", succeeds(client("query", VALUES)).strip().replace('\n', ' '));
+    assertEquals(
+        "?o \"1\" \"3\" \"4\"", succeeds(client("query", VALUES)).strip().replace('\n', ' '));
     assertTrue(succeeds("cluster", "salvage", "b", "--dir", out).contains("not fenced"));
     failsWith("no store c", "cluster", "salvage", "c", "--dir", out);
     failsWith("a store's name", "cluster", "salvage", "../b", "--dir", out);

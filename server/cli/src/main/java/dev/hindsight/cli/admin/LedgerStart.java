@@ -198,6 +198,9 @@ final class LedgerStart {
     if (forced) {
       System.out.println("The ledger has resumed, by a forced start.");
       costsOf(order).forEach(System.out::println);
+      System.out.println(
+          "If this folder missed a 'cluster set', check whom gateways now trust: "
+              + config.settings().policy().asSetting().value());
     } else if (token.isPresent()) {
       System.out.println("The ledger serves, since an earlier forced start.");
     } else {

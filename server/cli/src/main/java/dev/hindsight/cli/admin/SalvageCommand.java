@@ -1,16 +1,16 @@
 package dev.hindsight.cli.admin;
 
-import java.nio.file.Files;
-import dev.hindsight.replica.SavedWrites;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.Folders;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.replica.Salvage;
+import dev.hindsight.replica.SavedWrites;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -90,7 +90,7 @@ final class SalvageCommand extends ChangeCommand {
           "no replica still has store %s as the present history knows it, so the export cannot be discarded; load it, or drop the store"
               .formatted(store));
       save(salvage, false);
- salvage.discard();
+      salvage.discard();
       if (changer.operator().layout().store(store) != null) {
         changer.awaitStore(store);
       }
@@ -100,7 +100,7 @@ final class SalvageCommand extends ChangeCommand {
     }
     requireConsent(found);
     save(salvage, true);
- long version = salvage.load();
+    long version = salvage.load();
     changer.awaitStore(store);
     System.out.printf("Store %s is back, as of version %d.%n", store, version);
   }
@@ -124,7 +124,8 @@ final class SalvageCommand extends ChangeCommand {
     list("Not all that leaves service could be saved:", saved.gaps());
     Usage.require(
         saved.gaps().isEmpty() || acceptLoss,
-        "store %s stays fenced. Start all its nodes, or run this again with --accept-loss too.".formatted(store));
+        "store %s stays fenced. Start all its nodes, or run this again with --accept-loss too."
+            .formatted(store));
   }
 
   private void requireConsent(Salvage.Findings found) {

@@ -21,6 +21,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record Report(
     Notes notes, @Nullable Outline log, Map<Integer, Long> applied, long notedFirstEra) {
+  /**
+   * Stands among the shards for the last version that a release up to 0.3.0 had the node note, such
+   * as that of a revocation.
+   */
+  public static final int NO_SHARD = Integer.MAX_VALUE - 1;
+
   /** Of a member, whose log alone says which cluster it is of. */
   public Report(Notes notes, @Nullable Outline log, Map<Integer, Long> applied) {
     this(notes, log, applied, FirstEra.UNKNOWN);

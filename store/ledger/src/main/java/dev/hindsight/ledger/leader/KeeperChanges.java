@@ -2,6 +2,7 @@ package dev.hindsight.ledger.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Release;
@@ -154,8 +155,9 @@ final class KeeperChanges {
   private void hear(Store store, List<List<String>> sets, Map<String, Report> reports, View view) {
     // One that has come over for another store's sake may have been refilled on the way.
     long waivedIn = requireNonNull(view.keeping().waivedIn().get(store.id()));
-    Predicate<Notes> unbroken =
-        notes -> notes.standing() == Standing.CURRENT && notes.ancestry().name() < waivedIn;
+    Predicate<Notes> isFromBefore =
+        notes -> notes.ancestry().name() < waivedIn && descendsFrom(notes.ancestry(), view);
+    Predicate<Notes> unbroken = isFromBefore.and(notes -> notes.standing() == Standing.CURRENT);
     Witnesses witnesses = new Witnesses(reports, unbroken, List.of());
     if (!sets.equals(view.keeping().waived().get(store.id()))
         || !sets.stream()
@@ -176,7 +178,7 @@ final class KeeperChanges {
                     keeper,
                     notes ->
                         notes.standing().compareTo(Standing.RESTARTED) <= 0
-                            && notes.ancestry().name() < waivedIn)
+                            && isFromBefore.test(notes))
                 && requireNonNull(reports.get(keeper))
                     .asKeeperOf(store)
                     .lostIn(view.outline(), store.name(), false)
@@ -196,6 +198,12 @@ final class KeeperChanges {
       fence(store, lost, view);
     }
     propose(new Command.Rejoin(store.id()));
+  }
+
+  /** A sibling's name may be lower too, and it may have waived the same store. */
+  private static boolean descendsFrom(Ancestry history, View view) {
+    return history.name() == Ancestry.FIRST.name()
+        || view.outline().lineage().ends().anyMatch(end -> end.era() == history.name());
   }
 
   /**

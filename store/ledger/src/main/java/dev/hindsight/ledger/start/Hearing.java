@@ -17,6 +17,7 @@ import dev.hindsight.ledger.keeper.Standing;
 import dev.hindsight.ledger.keeper.Witnesses;
 import dev.hindsight.ledger.log.Entry;
 import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.ledger.state.Keeping;
 import dev.hindsight.ledger.state.KeptLog;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -202,9 +204,14 @@ record Hearing(
   }
 
   private boolean isAhead(String node) {
+    return isAhead(node, _ -> true);
+  }
+
+  private boolean isAhead(String node, IntPredicate shards) {
     Report report = heard.nodes().get(node);
     return report != null
         && report.applied().entrySet().stream()
+            .filter(folder -> shards.test(folder.getKey()))
             .anyMatch(
                 folder ->
                     lacks(folder.getKey(), folder.getValue())
@@ -228,6 +235,9 @@ record Hearing(
 
   private boolean lacks(int shard, long commit) {
     Catalog catalog = stages.getLast().catalog;
+    if (shard == Report.NO_SHARD) {
+      return best.last().era() == 0 && commit > catalog.version();
+    }
     return commit > (shard < layout().shards().size() ? catalog.lastCommit(shard) : 0)
         && catalog.gapsAround(shard, commit).stream().noneMatch(LegacyGap::closed);
   }
@@ -390,9 +400,9 @@ record Hearing(
   }
 
   /** The first entry of the new era. */
-  Command.Begin begin(long era, int level, RandomGenerator random) {
+  List<Command> begin(long era, int level, RandomGenerator random) {
     if (!isForced()) {
-      return new Command.Begin(era, level, null);
+      return List.of(new Command.Begin(era, level, null));
     }
     long furthest =
         Stream.concat(
@@ -412,7 +422,22 @@ record Hearing(
             layout(), stages.getLast().catalog.outages().waived() | Store.maskOf(waived.keySet()));
     // A random skip keeps apart the versions of two branches that never heard of each other.
     Ancestry ancestry = new Ancestry(era, furthest + random.nextLong(SKIP, 1_000 * SKIP), replaced);
-    return new Command.Begin(
-        era, level, new Command.Fork(ancestry, roster, waived, order.settings()));
+    Command.Fork fork = new Command.Fork(ancestry, roster, waived, order.settings());
+    return Stream.<Command>concat(
+            Stream.of(new Command.Begin(era, level, fork)),
+            roster.keepers().keySet().stream()
+                .filter(this::hasReplicaAhead)
+                .map(store -> new Command.Fence(store, Position.NONE, false)))
+        .toList();
+  }
+
+  /** Such a commit may have been acknowledged. A mirror's may not, since it applies them sooner. */
+  private boolean hasReplicaAhead(int store) {
+    return layout().shardsOf(store).stream()
+        .anyMatch(
+            shard ->
+                shard.nodes().stream()
+                    .anyMatch(
+                        node -> !shard.isMirror(node) && isAhead(node, id -> id == shard.id())));
   }
 }

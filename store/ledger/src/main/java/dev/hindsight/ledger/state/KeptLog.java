@@ -113,15 +113,16 @@ public final class KeptLog {
     executeThrough(outline.settled(), observer);
   }
 
-  /** Adds the first entry of an era. */
-  public void begin(Command.Begin begin, long millis) {
+  /** Adds the first entry of an era, whose first command is a {@link Command.Begin}. */
+  public void begin(List<Command> commands, long millis) {
+    Command.Begin begin = (Command.Begin) commands.getFirst();
+    Encoder encoded = new Encoder();
+    commands.forEach(command -> Codec.command(encoded, command));
     Command.Fork fork = begin.fork();
     if (fork != null) {
       outline = outline.renamed(fork.ancestry());
     }
-    Proposal content =
-        new Proposal(
-            0, outline.settled(), millis, 0, true, Codec.command(new Encoder(), begin).toBytes());
+    Proposal content = new Proposal(0, outline.settled(), millis, 0, true, encoded.toBytes());
     append(
         new Entry(new Position(begin.era(), outline.last().index() + 1, 0), content),
         Observer.NONE);

@@ -122,6 +122,7 @@ public final class LedgerState {
     // To go on by an earlier level's rules would make this member differ from the others.
     Release.OWN.requireKnownLevel("this node", catalog().level());
     books.index = index;
+    books.settled.followLevel(catalog().level());
     return switch (command) {
       case Command.Commit commit ->
           rules.once(commit.record().id(), () -> rules.settle(commit, commit(commit)));
@@ -189,6 +190,7 @@ public final class LedgerState {
     books.keeping.encode(out);
     books.times.encode(out);
     books.homeChanges.encode(out);
+    books.settled.expired.encode(out);
   }
 
   public static LedgerState decode(Decoder in) {
@@ -200,6 +202,7 @@ public final class LedgerState {
     if (in.hasMore()) {
       books.times.decode(in);
       books.homeChanges.decode(in);
+      books.settled.expired.decode(in);
     }
     if (in.hasMore()) {
       throw Decoder.malformed("the ledger's state goes on past its end");

@@ -25,6 +25,9 @@ final class PackedMap<K, V> {
 
   /** How a key or a value lies in an array. */
   record Packing<T>(int width, Writer<T> writer, Reader<T> reader) {
+    static final Packing<Long> NUMBER =
+        new Packing<>(1, (number, to, at) -> to[at] = number, (from, at) -> from[at]);
+
     interface Writer<T> {
       void write(T item, long[] to, int at);
     }
@@ -102,6 +105,10 @@ final class PackedMap<K, V> {
   /** It must not be empty. */
   V oldest() {
     return valueAt(head);
+  }
+
+  K oldestKey() {
+    return keys.reader.read(numbersAt(head), startOf(head));
   }
 
   V removeOldest() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Coverage;
@@ -99,8 +100,7 @@ final class SettledWrites {
             to[at + 2] = id.sequence();
           },
           (from, at) -> new WriteId(from[at], from[at + 1], from[at + 2]));
-  private static final Packing<Long> VERSIONS =
-      new Packing<>(1, (version, to, at) -> to[at] = version, (from, at) -> from[at]);
+
   private static final Packing<KeyHash> HASHES =
       new Packing<>(
           2,
@@ -120,7 +120,7 @@ final class SettledWrites {
           (from, at) -> new KeyUse(from[at], from[at + 1], from[at + 2]));
 
   /** Oldest first: the version of a commit, or the complement of the version at an abort. */
-  private final PackedMap<WriteId, Long> ids = new PackedMap<>(IDS, VERSIONS);
+  private final PackedMap<WriteId, Long> ids = new PackedMap<>(IDS, Packing.NUMBER);
 
   /** The keys of this cluster's writes, oldest first. */
   private final PackedMap<KeyHash, KeyUse> own = new PackedMap<>(HASHES, USES);
@@ -128,13 +128,20 @@ final class SettledWrites {
   /** Those from backups. They have a limit of their own, so they push out none of the others. */
   private final PackedMap<KeyHash, KeyUse> restored = new PackedMap<>(HASHES, USES);
 
+  final ExpiredKeys expired = new ExpiredKeys();
+
   private final List<Long> versionsAtTicks = new ArrayList<>();
   private long floor;
   private boolean legacy;
+  private boolean keepsExpired;
 
   /** While an earlier release's log is replayed, each command must have the outcome that it had. */
   void useLegacyLimits(boolean used) {
     legacy = used;
+  }
+
+  void followLevel(int level) {
+    keepsExpired = level >= Release.SECOND_LEVEL;
   }
 
   long floor() {
@@ -164,9 +171,17 @@ final class SettledWrites {
   }
 
   private @Nullable Outcome outcomeOfForm(String key) {
-    KeyUse use = key.isEmpty() ? null : find(KeyHash.of(key));
-    if (use == null) {
+    if (key.isEmpty()) {
       return null;
+    }
+    KeyHash hash = KeyHash.of(key);
+    KeyUse use = find(hash);
+    if (use == null) {
+      return expired.contains(hash.high)
+          ? Outcome.Refused.invalid(
+              "this Idempotency-Key has been used, but is too old to tell for which write;"
+                  + " look at the data, and send what it lacks with a new key")
+          : null;
     }
     long fingerprint = fingerprint(key);
     if (use.fingerprint == fingerprint) {
@@ -338,7 +353,7 @@ final class SettledWrites {
     (use.marked < 0 ? own : restored).remove(key);
     tableOf(use).put(key, use);
     if (restored.size() > REMEMBERED_KEYS) {
-      restored.removeOldest();
+      expireOldest(restored);
     }
     expireKeys();
   }
@@ -347,15 +362,22 @@ final class SettledWrites {
     long aged = legacy ? Long.MAX_VALUE : versionAgo(KEY_TICKS);
     while (own.size()
         > (own.isEmpty() || own.oldest().version() <= aged ? REMEMBERED_KEYS : MOST_KEYS)) {
-      long forgotten = own.removeOldest().version();
+      long forgotten = expireOldest(own).version();
       while (!restored.isEmpty() && restored.oldest().version() < forgotten) {
-        restored.removeOldest();
+        expireOldest(restored);
       }
       if (!legacy) {
         // So that a late copy of a duplicate finds its key, or has expired.
         raiseFloor(forgotten);
       }
     }
+  }
+
+  private KeyUse expireOldest(PackedMap<KeyHash, KeyUse> table) {
+    if (keepsExpired) {
+      expired.add(table.oldestKey().high);
+    }
+    return table.removeOldest();
   }
 
   /** The version so many ticks before the last, or -1 if there have not been as many. */

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -155,6 +156,34 @@ final class ManyRelaysTest {
       TestLedger.await(() -> commitsAfter(ledger.client, after, 0).links().equals(given.links()));
     }
     assertEquals(List.of(), List.copyOf(fromNode));
+  }
+
+  @Test
+  void equalRequestsForLinksCostTheMembersNoMoreThanOne() {
+    AtomicInteger passedOn = new AtomicInteger();
+    Network unanswered =
+        LocalNetworks.filtered(
+            ledger.networks.start("r0"),
+            (_, _, request) ->
+                LedgerRequest.of(new Decoder(request)) != LedgerRequest.COMMITS
+                    || passedOn.incrementAndGet() < 0);
+    Relay.start(unanswered, ledger.names, 1);
+    Network node = ledger.networks.start("node");
+    byte[] request =
+        LedgerRequest.COMMITS.begin().number(0).signed(0).signed(0).number(100).toBytes();
+    for (int left = 50; left > 0; left--) {
+      node.call("r0", Service.RELAY, request, 60_000);
+    }
+    // It is answered after those have been handled.
+    Fiber.await(
+        node.call(
+            "r0",
+            Service.RELAY,
+            LedgerRequest.LAYOUT.begin().signed(-1).number(0).toBytes(),
+            60_000));
+    TestLedger.await(() -> passedOn.get() > 0);
+
+    assertTrue(passedOn.get() <= ledger.names.size(), passedOn::toString);
   }
 
   @Test

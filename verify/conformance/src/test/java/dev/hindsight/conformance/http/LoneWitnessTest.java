@@ -1,6 +1,5 @@
 package dev.hindsight.conformance.http;
 
-import dev.hindsight.replica.SavedWrites;
 import static dev.hindsight.conformance.http.LostHistoryTest.catalog;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -21,6 +20,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.RootHashes;
 import dev.hindsight.replica.Salvage;
+import dev.hindsight.replica.SavedWrites;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -94,7 +94,7 @@ class LoneWitnessTest {
   }
 
   /** Gives the patches with the writes that it undoes. */
- private List<SavedWrites.Patch> salvage(SmallCluster cluster, String store) throws IOException {
+  private List<SavedWrites.Patch> salvage(SmallCluster cluster, String store) throws IOException {
     Salvage salvage =
         new Salvage(
             cluster.networks.start("salvor"),
@@ -105,7 +105,7 @@ class LoneWitnessTest {
             folder.resolve("export"));
     assertEquals(List.of(), salvage.export().losses());
     salvage.load();
- return salvage.save(true).patches();
+    return salvage.save(true).patches();
   }
 
   private static void assertRefused(String cause, Client.Reply reply) {
@@ -244,7 +244,9 @@ class LoneWitnessTest {
       assertEquals(List.of("1"), client.rows(ALL));
 
       for (SavedWrites.Patch patch : undone) {
-        client.send("POST", "/load?store=c", "application/rdf-patch", Files.readString(patch.file())).ok();
+        client
+            .send("POST", "/load?store=c", "application/rdf-patch", Files.readString(patch.file()))
+            .ok();
       }
       assertEquals(writesInWaiver ? List.of("1", "2") : List.of("1"), client.rows(ALL));
     }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.conformance.TestFolders;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.SealedFile;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -55,6 +56,23 @@ class OldFoldersTest {
     }
 
     assertTrue(Files.exists(root.resolve("a/dossier")));
+    assertTrue(Files.notExists(root.resolve("ledger/raft-7")));
+  }
+
+  /** A revocation takes a version, and leaves no trace in any shard. */
+  @Test
+  void soIsAnOldLedgerThatLacksAVersionWhichANodeHasNoted() throws Exception {
+    TestFolders.unzip(KEPT.resolve("format-4-prefix.zip"), root);
+    new SealedFile("hindsight-dossier", 1)
+        .write(root.resolve("a/dossier"), out -> out.fixed(1).number(1_000));
+
+    try (SmallCluster cluster = new SmallCluster(root, SmallCluster.NODES)) {
+      LedgerAdmin admin = cluster.admin();
+      SmallCluster.await(
+          () ->
+              admin.statuses().stream()
+                  .anyMatch(it -> it.serves() || it.state().contains("go back")));
+    }
     assertTrue(Files.notExists(root.resolve("ledger/raft-7")));
   }
 
