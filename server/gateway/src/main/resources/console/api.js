@@ -1,5 +1,7 @@
 // Calls the gateway that served the page, and nothing else.
 
+const OPEN_PATHS = ["health", "ready"];
+
 export function setToken(token) {
   sessionStorage.setItem("token", token.trim());
 }
@@ -16,7 +18,11 @@ export const brokeOff = broken("the answer broke off, since the query was cancel
 
 /** Any answer but a success is thrown, with the gateway's reason. */
 export async function call(path, { headers = {}, ...options } = {}) {
-  const authorization = token() ? { Authorization: `Bearer ${token()}` } : {};
+  if (/[^ -~]/.test(token())) {
+    const reason = "the token has a character that no token has, such as a curly quote. Enter it again at the top right.";
+    if (!OPEN_PATHS.includes(path)) throw Object.assign(new Error(reason), { status: 401 });
+  }
+  const authorization = /^[ -~]+$/.test(token()) ? { Authorization: `Bearer ${token()}` } : {};
   const sent = new Headers({ ...authorization, ...headers });
   const response = await fetch(path, { ...options, cache: "no-store", headers: sent }).catch(
     broken("the connection to the gateway failed"),

@@ -6,8 +6,8 @@ import { barChart, lineChart, numberOf } from "./plots.js";
 const CHARTS = { Table: null, Bars: barChart, Line: lineChart };
 const NONE = -1;
 
-/** Gives the table with a choice of charts, or alone if the rows make none. */
-export function withCharts(table, headings, rows) {
+/** Gives the table with a choice of charts, or alone if the rows make none. With `isCut`, the answer has more rows. */
+export function withCharts(table, headings, rows, isCut) {
   const columns = [...headings.keys()];
   const isNumber = (cell) => Number.isFinite(numberOf(cell));
   const numeric = columns.filter((column) => rows.some((row) => isNumber(row[column])));
@@ -49,12 +49,21 @@ export function withCharts(table, headings, rows) {
     table.hidden = chart != null;
     plot.hidden = axes.hidden = chart == null;
     if (!chart) return;
-    const points = rows
-      .filter((row) => isNumber(row[value.value]))
-      .map((row) => ({ key: row[key.value], series: row[series.value], value: numberOf(row[value.value]) }));
-    const missing = rows.length - points.length;
+    const points = rows.map((row) => ({
+      key: row[key.value],
+      series: row[series.value],
+      number: row[value.value],
+      value: numberOf(row[value.value]),
+    }));
+    const missing = rows.filter((row) => !isNumber(row[value.value])).length;
     plot.replaceChildren(
-      html("div", {}, chart(points, plot.clientWidth), missing > 0 && note(`Rows left out for lack of a number: ${count(missing)}.`)),
+      html(
+        "div",
+        {},
+        chart(points, plot.clientWidth, isCut),
+        missing > 0 && note(`Rows left out for lack of a number: ${count(missing)}.`),
+        isCut && note(`The chart is of the first ${count(rows.length)} rows only. The answer has more.`),
+      ),
     );
   }
 

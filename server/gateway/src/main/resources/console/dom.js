@@ -57,7 +57,7 @@ export const queries = (value) => `${count(value)} ${value === 1 ? "query" : "qu
 export const roughly = (value) =>
   value.toLocaleString("en", {
     maximumSignificantDigits: 3,
-    notation: value >= 1e15 ? "scientific" : value >= 1e5 ? "compact" : "standard",
+    notation: Math.abs(value) >= 1e15 ? "scientific" : Math.abs(value) >= 1e5 ? "compact" : "standard",
   });
 
 export const millis = (value) => (value >= 1000 ? `${roughly(value / 1000)} s` : `${roughly(value)} ms`);

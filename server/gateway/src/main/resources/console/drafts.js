@@ -5,12 +5,13 @@ import { ownText, setText } from "./editor.js";
 import { notifyOf, quoted } from "./notices.js";
 import { clearOutcome } from "./outcome.js";
 import { digest, Records } from "./records.js";
+import { isOwn, owner } from "./user.js";
 
 const drafts = new Records("draft");
 
 export function keepDraft(text, why) {
-  const [same] = [...drafts.all()].find(([, draft]) => draft.text === text) ?? [];
-  drafts.set(same ?? `${Date.now()} ${digest(text)}`, { text, why });
+  const [same] = [...drafts.all()].find(([, draft]) => draft.text === text && isOwn(draft.author)) ?? [];
+  drafts.set(same ?? `${Date.now()} ${digest(text)}`, { text, why, author: owner() });
 }
 
 export function replaceText(text, isLinked = false) {
@@ -20,7 +21,7 @@ export function replaceText(text, isLinked = false) {
   setText(text, isLinked && own !== text);
 }
 
-notifyOf(drafts, (id, { text, why }) => [
+notifyOf(drafts, (id, { text, why, author }) => isOwn(author) && [
   quoted(text),
   html("span", {}, why),
   button("Bring it back", () => {

@@ -3,6 +3,7 @@
 import { byId } from "./dom.js";
 import { classes, predicates } from "./names.js";
 import { keep } from "./records.js";
+import { owner, user, users } from "./user.js";
 
 const FIRST_QUERY = `SELECT ?graph ?subject ?predicate ?object
 WHERE {
@@ -16,7 +17,12 @@ export let editor;
 /** Fires "change". */
 export const edits = new EventTarget();
 
-let text = sessionStorage.getItem("query") ?? localStorage.getItem("query") ?? FIRST_QUERY;
+const ownSlot = () => `query ${owner()}`.trim();
+let slot = ownSlot();
+let isOfKnownUser = user() != null;
+
+const keptText = () => sessionStorage.getItem(slot) ?? localStorage.getItem(slot) ?? FIRST_QUERY;
+let text = keptText();
 
 /** The text, if the user wrote or changed it. */
 export const ownText = () => (["", FIRST_QUERY, sessionStorage.getItem("linked")].includes(text) ? null : text);
@@ -33,10 +39,20 @@ export function setText(next, isLinked) {
 /** A tab keeps its own text, and a new tab starts with the last that was edited. */
 function noteText(next) {
   text = next;
-  keep(sessionStorage, "query", text);
-  if (text !== sessionStorage.getItem("linked")) keep(localStorage, "query", text);
+  keep(sessionStorage, slot, text);
+  if (text !== sessionStorage.getItem("linked")) keep(localStorage, slot, text);
   edits.dispatchEvent(new Event("change"));
 }
+
+// What was typed before a token was accepted goes along to its user.
+users.addEventListener("change", () => {
+  if (slot === ownSlot()) return;
+  const goesAlong = !isOfKnownUser && text !== FIRST_QUERY;
+  if (!isOfKnownUser) for (const storage of [sessionStorage, localStorage]) storage.removeItem(slot);
+  [slot, isOfKnownUser] = [ownSlot(), user() != null];
+  if (goesAlong) noteText(text);
+  else setText(keptText(), false);
+});
 
 /** Completes in the places where one of YASGUI's own completers would, but from the data. */
 function completeFrom(place, names) {

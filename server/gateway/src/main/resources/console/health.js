@@ -4,6 +4,7 @@ import { call, json, token } from "./api.js";
 import { byId, html } from "./dom.js";
 import { show } from "./redraw.js";
 import { carryingUnsettled, unsettled } from "./unsettled.js";
+import { users } from "./user.js";
 
 const PAUSE_MILLIS = 2000;
 const SILENCE_MILLIS = 3000;
@@ -35,7 +36,7 @@ function report(state, kind, detail) {
 }
 
 // The links carry them.
-unsettled.addEventListener("change", () => reported && report(...reported));
+for (const source of [unsettled, users]) source.addEventListener("change", () => reported && report(...reported));
 
 /** Readiness may take seconds in an outage, so liveness is asked on its own. */
 async function checkAlive() {

@@ -1,6 +1,6 @@
 // Shows the page that the address names, and keeps it current.
 
-import { setToken, token } from "./api.js";
+import { token } from "./api.js";
 import { clientsPage } from "./clients.js";
 import { copiesPage } from "./copies.js";
 import { dataPage } from "./data.js";
@@ -14,6 +14,7 @@ import { runningPage } from "./running.js";
 import { listenToSearchBox, searchPage } from "./search.js";
 import { shapesPage } from "./shapes.js";
 import { storesPage } from "./stores.js";
+import { signIn, user, users } from "./user.js";
 import { viewsPage } from "./views.js";
 import { restoreScrolling } from "./visit.js";
 
@@ -83,10 +84,14 @@ async function refresh(asked, arrived = false) {
   timer = setTimeout(refresh, REFRESH_MILLIS, false);
 }
 
+const showLimit = () => (byId("limited").hidden = user()?.readsAll !== false);
+users.addEventListener("change", showLimit);
+showLimit();
+
 byId("token").value = token();
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  setToken(byId("token").value);
+  signIn(byId("token").value);
   clearOutcome();
   refresh(true);
 });

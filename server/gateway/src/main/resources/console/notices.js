@@ -1,14 +1,17 @@
 // Messages that stay, on every page.
 
 import { button, byId, html } from "./dom.js";
+import { isOwn, owner, users } from "./user.js";
 
 const GIST_CHARACTERS = 80;
 const PROLOGUE = /^(?:\s|#.*|(?:PREFIX[^<]*|BASE\s*)<[^>]*>)*/i;
 
-/** Shows a message until it is dismissed, and returns its element. */
+/** Shows a message until it is dismissed or its user leaves, and returns its element. */
 export function notify(...content) {
   const notice = html("div", { class: "card bar" }, content, button("Dismiss", () => notice.remove()));
   byId("notices").append(notice);
+  const reader = owner();
+  users.addEventListener("change", () => isOwn(reader) || notice.remove());
   return notice;
 }
 
@@ -19,7 +22,7 @@ export function notifyOf(records, content) {
     const messages = [...records.all()].map(([id, record]) => content(id, record)).filter(Boolean);
     place.replaceChildren(...messages.map((each) => html("div", { class: "card bar" }, each)));
   };
-  records.addEventListener("change", draw);
+  for (const source of [records, users]) source.addEventListener("change", draw);
   draw();
 }
 

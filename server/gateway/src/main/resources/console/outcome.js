@@ -3,6 +3,7 @@
 import { button, byId, failureNote, html, note } from "./dom.js";
 import { editor, edits } from "./editor.js";
 import { notify, quoted } from "./notices.js";
+import { isOwn, owner } from "./user.js";
 
 let shown;
 
@@ -11,7 +12,8 @@ export function clearOutcome() {
   const former = shown;
   shown = undefined;
   if (former?.isUpdate && !former.ended) {
-    former.notice = notify(quoted(former.text), note("Running…"), button("Stop it", () => former.stop.abort()));
+    const stop = button("Stop it", () => former.stop.abort());
+    if (isOwn(former.sender)) former.notice = notify(quoted(former.text), note("Running…"), stop);
   } else {
     former?.stop.abort();
   }
@@ -20,18 +22,22 @@ export function clearOutcome() {
   byId("outcome").replaceChildren();
 }
 
+/** Takes away a failure that is no longer true. */
+export const withdrawFailure = (isOver) => shown?.failure && isOver(shown.failure) && clearOutcome();
+
 /** `work` takes the Stop button's signal, and gives the element to show. */
 export async function showOutcome(work, isUpdate = false) {
   clearOutcome();
-  const own = (shown = { text: editor.getValue(), isUpdate, stop: new AbortController() });
+  const own = (shown = { text: editor.getValue(), sender: owner(), isUpdate, stop: new AbortController() });
   byId("stop").disabled = false;
   byId("outcome").replaceChildren(note("Running…"));
-  const outcome = await work(own.stop.signal).catch((failure) =>
-    failureNote(failure.name === "AbortError" ? "Stopped." : failure.message),
-  );
+  const outcome = await work(own.stop.signal).catch((failure) => {
+    own.failure = failure;
+    return failureNote(failure.name === "AbortError" ? "Stopped." : failure.message);
+  });
   own.ended = true;
   own.notice?.remove();
-  if (isUpdate && (shown !== own || byId("query").hidden)) {
+  if (isUpdate && isOwn(own.sender) && (shown !== own || byId("query").hidden)) {
     notify(quoted(own.text), html("span", {}, outcome.textContent));
   }
   if (shown === own) {

@@ -1,4 +1,4 @@
-// Bar and line charts. A point is `{ key, series, value }`: two terms and a number.
+// Bar and line charts. A point is `{ key, series, number, value }`: three terms, and the last one's value if it has one.
 
 import { count, html, note, roughly, svg } from "./dom.js";
 import { caption, clipped, datatypeOf, resourceLink, valueOf, XSD } from "./terms.js";
@@ -27,27 +27,31 @@ function timeOf(text) {
 
 const words = (text) => (text ? caption(text) : "(none)");
 
-const figure = (value) => (Number.isInteger(value) ? count(value) : value.toLocaleString("en", { maximumSignificantDigits: 6 }));
+/** With all its digits, which a JavaScript number may not hold. */
+const figure = (number) => valueOf(number).trim().replace(/(?<=^[+-]?)\d+/, (whole) => count(BigInt(whole)));
+
+const hasValue = ({ value }) => Number.isFinite(value);
 
 function styled(element, style) {
   Object.assign(element.style, style);
   return element;
 }
 
-export function barChart(points) {
+export function barChart(all, _, isCut) {
+  const points = all.filter(hasValue);
   const shown = points.slice(0, MOST_BARS);
   const values = shown.map(({ value }) => value);
   const low = Math.min(0, ...values);
   const percent = (length) => `${(100 * length) / (Math.max(0, ...values) - low || 1)}%`;
   const label = (text) => (text.startsWith("<") ? resourceLink(text, words(text)) : words(text));
-  const row = ({ key, series, value }) => [
+  const row = ({ key, series, number, value }) => [
     html("span", { class: "key" }, label(key), series != null && [" · ", label(series)]),
     html("span", {}, styled(html("i", {}), { marginLeft: percent(Math.min(value, 0) - low), width: percent(Math.abs(value)) })),
-    html("span", { class: "figure" }, figure(value)),
+    html("span", { class: "figure" }, figure(number)),
   ];
   return [
     html("div", { class: "bars" }, shown.map(row)),
-    points.length > MOST_BARS && note(`These are the first ${MOST_BARS} of ${count(points.length)} bars.`),
+    points.length > MOST_BARS && note(`These are the first ${MOST_BARS} of ${isCut ? "over " : ""}${count(points.length)} bars.`),
   ];
 }
 
@@ -79,7 +83,7 @@ function tickText(key, keys) {
 export function lineChart(points, width) {
   const all = [...Map.groupBy(points, ({ series }) => series)];
   const lines = all.slice(0, MOST_LINES);
-  const shown = lines.flatMap(([, own]) => own);
+  const shown = lines.flatMap(([, own]) => own).filter(hasValue);
   const places = placesFor([...new Set(points.map(({ key }) => key))]);
   const keys = [...places.keys()];
   const levels = levelsFor(shown.map(({ value }) => value));
@@ -89,15 +93,18 @@ export function lineChart(points, width) {
   const spacing = CHARACTER_PIXELS * (2 + Math.max(...keys.map((key) => tickText(key, keys).length)));
   const ticks = [];
   for (const key of keys) if (ticks.length === 0 || x(key) - x(ticks.at(-1)) >= spacing) ticks.push(key);
-  const dot = ({ key, series, value }) =>
+  const dot = ({ key, series, number, value }) =>
     svg(
       "circle",
       { cx: x(key), cy: y(value), r: 3 },
-      svg("title", {}, series != null && `${words(series)}, `, `${words(key)}: ${figure(value)}`),
+      svg("title", {}, series != null && `${words(series)}, `, `${words(key)}: ${figure(number)}`),
     );
   const line = ([, own], index) => {
-    const corners = own.toSorted((one, other) => x(one.key) - x(other.key)).map(({ key, value }) => `${x(key)},${y(value)}`);
-    return svg("g", { class: `series hue-${index}` }, svg("path", { d: `M${corners.join("L")}` }), own.map(dot));
+    const sorted = own.toSorted((one, other) => x(one.key) - x(other.key));
+    const steps = sorted.map((point, at) =>
+      hasValue(point) ? `${at > 0 && hasValue(sorted[at - 1]) ? "L" : "M"}${x(point.key)},${y(point.value)}` : "",
+    );
+    return svg("g", { class: `series hue-${index}` }, svg("path", { d: steps.join("") }), own.filter(hasValue).map(dot));
   };
   return [
     svg(

@@ -45,9 +45,9 @@ export async function results(request, prefixes, signal) {
       html("span", {}, `version ${header("Version")}`),
       html("span", {}, "shape ", shapeLink(header("Shape"))),
       header("Plan-Source") && chip(`${header("Plan-Source")} plan`, header("Plan-Source")),
-      downloads(request, isGraph),
+      downloads(request, header("Version"), isGraph),
     ),
     !isGraph && note(CSV_NOTE),
-    isGraph ? cells : withCharts(cells, headings, shown),
+    isGraph ? cells : withCharts(cells, headings, shown, rows.length > SHOWN_ROWS),
   );
 }

@@ -6,7 +6,7 @@ import { findMatches } from "./matches.js";
 import { show } from "./redraw.js";
 import { Snapshot } from "./snapshot.js";
 import { caption, resourceAddress, resourceTerm, valueOf } from "./terms.js";
-import { decoded } from "./visit.js";
+import { decoded, recalled, remember } from "./visit.js";
 
 const PAUSE_MILLIS = 150;
 const MOST_TYPES = 3;
@@ -52,6 +52,7 @@ export async function searchPage(act, link = "", asked) {
 
   // Prose is far larger than names, so it is not searched at every key.
   async function lookInProse() {
+    remember("prose", typed);
     const listed = new Set(found.matches.map((match) => match.resource));
     const last = await findMatches(typed, own, true).then(({ matches: all, more }) => {
       const matches = all.filter((match) => !listed.has(match.resource));
@@ -59,7 +60,10 @@ export async function searchPage(act, link = "", asked) {
     }, (failure) => failureNote(failure.message));
     if (own === snapshot) draw(last);
   }
-  return () => draw(hasProse && html("div", { class: "bar" }, button("Look in descriptions", lookInProse)));
+  return () => {
+    draw(hasProse && html("div", { class: "bar" }, button("Look in descriptions", lookInProse)));
+    if (hasProse && recalled("prose") === typed) lookInProse();
+  };
 }
 
 /** The box shows what the address searches for. */

@@ -4,21 +4,24 @@
 // an update, an empty one is sent under its key. A key goes with one content only, so either that is
 // refused, and the update was applied, or it takes the key, and the update never will be.
 
-import { call, form, token } from "./api.js";
+import { call, form } from "./api.js";
 import { button, html } from "./dom.js";
 import { keepDraft } from "./drafts.js";
 import { gist, notify, notifyOf, quoted } from "./notices.js";
+import { withdrawFailure } from "./outcome.js";
 import { digest, Records } from "./records.js";
+import { isOwn, owner } from "./user.js";
 
 const EMPTY_UPDATE = "INSERT DATA {} # The console settles an update whose answer was lost.";
 const PATIENCE_MILLIS = 10_000;
 const CARRIED = "#unsettled/";
 /** Browsers follow no longer link. */
 const MOST_LINK_CHARACTERS = 1_000_000;
-const OTHER_TOKEN =
-  "That update was sent with another token. Only the same user can find out whether it was applied. Is this the same user's token?";
 
-/** `{ key, sender, text }`, by the text's digest and the key. Of a text that is too long, only the gist is left. */
+/**
+ * `{ key, sender, text }`, by the text's digest and the key. Of a text that is too long, only the gist is left.
+ * One that is found to be `applied` stays without its text, to stop the next Run of that.
+ */
 export const unsettled = new Records("unsettled update");
 
 /** The keys whose answers this tab still waits for. */
@@ -31,7 +34,7 @@ export const post = (text, key, signal) =>
 
 /** Notes an update that is about to be sent. It gets no notice until `leaveOpen`. */
 export function begin(text) {
-  const update = { key: crypto.getRandomValues(new Uint32Array(4)).join("-"), sender: digest(token()), text };
+  const update = { key: crypto.getRandomValues(new Uint32Array(4)).join("-"), sender: owner(), text };
   awaited.add(update.key);
   unsettled.set(`${digest(text)} ${update.key}`, update, abridged(update));
   return update;
@@ -53,11 +56,9 @@ export const earlierTries = (text) => [...unsettled.all()].filter(([id]) => isOf
 
 /** Returns whether the update was applied, which is final. If it throws, the update stays unsettled. */
 export async function settle(update) {
-  // Keys are per user, and only the gateway knows whose a token is.
-  if (update.sender !== digest(token()) && !confirm(OTHER_TOKEN)) {
-    throw new Error("it needs the token that the update was sent with");
-  }
-  const wasApplied = await post(EMPTY_UPDATE, update.key, AbortSignal.timeout(PATIENCE_MILLIS)).then(
+  // Keys are per user, so to any other the update would seem not to be applied.
+  if (!isOwn(update.sender)) throw new Error("it needs the token that the update was sent with");
+  return post(EMPTY_UPDATE, update.key, AbortSignal.timeout(PATIENCE_MILLIS)).then(
     // A proxy's sign-in page is a success too, but is not JSON.
     (response) => response.json().then(() => false),
     (failure) => {
@@ -65,8 +66,6 @@ export async function settle(update) {
       throw failure;
     },
   );
-  close(update);
-  return wasApplied;
 }
 
 async function findOut(id, update, status) {
@@ -74,6 +73,8 @@ async function findOut(id, update, status) {
   try {
     const wasApplied = await settle(update);
     const verdict = wasApplied ? "The update was applied." : "The update was not applied.";
+    if (wasApplied) unsettled.set(id, { ...update, text: "", applied: true });
+    else close(update);
     if (!wasApplied && isOf(id, update.text)) keepDraft(update.text, verdict);
     else notify(quoted(update.text), html("span", {}, verdict));
   } catch (failure) {
@@ -83,7 +84,7 @@ async function findOut(id, update, status) {
 
 /** The end of a link that takes them to another gateway's page, which has a storage of its own. */
 export function carryingUnsettled() {
-  const all = [...unsettled.all()];
+  const all = [...unsettled.all()].map(([id, update]) => [id, isOwn(update.sender) ? update : { ...update, text: "" }]);
   const link = (cut) => CARRIED + new URLSearchParams(all.map(([id, update]) => [id, JSON.stringify(cut(update))]));
   if (all.length === 0) return undefined;
   const whole = link((update) => update);
@@ -93,9 +94,9 @@ export function carryingUnsettled() {
 function takeCarried() {
   for (const [id, json] of new URLSearchParams(location.hash.slice(CARRIED.length))) {
     try {
-      const { key, sender, text } = JSON.parse(json);
-      const update = { key, sender, text: String(text) };
-      if (/^\d+(-\d+){3}$/.test(key)) unsettled.set(id, update, abridged(update));
+      const { key, sender, text, applied } = JSON.parse(json);
+      const update = { key, sender, text: String(text), applied };
+      if (/^\d+(-\d+){3}$/.test(key) && !unsettled.all().has(id)) unsettled.set(id, update, abridged(update));
     } catch {
       notify(html("span", {}, "That link is damaged, so an update that it names could apply twice here."));
     }
@@ -104,15 +105,17 @@ function takeCarried() {
 }
 
 if (location.hash.startsWith(CARRIED)) takeCarried();
+const isOpen = (key) => unsettled.all().values().some((update) => update.key === key && !update.applied);
+unsettled.addEventListener("change", () => withdrawFailure(({ key }) => key && !isOpen(key)));
 notifyOf(unsettled, (id, update) => {
+  if (awaited.has(update.key) || update.applied) return null;
+  if (!isOwn(update.sender)) return html("span", {}, "An update that was sent with another token may have been applied.");
   const status = html("span", { role: "status" });
-  return (
-    !awaited.has(update.key) && [
-      quoted(update.text),
-      html("span", {}, "No answer has come, so the update may have been applied."),
-      button("Find out", () => findOut(id, update, status)),
-      button("Forget it", () => close(update)),
-      status,
-    ]
-  );
+  return [
+    quoted(update.text),
+    html("span", {}, "No answer has come, so the update may have been applied."),
+    button("Find out", () => findOut(id, update, status)),
+    button("Forget it", () => close(update)),
+    status,
+  ];
 });

@@ -1,7 +1,9 @@
 // Sends an update, and says what became of it.
 
 import { begin, close, earlierTries, leaveOpen, post, settle } from "./unsettled.js";
+import { isOwn, learnUser } from "./user.js";
 
+const OTHER_USER = "This text was sent with another user's token, and may have been applied. Apply it all the same?";
 const DOUBLE_CLICK_MILLIS = 1000;
 /** The statuses that any earlier try would have had too. */
 const LASTING = [400, 403, 404, 405, 413, 414, 415];
@@ -21,6 +23,7 @@ export function isRepeat(text) {
 export async function sendUpdate(text, signal) {
   sent.add(text);
   try {
+    await learnUser();
     await requireNotApplied(text);
     return await send(begin(text), signal);
   } finally {
@@ -31,12 +34,19 @@ export async function sendUpdate(text, signal) {
 
 /** Whoever runs an unsettled update again may mean it once, or twice, so they must hear of the first. */
 async function requireNotApplied(text) {
-  const applied = await Promise.all(earlierTries(text).map(settle)).catch((failure) => {
+  const applied = await Promise.all(earlierTries(text).map(conclude)).catch((failure) => {
     throw new Error(`This was not sent, since an earlier try of it could not be settled: ${failure.message}.`);
   });
   if (applied.includes(true)) {
     throw new Error("This was not sent, since its earlier try was applied. Another Run would apply it a second time.");
   }
+}
+
+async function conclude(update) {
+  const isWaived = !update.applied && !isOwn(update.sender) && confirm(OTHER_USER);
+  const wasApplied = update.applied || (!isWaived && (await settle(update)));
+  close(update);
+  return wasApplied;
 }
 
 async function send(update, signal) {
@@ -52,8 +62,9 @@ async function send(update, signal) {
     const cause = signal.aborted || failure.code === "CANCELLED" ? "it was cancelled" : failure.message;
     const wasApplied = await settle(update).catch(() => {
       leaveOpen(update);
-      throw new Error(`The update's outcome did not arrive: ${cause}.`);
+      throw Object.assign(new Error(`The update's outcome did not arrive: ${cause}.`), { key: update.key });
     });
+    close(update);
     if (wasApplied) return `The update was applied, though its answer did not arrive: ${cause}.`;
     throw new Error(`The update was not applied: ${cause}.`);
   }

@@ -29,6 +29,7 @@ enum Route {
   SHAPES(needs(Right.ADMIN_ALL, "GET", "HEAD", "POST")),
   QUERIES(needs(Right.READ, "GET", "HEAD", "DELETE")),
   TOKENS(needs(Right.ADMIN, "GET", "HEAD", "POST", "DELETE")),
+  CALLER(needs(Right.READ, "GET", "HEAD")),
   STORES(needs(Right.READ, "GET", "HEAD")),
   PREDICATES(needs(Right.READ, "GET", "HEAD")),
   NODES(needs(Right.MONITOR, "GET", "HEAD")),

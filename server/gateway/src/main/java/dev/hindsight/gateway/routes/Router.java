@@ -171,6 +171,7 @@ public final class Router implements Consumer<Exchange> {
       case QUERIES -> running.serve(call);
       case TOKENS -> admin.tokens(call);
       case STORES -> readiness.serveStores(call, graphs.bases(call));
+      case CALLER -> describeCaller(call);
       case PREDICATES -> AdminRoutes.predicates(call);
       case NODES -> probes.nodes(call);
       case COPIES -> copies.serve(call);
@@ -197,5 +198,12 @@ public final class Router implements Consumer<Exchange> {
   /** How many requests have come for data, which leaves out probes. */
   public long dataRequests() {
     return dataRequests.sum();
+  }
+
+  /** Callers with the same id share their idempotency keys. */
+  private static void describeCaller(Call call) {
+    Route.segments(call.exchange(), 0);
+    String id = call.backend().callers().keyHolders(call.caller()).getFirst();
+    call.exchange().response().json(200, Map.of("id", id, "readsAll", call.rights().readsAll()));
   }
 }

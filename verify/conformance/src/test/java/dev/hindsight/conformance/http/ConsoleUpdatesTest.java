@@ -4,9 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the console does and says about an update, above all when its answer is lost. */
 class ConsoleUpdatesTest extends InBrowser {
@@ -180,6 +182,67 @@ class ConsoleUpdatesTest extends InBrowser {
       assertEquals(UPDATE, written());
     }
     assertSettled(arrives ? 1 : 0);
+  }
+
+  @Test
+  void anUpdateThatIsFoundToBeAppliedLosesItsFailureAndIsNotRunAgainUnasked() {
+    runInOutage(UPDATE, true);
+    browser.awaitText("#outcome", "did not arrive");
+    browser.click("Find out");
+    browser.awaitText("#notices", "was applied");
+    assertFalse(browser.texts("main").toString().contains("did not arrive"));
+    browser.open(client.url());
+    submit("Run", UPDATE, "its earlier try was applied");
+    assertSettled(1);
+  }
+
+  @Test
+  void onlyItsUserSeesOrSettlesAnUpdate() {
+    Client root = cluster.gateway("root-token", List.of(), List.of()).token("root-token");
+    browser.open(root.url());
+    signIn(tokenOf(root, "ann", "write"));
+    runInOutage(UPDATE, false);
+    for (String other : List.of(tokenOf(root, "bob", "write"), "")) {
+      signIn(other);
+      browser.awaitText("#notices", "another token");
+      assertFalse(browser.texts("main").toString().contains("rdfs:label"));
+      assertEquals(List.of(), browser.texts("#notices button"));
+    }
+    root.send("DELETE", "/tokens/ann").ok();
+    signIn(tokenOf(root, "ann", "write"));
+    browser.click("Find out");
+    browser.awaitText("#notices", "was not applied");
+    assertEquals(UPDATE, written());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aTokenThatWasCutDownToReadingCanSettleItsUpdate() {
+    Client gateway = cluster.gateway("root-token", List.of(), List.of());
+    Client root = gateway.token("root-token");
+    Client keyed = gateway.with("Idempotency-Key", "lost");
+    keyed.token(tokenOf(root, "cy", "write")).update(UPDATE).ok();
+    root.send("DELETE", "/tokens/cy").ok();
+    Client.Reply settling = keyed.token(tokenOf(root, "cy", "read")).update("INSERT DATA {}");
+    assertEquals("IDEMPOTENCY_KEY_USED", settling.json().path("reason").asText());
+  }
+
+  private static String tokenOf(Client root, String name, String right) {
+    String grant = "{\"name\": \"%s\", \"%s\": [\"a\"]}".formatted(name, right);
+    return root.send("POST", "/tokens", "application/json", grant)
+        .ok()
+        .json()
+        .get("token")
+        .asText();
+  }
+
+  private void signIn(String token) {
+    browser.script(
+        "document.getElementById('token').value = arguments[0]; document.getElementById('sign-in').requestSubmit()",
+        token);
+    if (!token.isEmpty()) {
+      browser.awaitText("#limited", "only some stores");
+    }
   }
 
   @Test
