@@ -25,9 +25,12 @@ import org.jspecify.annotations.Nullable;
  * @param holdsTriples whether the caller can see a triple in a graph
  */
 public record PseudoGraphs(Predicate<Term> holdsTriples) {
-  /** Those of Jena, GraphDB, Stardog, RDF4J, Neptune and Blazegraph. */
+  public static final String RDFLIB_DEFAULT = "urn:x-rdflib:default";
+
+  /** Those of rdflib, Jena, GraphDB, Stardog, RDF4J, Neptune and Blazegraph. */
   private static final Set<Term> NAMES =
       Stream.of(
+              List.of(Term.iri(RDFLIB_DEFAULT)),
               under("urn:x-arq:", "UnionGraph", "DefaultGraph", "DefaultGraphNode"),
               under("http://www.ontotext.com/", "explicit", "implicit", "disable-sameAs"),
               under("http://www.ontotext.com/", "skip-redundant-implicit", "distinct", "count"),

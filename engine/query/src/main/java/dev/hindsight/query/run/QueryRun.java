@@ -74,6 +74,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   private int openCalls;
   private long pageBytes;
   private boolean sentSinceWait;
+  private final boolean isRetry;
   private boolean disturbed;
   private boolean detoured;
   private long stores;
@@ -109,6 +110,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     this.budget = budget;
     this.sink = sink;
     this.disturbed = disturbed;
+    isRetry = disturbed;
     limitMicros = budget.micros();
     timeStepsOn(sink.clock());
   }
@@ -257,6 +259,11 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   void requested() {
     requests++;
     sentSinceWait = true;
+  }
+
+  /** Whether an earlier run of its query was cut short. */
+  boolean isRetry() {
+    return isRetry;
   }
 
   boolean mayAskAhead() {

@@ -44,6 +44,9 @@ final class RemoteService {
   /** In each, chance looks like a limit once in four times at most. */
   private static final int ROUNDS_AGAINST_CHANCE = 10;
 
+  /** It stands for no limit, where an endpoint has a default one. */
+  private static final long MOST_ROWS = 1_000_000_000;
+
   private static final String COUNT = "hindsight_count";
 
   /** It stands beside a body's own variables, so no body may know its name. */
@@ -64,8 +67,8 @@ final class RemoteService {
   enum End {
     WHOLE,
     CUT_SHORT,
-    /** Its keys may not be the endpoint's terms. Asking again gives those. */
-    ECHOED,
+    /** It has shown how the endpoint must be asked. Asking again does better. */
+    AGAIN,
     UNWANTED
   }
 
@@ -98,18 +101,20 @@ final class RemoteService {
 
     /** Whether a solution has the very terms of the key that caused it. */
     private boolean owns(Map<String, Term> solution) {
-      Term number = solution.get(KEY);
-      if (number == null || variables.isEmpty()) {
-        return true;
-      }
-      List<Term> key =
-          number.text().matches("\\d{1,9}") && Integer.parseInt(number.text()) < rows.size()
-              ? rows.get(Integer.parseInt(number.text()))
-              : List.of();
+      int row = Math.floorDiv(numberOf(solution), StringSpellings.MOST);
+      List<Term> key = row >= 0 && row < rows.size() ? rows.get(row) : List.of();
       return IntStream.range(0, key.size())
           .allMatch(
               at -> key.get(at).equals(solution.getOrDefault(variables.get(at), key.get(at))));
     }
+  }
+
+  /** That of the key and the spelling which caused a solution, or -1. */
+  private static int numberOf(Map<String, Term> solution) {
+    Term number = solution.get(KEY);
+    return number != null && number.text().matches("\\d{1,9}")
+        ? Integer.parseInt(number.text())
+        : -1;
   }
 
   /** A variable, and a datatype of its keys. */
@@ -126,12 +131,20 @@ final class RemoteService {
 
   private final Set<Trial> tried = new HashSet<>();
 
+  /** Whether strings are sent in both {@link StringSpellings}. */
+  private boolean spellsTwice;
+
+  /** Whether an answer may have been shorter than the next, which then had a limit of its own. */
+  private boolean hasGrown;
+
   RemoteService(QueryRun run, String address, String query, List<String> names) {
     this.run = run;
     this.address = address;
     this.names = names;
     prologue = query.substring(query.indexOf('\n') + 1, query.indexOf(SELECT));
     body = query.substring(query.indexOf(SELECT) + SELECT.length());
+    spellsTwice = !chooses();
+    hasGrown = run.isRetry();
   }
 
   /** Whether the endpoint, asked twice, might give other solutions though its data is the same. */
@@ -159,12 +172,26 @@ final class RemoteService {
             ? pattern(keys)
             : "{ " + lookUp(asked) + pattern(keys) + filters(asked) + " }";
     Map<Trial, Map<String, Term>> samples = new HashMap<>();
+    StringSpellings spellings = new StringSpellings();
+    boolean mayRepeat = keys.rows.stream().anyMatch(key -> spellingsOf(key).size() > 1);
+    // Data that grows gives at least what was counted before, and an endpoint's own limit does not.
+    long counted = hasGrown && !chooses() ? count(pattern, deadline) : Long.MAX_VALUE;
+    long stated = hasGrown ? Math.min(limit, MOST_ROWS) : limit;
     long rows =
         ask(
-            SELECT + pattern + (limit == Long.MAX_VALUE ? "" : " LIMIT " + limit),
+            SELECT + pattern + (stated == Long.MAX_VALUE ? "" : " LIMIT " + stated),
             deadline,
             page -> {
-              List<Map<String, Term>> own = page.stream().filter(keys::owns).toList();
+              List<Map<String, Term>> own =
+                  page.stream()
+                      .filter(keys::owns)
+                      .filter(
+                          solution ->
+                              !mayRepeat
+                                  || spellings.isNew(
+                                      idsOf(solution),
+                                      Math.floorMod(numberOf(solution), StringSpellings.MOST)))
+                      .toList();
               own.forEach(solution -> sample(keys, solution, samples));
               return own.isEmpty() || sink.accept(batchOf(own));
             });
@@ -174,9 +201,28 @@ final class RemoteService {
     int known = echoed.size();
     samples.forEach((trial, solution) -> tryRespelled(trial, keys, solution, deadline));
     if (echoed.size() > known) {
-      return End.ECHOED;
+      return End.AGAIN;
     }
-    return rows > 0 && rows < limit && isCut(pattern, rows, deadline) ? End.CUT_SHORT : End.WHOLE;
+    End end =
+        rows > 0 && rows < Math.min(limit, counted) ? endOf(pattern, rows, deadline) : End.WHOLE;
+    if (end == End.CUT_SHORT && spellings.sawRepeat()) {
+      spellsTwice = false;
+      return End.AGAIN;
+    }
+    return end;
+  }
+
+  private List<String> spellingsOf(List<Term> key) {
+    List<String> all = StringSpellings.of(key);
+    return spellsTwice ? all : all.subList(0, 1);
+  }
+
+  private List<Integer> idsOf(Map<String, Term> solution) {
+    return names.stream().map(name -> idOf(solution.get(name))).toList();
+  }
+
+  private int idOf(@Nullable Term term) {
+    return term == null || term.equals(STRANGER) ? Terms.UNBOUND : run.terms().intern(term);
   }
 
   /** Keeps a solution for each kind of key that has other spellings, and has not been tried. */
@@ -246,9 +292,10 @@ final class RemoteService {
     keys.variables.forEach(name -> text.append(" ?").append(name));
     text.append(numbered ? " ?" + KEY : "").append(" ) {\n");
     for (int row = 0; row < keys.rows.size(); row++) {
-      text.append('(');
-      text.append(String.join(" ", keys.rows.get(row).stream().map(Term::toString).toList()));
-      text.append(numbered ? " " + row : "").append(")\n");
+      int number = row * StringSpellings.MOST;
+      for (String cells : spellingsOf(keys.rows.get(row))) {
+        text.append('(').append(cells).append(numbered ? " " + number++ : "").append(")\n");
+      }
     }
     return text.append("} ").append(body).append(" }").toString();
   }
@@ -257,18 +304,36 @@ final class RemoteService {
    * A higher count may only mean that the data has changed since, or that the endpoint has chosen
    * other rows. A limit shows in that no answer is longer, and every count is higher.
    */
-  private boolean isCut(String pattern, long rows, Deadline deadline) {
+  private End endOf(String pattern, long rows, Deadline deadline) {
     for (int left = chooses() ? ROUNDS_AGAINST_CHANCE : 1;
         hasMore(pattern, rows, deadline);
         left--) {
-      if (left == 0) {
-        return true;
+      if (left == 0 || (hasGrown && !chooses())) {
+        return End.CUT_SHORT;
       }
       if (ask(SELECT + pattern + " LIMIT " + (rows + 1), deadline, _ -> true) > rows) {
-        break;
+        End end = hasGrown ? End.WHOLE : End.AGAIN;
+        hasGrown = true;
+        return end;
       }
     }
-    return false;
+    return End.WHOLE;
+  }
+
+  /** The most that there can be, if the endpoint does not say. */
+  private long count(String pattern, Deadline deadline) {
+    long[] count = {Long.MAX_VALUE};
+    ask(
+        "SELECT (COUNT(*) AS ?%s) WHERE %s".formatted(COUNT, pattern),
+        deadline,
+        page -> {
+          Term number = page.getFirst().get(COUNT);
+          if (number != null && number.text().matches("\\d{1,18}")) {
+            count[0] = Long.parseLong(number.text());
+          }
+          return false;
+        });
+    return count[0];
   }
 
   boolean hasMoreThan(long rows, Deadline deadline) {
@@ -318,9 +383,7 @@ final class RemoteService {
     int[][] columns = new int[names.size()][solutions.size()];
     for (int row = 0; row < solutions.size(); row++) {
       for (int column = 0; column < columns.length; column++) {
-        Term term = solutions.get(row).get(names.get(column));
-        columns[column][row] =
-            term == null || term.equals(STRANGER) ? Terms.UNBOUND : run.terms().intern(term);
+        columns[column][row] = idOf(solutions.get(row).get(names.get(column)));
       }
     }
     run.passed(solutions.size());

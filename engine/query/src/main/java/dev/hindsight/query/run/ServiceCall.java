@@ -284,7 +284,7 @@ final class ServiceCall {
         run.release(JoinTable.bytes(slots.length, table.size()));
       }
     }
-    if (end == RemoteService.End.ECHOED) {
+    if (end == RemoteService.End.AGAIN) {
       return fetch(some, limit, deadline);
     }
     return end == RemoteService.End.WHOLE ? new Answer(table, chooses || hasBlank(table)) : null;

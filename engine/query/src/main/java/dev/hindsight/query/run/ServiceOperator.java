@@ -107,6 +107,10 @@ final class ServiceOperator implements Operator {
     if (end == RemoteService.End.CUT_SHORT) {
       throw remote.cutShort();
     }
+    if (end == RemoteService.End.AGAIN) {
+      // Its rows have gone on, so only a new run can ask again.
+      throw new ShardCall.CutShort(ErrorCode.SERVICE_FAILED, remote.cutShort().getMessage());
+    }
     return end == RemoteService.End.WHOLE;
   }
 }

@@ -36,9 +36,7 @@ final class LoadPlan {
     List<Path> files = new ArrayList<>();
     try (Stream<Path> entries = Files.list(path)) {
       for (Path entry : entries.sorted(BY_NUMBERS).toList()) {
-        if (!Files.isDirectory(entry)
-            && !nameOf(entry).startsWith(".")
-            && Syntax.ofFile(nameOf(entry)) != null) {
+        if (!Files.isDirectory(entry) && !nameOf(entry).startsWith(".") && isRdf(entry)) {
           // Such as a link to nothing. The others must not pass for the whole folder.
           Usage.require(
               Files.isRegularFile(entry) && Files.isReadable(entry), "cannot read " + entry);

@@ -46,4 +46,13 @@ class PatchOrderTest {
   void aFallingOrderThatAWildcardGivesTooIsRefused() {
     assertThrows(RuntimeException.class, () -> PatchOrder.of(patches("10 9")));
   }
+
+  @Test
+  void aFoldersArchivesAreLoadedToo(@TempDir Path folder) throws IOException {
+    List<Path> files =
+        List.of(
+            Files.createFile(folder.resolve("a.1.nt")),
+            Files.createFile(folder.resolve("a.2.zip")));
+    assertEquals(files, LoadPlan.expand(folder));
+  }
 }

@@ -18,6 +18,7 @@ import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.gateway.http.Parameters;
 import dev.hindsight.operators.Deadline;
+import dev.hindsight.query.PseudoGraphs;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.ServingCopy;
@@ -445,10 +446,14 @@ public final class Call implements AutoCloseable {
 
   private List<Term> graphs(String parameter) {
     List<String> values = parameters().all(parameter);
-    // Forms send the field even when it was left blank.
+    // Forms send the field even when it was left blank, and rdflib when no graph was named.
     return values.isEmpty()
         ? List.of()
-        : values.stream().filter(iri -> !iri.isEmpty()).distinct().map(TermRules::iri).toList();
+        : values.stream()
+            .filter(iri -> !iri.isEmpty() && !iri.equals(PseudoGraphs.RDFLIB_DEFAULT))
+            .distinct()
+            .map(TermRules::iri)
+            .toList();
   }
 
   /** Stops the call. Any thread may ask. */

@@ -105,6 +105,7 @@ class ReadParametersTest extends OnSmallCluster {
           SELECT ?s { GRAPH ?g { ?s a :Drug } } | $g=<urn:store:b> | b
           SELECT ?s { GRAPH ?g { ?s a :Drug } } | $g="urn:store:b" | ''
           SELECT ?d { ?d a :Drug } | store=b | b
+          SELECT ?d { ?d a :Drug } | default-graph-uri=urn:x-rdflib:default | a b
           SELECT (<x> AS ?v) {} | baseURI=http://e/ | http://e/x
           DESCRIBE ?d | $d=<urn:b>&store=a | ''
           SELECT ?d { ?d a :Drug } | _=17&debug=on&infer=true&queryLn=sparql&reasoning=false&offset=0&graph= | a b

@@ -276,12 +276,17 @@ class ServiceAsOneCallTest extends OnSmallCluster {
   @Test
   void anEndpointThatIsBeingWrittenHasCutNothing() {
     AtomicInteger size = new AtomicInteger(100);
+    AtomicInteger sizeWhenAsked = new AtomicInteger();
     answers =
         query -> {
+          if (!query.contains("COUNT") && !query.matches("(?s).*LIMIT \\d{3}")) {
+            sizeWhenAsked.set(size.get());
+          }
           hold(each(size.getAndIncrement(), ":s# :p 1 ."));
           return evaluate(query);
         };
-    assertEquals(100, rows("SELECT * { SERVICE <E> { ?s :p ?o } }").size());
+    int rows = rows("SELECT * { SERVICE <E> { ?s :p ?o } }").size();
+    assertEquals(sizeWhenAsked.get(), rows);
   }
 
   @Test
@@ -383,5 +388,39 @@ class ServiceAsOneCallTest extends OnSmallCluster {
     assertEquals(
         List.of("1,10", "2,10.0", "3,10", "3,10.0"),
         rows("SELECT ?k ?v { VALUES ?k { 1 2 3 } SERVICE <E> { " + body + " } }"));
+  }
+
+  @Test
+  void anEndpointsDefaultLimitDoesNotPassForTheWholeAnswer() {
+    hold(each(50, ":s# :p # ."));
+    answers = text -> evaluate(text.contains("LIMIT") ? text : text + " LIMIT 10");
+    assertEquals(50, rows("SELECT * { SERVICE <E> { ?s :p ?o } }").size());
+  }
+
+  @Test
+  void norDoesALimitThatRisesWithEachRequest() {
+    hold(each(500, ":s# :p # ."));
+    AtomicInteger limit = new AtomicInteger(10);
+    answers =
+        text -> {
+          cap = limit.incrementAndGet();
+          return evaluate(text);
+        };
+    assertEquals("502 SERVICE_FAILED", problem("SELECT * { SERVICE <E> { ?s :p ?o } }"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http://www.w3.org/2001/XMLSchema#string", "urn:string:of:rdf:1.0"})
+  void aStringFindsItsMatchesOnceInEitherSpelling(String kept) {
+    String standard = "http://www.w3.org/2001/XMLSchema#string";
+    hold(":a :p 'x' . :b :p 'x'^^<%1$s> . :c :p 'y'^^<%1$s> .".formatted(kept));
+    answers =
+        text ->
+            new String(evaluate(text.replace(standard, kept)), UTF_8)
+                .replace(kept, standard)
+                .getBytes(UTF_8);
+    assertEquals(
+        List.of("urn:a", "urn:b", "urn:c"),
+        rows("SELECT ?s { VALUES ?o { 'x' 'y' } SERVICE <E> { ?s :p ?o } }"));
   }
 }
