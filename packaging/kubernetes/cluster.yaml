@@ -23,3 +23,6 @@ spec:
   selector:
     matchLabels:
       app.kubernetes.io/name: hindsight
+    # "kubectl apply" deletes nothing, and the pod of a removed node must not count.
+    matchExpressions:
+      - {key: app.kubernetes.io/instance, operator: In, values: ${NAMES}}

@@ -107,33 +107,23 @@ spec:
           ports:
             - name: nodes
               containerPort: ${NODE_PORT}
-          # if gateway
+            # A node without a gateway answers only its probes here.
             - name: https
               containerPort: ${HTTPS_PORT}
-          # The budget counts a node only once all its roles have caught up. That gets a day.
+          # Catching up gets a day.
           startupProbe:
-            httpGet: {scheme: HTTPS, port: https, path: "/ready?stores=any&roles=all"}
+            httpGet: {scheme: HTTPS, port: https, path: "/ready?stores=any&roles=spare"}
             periodSeconds: 5
             timeoutSeconds: 5
             failureThreshold: 17280
+          # The budget goes by this, so it fails while any role of the node cannot vote.
           readinessProbe:
-            httpGet: {scheme: HTTPS, port: https, path: "/ready?stores=any"}
+            httpGet: {scheme: HTTPS, port: https, path: "/ready?stores=any&roles=spare"}
             periodSeconds: 2
             timeoutSeconds: 5
+            failureThreshold: 2
+            successThreshold: 3
           livenessProbe:
             httpGet: {scheme: HTTPS, port: https, path: /health}
             timeoutSeconds: 10
             failureThreshold: 6
-          # end
-          # if backend
-          # Without a gateway there is no HTTP to ask, so the node is given a minute to catch up.
-          startupProbe:
-            tcpSocket: {port: nodes}
-            initialDelaySeconds: 60
-            failureThreshold: 60
-          readinessProbe:
-            tcpSocket: {port: nodes}
-          livenessProbe:
-            tcpSocket: {port: nodes}
-            failureThreshold: 6
-          # end

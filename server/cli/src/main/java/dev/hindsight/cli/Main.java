@@ -28,6 +28,7 @@ import dev.hindsight.node.config.Usage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -82,6 +83,8 @@ public final class Main {
   }
 
   public static void main(String[] arguments) {
+    // Formatted numbers go into file names and queries, so no locale may give them its own digits.
+    Locale.setDefault(Locale.ROOT);
     if (arguments.length > 0 && List.of("bench", "faults").contains(arguments[0])) {
       HeapTarget.follow(DRIVER_HEAP_BYTES);
     }

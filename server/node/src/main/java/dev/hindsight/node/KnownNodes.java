@@ -12,13 +12,13 @@ import dev.hindsight.wire.Network;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * A gateway's view of the cluster. Replica nodes come from the layout, since its configuration may
@@ -106,16 +106,27 @@ record KnownNodes(
   @Override
   public CompletableFuture<List<String>> answeringGateways() {
     List<String> addresses = gateways();
-    List<CompletableFuture<NodeReport>> asked =
-        config.namesWith(Role.GATEWAY).stream()
-            .map(name -> NodeReport.ask(network, name, TIMEOUT_MILLIS))
-            .toList();
-    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+    List<String> names = config.namesWith(Role.GATEWAY);
+    return askGateways()
         .thenApply(
-            _ ->
-                IntStream.range(0, asked.size())
-                    .filter(at -> asked.get(at).join().state().answers())
-                    .mapToObj(addresses::get)
-                    .toList());
+            up ->
+                up.stream().map(gateway -> addresses.get(names.indexOf(gateway.name()))).toList());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> canSpareThisGateway() {
+    return askGateways().thenApply(up -> canSpare(self, up));
+  }
+
+  static boolean canSpare(String gateway, List<Member> answering) {
+    return answering.stream().anyMatch(Member::ready)
+        || (answering.size() > 1 && answering.getFirst().name().equals(gateway));
+  }
+
+  /** Those that answer, in the configuration's order. */
+  private CompletableFuture<List<Member>> askGateways() {
+    Map<String, Set<Role>> gateways = new LinkedHashMap<>();
+    add(gateways, config.namesWith(Role.GATEWAY), Role.GATEWAY);
+    return ask(network, gateways).thenApply(all -> all.stream().filter(Member::answers).toList());
   }
 }

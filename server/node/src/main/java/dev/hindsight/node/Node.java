@@ -1,10 +1,14 @@
 package dev.hindsight.node;
 
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.copy.CopySettings;
 import dev.hindsight.copy.SegmentService;
 import dev.hindsight.copy.placement.PlacementLoop;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
+import dev.hindsight.gateway.http.HttpServer;
 import dev.hindsight.learning.log.PlannerServer;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.RemoteLedger;
@@ -21,6 +25,7 @@ import dev.hindsight.node.sharding.DiskGauge;
 import dev.hindsight.node.sharding.ShardingLoop;
 import dev.hindsight.operators.fragment.FragmentService;
 import dev.hindsight.query.prune.KeyFilterService;
+import dev.hindsight.replica.DiskWatch;
 import dev.hindsight.replica.ReplicaServer;
 import dev.hindsight.replica.ShardStatus;
 import dev.hindsight.storage.ShardStore;
@@ -31,6 +36,7 @@ import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.io.File;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,6 +44,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -104,6 +111,7 @@ public final class Node {
 
   /** The entry of a local cluster's processes: configuration, name, folder and loops. */
   public static void main(String[] arguments) {
+    Locale.setDefault(Locale.ROOT);
     try {
       new Node(Path.of(arguments[0]), arguments[1], null)
           .run(Path.of(arguments[2]), Integer.parseInt(arguments[3]), true);
@@ -184,6 +192,8 @@ public final class Node {
             () -> Objects.toString(rootHash, ""),
             event -> Optional.ofNullable(gateway).ifPresent(here -> here.audit().add(event)),
             meet));
+    NodeProbes.addressOf(self, config)
+        .ifPresent(address -> startProbes(local(address), network, ledger));
     LOG.info("{} runs as {} on {}", self.name(), self.roles(), self.address());
     AddressWatch watch =
         keep(AddressWatch.start(self, network, ledger, config.namesWith(Role.LEDGER)));
@@ -192,6 +202,20 @@ public final class Node {
           Service.SHARDING, keep(new ShardingLoop(config, network, ledger, watch::epoch)));
     }
     return CompletableFuture.anyOf(watch.displaced(), network.knownLevel().outdated());
+  }
+
+  /** Nothing else needs this port, so a node runs even if another program has it. */
+  private void startProbes(Address.Tcp address, NettyNetwork network, LedgerClient ledger) {
+    try {
+      keep(
+          new HttpServer(
+              new InetSocketAddress(address.host(), address.port()),
+              network.loops(),
+              secrets.https().load().context(),
+              new NodeProbes(this::awaited, ledger)));
+    } catch (HindsightException failure) {
+      LOG.warn("{} answers no probes: {}", self.name(), failure.getMessage());
+    }
   }
 
   private int defaultLoops() {
@@ -205,8 +229,7 @@ public final class Node {
 
   /** A machine's own name often means loopback to it, so such a node listens on every address. */
   private Address.Tcp local(Address.Tcp known) {
-    boolean named =
-        config.tls() && !Host.isNumeric(known.host()) && !known.host().equals("localhost");
+    boolean named = config.tls() && Host.isName(known.host());
     return new Address.Tcp(
         listenHost != null ? listenHost : named ? "0.0.0.0" : known.host(), known.port());
   }
@@ -297,13 +320,27 @@ public final class Node {
                 new KnownNodes(config, self.name(), config.relaysOf(self), network, ledger)));
     parts.push(gateway::drain);
     // A store that is down does not make a gateway unready here: its own nodes say so.
-    waits.add(
-        () ->
-            ledger.latest() != null
-                ? Stream.empty()
-                : Stream.of(GATEWAY_WAIT + "waiting for the ledger"));
+    waits.add(() -> gatewayWait(ledger.latest()).map(what -> GATEWAY_WAIT + what));
+    if (!self.has(Role.REPLICA)) {
+      DiskWatch disk =
+          keep(new DiskWatch(Objects.requireNonNull(folder.toAbsolutePath().getParent())));
+      waits.add(
+          () ->
+              disk.takesWrites()
+                  ? Stream.empty()
+                  : Stream.of(GATEWAY_WAIT + "waiting for a disk that takes writes"));
+    }
     fetchFirstCatalog(network, ledger);
     return gateway;
+  }
+
+  private Stream<String> gatewayWait(@Nullable Catalog latest) {
+    if (latest == null) {
+      return Stream.of("waiting for the ledger");
+    }
+    return new ShardingSettings(latest).isRemoved(self.name())
+        ? Stream.of("removed from the cluster")
+        : Stream.empty();
   }
 
   private static void fetchFirstCatalog(NettyNetwork network, LedgerClient ledger) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.gateway.routes.Fleet;
 import dev.hindsight.gateway.routes.ReplicaCensus;
@@ -112,6 +113,32 @@ final class HealthRelayTest {
           relayReaches == gatewayReaches ? Optional.of(told) : Optional.empty(),
           ReplicaCensus.spotCheck(
                   gateway, LAYOUT, CompletableFuture.completedFuture(Optional.of(told)))
+              .join());
+    }
+  }
+
+  @Test
+  void norIfItIsCutOffFromJustOneStore() {
+    Layout layout = LAYOUT.with(new LayoutChange.AddStore("t", List.of(List.of("far"))));
+    try (LocalNetworks networks = new LocalNetworks()) {
+      for (String node : List.of("up", "full")) {
+        networks
+            .start(node)
+            .serve(
+                Service.REPLICA,
+                _ ->
+                    CompletableFuture.completedFuture(
+                        new Encoder().number(7).bool(true).toBytes()));
+      }
+      ReplicaCensus told =
+          ReplicaCensus.decodeTrouble(
+              layout, new Decoder(new Encoder().number(0).number(0).toBytes()));
+      Network gateway = networks.start("gateway");
+
+      assertEquals(
+          Optional.empty(),
+          ReplicaCensus.spotCheck(
+                  gateway, layout, CompletableFuture.completedFuture(Optional.of(told)))
               .join());
     }
   }

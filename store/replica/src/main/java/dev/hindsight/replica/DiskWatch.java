@@ -12,7 +12,7 @@ import java.nio.file.StandardOpenOption;
  * Tells whether a node's disk could take a write, by syncing a byte to the file {@code pulse} each
  * second. It is for probes alone: no write or query asks it.
  */
-final class DiskWatch implements AutoCloseable {
+public final class DiskWatch implements AutoCloseable {
   /** A gateway waits no longer for a write to be staged. */
   private static final long FROZEN_MILLIS = 10_000;
 
@@ -23,13 +23,13 @@ final class DiskWatch implements AutoCloseable {
   private volatile boolean failing;
   private boolean closed;
 
-  DiskWatch(Path folder) {
+  public DiskWatch(Path folder) {
     file = folder.resolve("pulse");
     pulse = new DiskPulse(this::sync, () -> 0);
   }
 
   /** It does not block. */
-  boolean takesWrites() {
+  public boolean takesWrites() {
     return !failing && pulse.waitMillis() <= FROZEN_MILLIS;
   }
 

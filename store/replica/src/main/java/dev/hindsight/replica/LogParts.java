@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,28 +61,38 @@ final class LogParts implements AutoCloseable {
   LogParts(Path folder, Consumer<LogEntry> replay) throws IOException {
     this.folder = Folders.create(folder);
     try {
-      for (Path path : Folders.list(folder)) {
-        String name = path.getFileName().toString();
-        if (name.matches("\\d{12}\\.log")) {
-          lastNumber = Long.parseLong(name.substring(0, 12));
-          Part part = new Part(lastNumber);
-          RecordFile file =
-              RecordFile.replay(
-                  FORMAT,
-                  path,
-                  (offset, payload) -> {
-                    LogEntry entry = LogEntry.decode(payload);
-                    note(part, offset, entry);
-                    replay.accept(entry);
-                    return true;
-                  });
-          parts.put(part.number, new Stored(part, file));
-        }
+      for (Path path : filesIn(folder)) {
+        // Two files may have one number, in different digits.
+        lastNumber = Math.max(lastNumber + 1, numberOf(path));
+        Part part = new Part(lastNumber);
+        RecordFile file =
+            RecordFile.replay(
+                FORMAT,
+                path,
+                (offset, payload) -> {
+                  LogEntry entry = LogEntry.decode(payload);
+                  note(part, offset, entry);
+                  replay.accept(entry);
+                  return true;
+                });
+        parts.put(part.number, new Stored(part, file));
       }
     } catch (IOException | RuntimeException failure) {
       close();
       throw failure;
     }
+  }
+
+  /** Releases before 0.5.0 wrote the numbers in the digits of the machine's locale. */
+  private static List<Path> filesIn(Path folder) throws IOException {
+    return Folders.list(folder).stream()
+        .filter(path -> path.getFileName().toString().matches("\\p{Nd}{12}\\.log"))
+        .sorted(Comparator.comparingLong(LogParts::numberOf))
+        .toList();
+  }
+
+  private static long numberOf(Path file) {
+    return Long.parseLong(file.getFileName().toString().substring(0, 12));
   }
 
   /** Writes and syncs. After a failure the same entries may be written again, to a new file. */

@@ -23,11 +23,13 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 class RecoveryTest {
@@ -72,6 +74,21 @@ class RecoveryTest {
   @Test
   void aReplicaRestartsFromItsOwnFolderAlone() {
     VOTERS.forEach(cluster::stop);
+    cluster.start("a");
+
+    assertWhole("a");
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "sun.jnu.encoding", matches = "UTF-8")
+  void logsThatWereNamedInALocalesOwnDigitsAreRead() throws IOException {
+    VOTERS.forEach(cluster::stop);
+    for (Path file : cluster.filesOf("a")) {
+      if (file.endsWith("log/000000000001.log")) {
+        Files.move(file, file.resolveSibling(String.format(Locale.of("ar", "EG"), "%012d.log", 1)));
+      }
+    }
+    assertTrue(new ShardFolders(cluster.folderOf("a")).lastCommit(2) > 0);
     cluster.start("a");
 
     assertWhole("a");

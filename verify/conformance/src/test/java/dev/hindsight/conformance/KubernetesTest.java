@@ -115,6 +115,13 @@ class KubernetesTest {
         selectedBy(object("Service", "hindsight").requiredAt("/spec/selector")));
     JsonNode budget = object("PodDisruptionBudget", "hindsight");
     assertEquals(3, selectedBy(budget.requiredAt("/spec/selector/matchLabels")).size());
+    assertEquals(
+        List.of("hindsight-1", "hindsight-2", "hindsight-3"),
+        budget
+            .at("/spec/selector/matchExpressions/0/values")
+            .valueStream()
+            .map(JsonNode::asText)
+            .toList());
     assertEquals(2, budget.at("/spec/minAvailable").intValue());
     assertFalse(objects.toString().contains("authority-key"));
   }
@@ -178,5 +185,26 @@ class KubernetesTest {
     pods.get("hindsight-2").stop();
     assertTrue(onFirstGateway("query", "SELECT ?o { ?s <urn:p> ?o }").contains("kept"));
     await(first, "readinessProbe");
+
+    pods.get("hindsight-2").start();
+    pods.values().forEach(pod -> await(pod, "readinessProbe"));
+    aPodThatCannotVoteIsNotReady(first);
+    aPodThatCannotVoteIsNotReady(pods.get("hindsight-3"));
+
+    pods.get("hindsight-3").hang();
+    awaitFailure(pods.get("hindsight-3"), "livenessProbe");
+  }
+
+  private void aPodThatCannotVoteIsNotReady(Pod pod) throws Exception {
+    pod.limitFileSize("0");
+    awaitFailure(pod, "readinessProbe");
+    await(pod, "livenessProbe");
+    pod.limitFileSize("unlimited");
+    pods.values().forEach(each -> await(each, "readinessProbe"));
+  }
+
+  private static void awaitFailure(Pod pod, String probe) {
+    assertTrue(
+        Polling.await(Duration.ofMinutes(1), () -> !pod.passes(probe)), probe + " never failed");
   }
 }

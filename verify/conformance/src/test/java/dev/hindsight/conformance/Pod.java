@@ -9,7 +9,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
-import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +30,9 @@ import javax.net.ssl.HttpsURLConnection;
  */
 final class Pod implements AutoCloseable {
   private static final Path PACKAGING = Path.of("../../packaging");
+
+  /** No part of a node may depend on the locale. */
+  private static final String OWN_DIGITS = "-Duser.language=ar -Duser.country=EG";
 
   private final JsonNode container;
   private final Path root;
@@ -76,7 +78,12 @@ final class Pod implements AutoCloseable {
         .environment()
         .put(
             "HINDSIGHT_JAVA_OPTIONS",
-            "-Xms128m -Xmx1g -Djdk.net.hosts.file=" + dns + " -Djava.io.tmpdir=" + mount("tmp"));
+            "-Xms128m -Xmx1g "
+                + OWN_DIGITS
+                + " -Djdk.net.hosts.file="
+                + dns
+                + " -Djava.io.tmpdir="
+                + mount("tmp"));
   }
 
   /** Puts the launcher at the Dockerfile's entry point, and the test's classes beside it. */
@@ -132,14 +139,23 @@ final class Pod implements AutoCloseable {
     process.onExit().join();
   }
 
+  void hang() throws IOException, InterruptedException {
+    run("bash", "-c", "kill -STOP " + process.pid());
+  }
+
+  /** With a limit of 0, its disk takes no write. */
+  void limitFileSize(String bytes) throws IOException, InterruptedException {
+    run("prlimit", "--pid=" + process.pid(), "--fsize=" + bytes + ":");
+  }
+
+  private static void run(String... command) throws IOException, InterruptedException {
+    assertEquals(0, new ProcessBuilder(command).start().waitFor());
+  }
+
   /** Tries a probe, such as {@code readinessProbe}, once. Like the kubelet, it checks no name. */
   boolean passes(String kind) {
     JsonNode probe = container.get(kind);
     try {
-      if (probe.has("tcpSocket")) {
-        new Socket(address, port(probe.at("/tcpSocket/port").asText())).close();
-        return true;
-      }
       JsonNode get = probe.get("httpGet");
       assertEquals("HTTPS", get.get("scheme").asText());
       String url =
@@ -151,6 +167,7 @@ final class Pod implements AutoCloseable {
               .trustManager(mount("config").resolve("authority.pem").toFile());
       request.setSSLSocketFactory(((JdkSslContext) trusting.build()).context().getSocketFactory());
       request.setHostnameVerifier((_, _) -> true);
+      request.setReadTimeout(1_000 * probe.get("timeoutSeconds").asInt());
       try {
         return request.getResponseCode() == 200;
       } finally {

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 
 /** A real cluster of processes for a test. Closing it kills them, and leaves only their logs. */
 public final class TestCluster implements AutoCloseable {
-  private static final int FIRST_PORT = 26_000;
+  private static final int FIRST_PORT = Integer.getInteger("firstPort", 26_000);
   private static final int BLOCKS = 280;
   private static final int BLOCK_PORTS = 24;
 

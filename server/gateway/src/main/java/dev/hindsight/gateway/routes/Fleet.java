@@ -41,4 +41,14 @@ public interface Fleet {
 
   /** Those of them whose nodes are up. It does not fail. */
   CompletableFuture<List<String>> answeringGateways();
+
+  /**
+   * Whether clients can do without this gateway while its node is not ready. They can if another
+   * gateway's node is ready. If none is, as when all disks are full, only the first of several is
+   * spared: queries go on, and a disruption budget still counts a node as missing. It does not
+   * fail.
+   */
+  default CompletableFuture<Boolean> canSpareThisGateway() {
+    return CompletableFuture.completedFuture(false);
+  }
 }

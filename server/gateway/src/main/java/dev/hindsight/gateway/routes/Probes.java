@@ -1,5 +1,7 @@
 package dev.hindsight.gateway.routes;
 
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.Rights;
@@ -33,6 +35,7 @@ public final class Probes {
   private CompletableFuture<List<Fleet.Member>> round =
       CompletableFuture.completedFuture(List.of());
   private volatile long askedNanos = System.nanoTime() - WATCHED.toNanos();
+  private CompletableFuture<Boolean> spareRound = CompletableFuture.completedFuture(false);
   private volatile boolean leaving;
   private final List<BooleanSupplier> warming = new CopyOnWriteArrayList<>();
 
@@ -72,6 +75,13 @@ public final class Probes {
     return round;
   }
 
+  private synchronized CompletableFuture<Boolean> canBeSpared() {
+    if (spareRound.isDone()) {
+      spareRound = fleet.canSpareThisGateway();
+    }
+    return spareRound;
+  }
+
   /** Anyone may ask, but only a caller who may read every store is told what is wrong. */
   void ready(Exchange exchange) {
     askedNanos = System.nanoTime();
@@ -83,16 +93,23 @@ public final class Probes {
     }
     checkWarm();
     boolean any = exchange.parameters().chooses("stores", "all", "any");
-    boolean allRoles = exchange.parameters().chooses("roles", "gateway", "all");
+    boolean ifSpare = "spare".equals(exchange.parameters().one("roles"));
+    boolean allRoles = !ifSpare && exchange.parameters().chooses("roles", "gateway", "all");
     CompletableFuture<List<Fleet.Member>> members =
-        any && !allRoles ? CompletableFuture.completedFuture(List.of()) : members();
+        any && !allRoles && !ifSpare ? CompletableFuture.completedFuture(List.of()) : members();
     Readiness.Survey survey = Fiber.await(readiness.survey());
     List<String> down =
         Fiber.await(members).stream()
             .filter(node -> !node.ready())
             .map(Fleet.Member::name)
             .toList();
-    if (allRoles && down.contains(self)) {
+    Catalog catalog = survey.catalog();
+    if (catalog != null && new ShardingSettings(catalog).isRemoved(self)) {
+      throw new HindsightException(
+          ErrorCode.NOT_READY, "this node has been removed from the cluster");
+    }
+    if (down.contains(self)
+        && (allRoles || (ifSpare && survey.servesAny() && Fiber.await(canBeSpared())))) {
       throw new HindsightException(ErrorCode.NOT_READY, "another role of this node is not ready");
     }
     // Until it has a catalog, it cannot tell whether it needs to warm up.

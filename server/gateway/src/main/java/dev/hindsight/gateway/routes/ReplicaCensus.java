@@ -35,20 +35,24 @@ public record ReplicaCensus(Map<Integer, Map<String, Long>> applied, Set<String>
   }
 
   /**
-   * Another node's census, unless this one finds otherwise in a shard that it asks itself: one of
-   * the two is then cut off from the replicas. It does not fail.
+   * Another node's census, unless this one finds otherwise in the one shard of each store that it
+   * asks itself: one of the two is then cut off from that store. It does not fail.
    */
   public static CompletableFuture<Optional<ReplicaCensus>> spotCheck(
       Network network, Layout layout, CompletableFuture<Optional<ReplicaCensus>> told) {
-    List<Shard> shards = liveShards(layout);
-    if (shards.isEmpty()) {
-      return told;
-    }
-    // Always the same one, so that the verdict is steady.
-    Shard sample = shards.get(Math.floorMod(network.self().hashCode(), shards.size()));
+    // Always the same ones, so that the verdict is steady.
+    List<Shard> samples =
+        layout.liveStores().stream()
+            .map(store -> layout.shardsOf(store.id()))
+            .map(shards -> shards.get(Math.floorMod(network.self().hashCode(), shards.size())))
+            .toList();
     return told.thenCombine(
-        take(network, List.of(sample)),
-        (other, own) -> other.filter(each -> each.hasMajority(sample) == own.hasMajority(sample)));
+        take(network, samples),
+        (other, own) ->
+            other.filter(
+                each ->
+                    samples.stream()
+                        .allMatch(sample -> each.hasMajority(sample) == own.hasMajority(sample))));
   }
 
   private boolean hasMajority(Shard shard) {

@@ -54,4 +54,9 @@ public record Host(String host, int port, String zone) {
   public static boolean isNumeric(String host) {
     return NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
   }
+
+  /** Whether it is the name of a machine, and not an address or loopback. */
+  public static boolean isName(String host) {
+    return !isNumeric(host) && !host.equals("localhost");
+  }
 }

@@ -2,6 +2,8 @@ package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.hindsight.catalog.ShardingSettings;
+import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,6 +20,9 @@ class ReadyRolesTest {
       cluster.hubName = "front";
       assertEquals(503, gateway.get("/ready?stores=any&roles=all").status());
       gateway.get("/ready?stores=any").ok();
+
+      Fiber.await(cluster.ledger().amend(ShardingSettings.removed("front")));
+      assertEquals(503, gateway.get("/ready?stores=any").status());
     }
   }
 }
