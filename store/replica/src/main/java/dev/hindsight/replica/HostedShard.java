@@ -4,12 +4,17 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.FirstEra;
 import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.ledger.log.Position;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -46,6 +51,9 @@ final class HostedShard {
   private Layout layout;
   private volatile @Nullable Life life;
   private volatile String trouble = "joining";
+
+  /** If it then gets another incarnation, an operator has chosen to go on without its commits. */
+  private boolean hasFenced;
 
   HostedShard(
       Surroundings world,
@@ -163,10 +171,14 @@ final class HostedShard {
   }
 
   /** Sees to it that the folder holds nothing but what this life may serve. */
-  private void claimFolder(Layout known, History history) throws IOException {
+  private void claimFolder(Layout known, Outcome.Incarnation granted) throws IOException {
+    History history = granted.history();
     Provenance wanted = Provenance.of(known, shard, world.network().self(), history);
-    // A folder that names no cluster came with the keeper's files.
-    tidy(() -> label(keepersFirstEra.getAsLong()));
+    long keepers = keepersFirstEra.getAsLong();
+    if (FirstEra.differ(keepers, history.firstEra())) {
+      // A folder that names no cluster came with the keeper's files.
+      label(keepers);
+    }
     folders.setAsideIfForeign(shard, history.firstEra());
     if (holdsLegacyDroppedCommit()) {
       folders.setAside(shard);
@@ -180,6 +192,8 @@ final class HostedShard {
         throw new HindsightException(ErrorCode.NOT_READY, "the layout has changed");
       }
       folders.rewind(shard, known, history, shared);
+    } else if (shared == Long.MAX_VALUE && folders.has(shard)) {
+      requireNoLostCommit(known.shard(shard), granted);
     }
     Provenance found = folders.of(shard).provenance();
     if (found != null && found.mirror() && !wanted.mirror()) {
@@ -188,7 +202,54 @@ final class HostedShard {
     if (!wanted.equals(found)) {
       folders.of(shard).note(wanted);
     }
-    tidy(() -> label(history.firstEra()));
+    if (folders.lastCommit(shard) <= granted.lastCommit()) {
+      tidy(() -> label(history.firstEra()));
+    }
+  }
+
+  /**
+   * A commit that the ledger lacks may have been acknowledged, so it fences the store, unless the
+   * folder may be another cluster's. A folder that is only ahead stays in place for the salvage.
+   */
+  private void requireNoLostCommit(Shard placed, Outcome.Incarnation granted) throws IOException {
+    History history = granted.history();
+    long firstEra = folders.of(shard).firstEra();
+    boolean isOwn = firstEra != FirstEra.UNKNOWN && firstEra == history.firstEra();
+    boolean diverged = hasDiverged(placed, history, isOwn);
+    boolean ahead = folders.lastCommit(shard) > granted.lastCommit();
+    boolean fences = (diverged || ahead) && isOwn && !hasFenced && !placed.isDropped();
+    if (fences
+        && unlessStopped(
+                world.ledger().submit(new Command.Fence(placed.store(), Position.NONE, false)))
+            instanceof Outcome.Refused refused) {
+      throw new HindsightException(ErrorCode.NOT_READY, refused.message());
+    }
+    if (diverged || (ahead && hasFenced)) {
+      folders.setAside(shard);
+    }
+    hasFenced = fences;
+    if (fences) {
+      throw new HindsightException(
+          ErrorCode.NOT_READY,
+          "it holds commits that the ledger and its keepers have lost, and has fenced its store");
+    }
+  }
+
+  private boolean hasDiverged(Shard placed, History history, boolean isOwn) {
+    List<ShardCommits.Link> own = folders.of(shard).links();
+    if (own.isEmpty()) {
+      return false;
+    }
+    long last = own.getLast().version();
+    long forgotten =
+        unlessStopped(world.ledger().commits(shard, last, Long.MAX_VALUE, 0)).truncatedThrough();
+    LostCommits commits = new LostCommits(placed, history, own);
+    if (last > forgotten) {
+      ShardCommits known =
+          unlessStopped(world.ledger().commits(shard, forgotten, Long.MAX_VALUE, 0));
+      return known.history() == history.name() && commits.differFrom(known);
+    }
+    return (last < forgotten || !isOwn) && commits.differFrom(new PeerFiles(world.network()));
   }
 
   private void label(long firstEra) throws IOException {
@@ -223,7 +284,7 @@ final class HostedShard {
     Outcome.Incarnation granted = join();
     trouble = "opening";
     Layout known = layout();
-    claimFolder(known, granted.history());
+    claimFolder(known, granted);
     try (LocalShard disk =
         new LocalShard(
             folders.of(shard).path(),

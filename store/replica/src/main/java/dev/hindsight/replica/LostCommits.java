@@ -1,0 +1,60 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.catalog.History;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.ledger.ShardCommits.Link;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Finds out whether a folder of the ledger's own history has commits whose versions the ledger has
+ * given to other writes. That takes a cold start which heard neither this replica nor any log with
+ * those commits. Methods block.
+ *
+ * @param own the commits in the folder's log, oldest first
+ */
+record LostCommits(Shard shard, History history, List<Link> own) {
+  /** Each costs a call to every voter. */
+  private static final int MOST_SAMPLES = 4;
+
+  /** Compares them with those that the ledger still lists, from the first that it has. */
+  boolean differFrom(ShardCommits known) {
+    if (known.links().isEmpty()) {
+      return false;
+    }
+    Set<Link> listed = Set.copyOf(known.links());
+    return own.stream()
+        .filter(
+            link ->
+                link.version() > known.links().getFirst().previous()
+                    && link.version() <= known.links().getLast().version())
+        .anyMatch(link -> !listed.contains(link));
+  }
+
+  /** Whether a majority of voters have other writes in their place. */
+  boolean differFrom(PeerFiles peers) {
+    List<String> others = shard.voters().stream().filter(node -> !peers.isSelf(node)).toList();
+    return own.reversed().stream()
+        .filter(link -> link.equals(own.getLast()) || followsAColdStart(link))
+        .limit(MOST_SAMPLES)
+        .anyMatch(link -> objectors(link, others, peers) >= shard.majority());
+  }
+
+  /** Only there can two branches part. */
+  private boolean followsAColdStart(Link link) {
+    return history.eras().stream()
+        .anyMatch(era -> link.previous() <= era.after() && era.after() < link.version());
+  }
+
+  private long objectors(Link link, List<String> voters, PeerFiles peers) {
+    return peers
+        .askAll(
+            voters, shard.id(), new ReplicaRequest.Pull(history.name(), link.previous(), List.of()))
+        .stream()
+        .map(answer -> Pulled.decode(answer).commits())
+        .filter(commits -> !commits.isEmpty() && !commits.getFirst().link().equals(link))
+        .count();
+  }
+}

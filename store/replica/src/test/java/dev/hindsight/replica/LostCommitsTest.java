@@ -1,0 +1,132 @@
+package dev.hindsight.replica;
+
+import static dev.hindsight.replica.KeptCluster.LEDGER;
+import static dev.hindsight.replica.LocalCluster.LEFT;
+import static dev.hindsight.replica.LocalCluster.await;
+import static dev.hindsight.replica.LocalCluster.insert;
+import static dev.hindsight.replica.LocalCluster.quads;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.core.Quad;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Every disk but that of replica d is put back to before a write, and the cluster starts without
+ * d's.
+ */
+class LostCommitsTest {
+  private static final Layout LAYOUT =
+      Layout.EMPTY.with(
+          new LayoutChange.AddStore("left", List.of(List.of("a"), List.of("b", "c", "d"))));
+  private static final String[] PUT_BACK = {LEDGER, "a", "b", "c"};
+
+  @TempDir Path folder;
+  @TempDir Path copies;
+  private final Set<Quad> written = new HashSet<>();
+  private KeptCluster cluster;
+  private List<Quad> lost;
+  private long lostVersion;
+  private int used;
+
+  @BeforeEach
+  void loseAWrite() throws IOException {
+    cluster = new KeptCluster(folder, LAYOUT);
+    written.addAll(write());
+    cluster.stop(PUT_BACK);
+    for (String node : PUT_BACK) {
+      try (Stream<Path> files = Files.walk(folder.resolve(node))) {
+        for (Path file : files.toList()) {
+          Files.copy(file, copies.resolve(folder.relativize(file)));
+        }
+      }
+    }
+    cluster.start(PUT_BACK);
+    cluster.awaitReady();
+    cluster.stop("c");
+    lost = write();
+    lostVersion = cluster.catalog().lastCommit(1);
+    cluster.close();
+    Files.move(folder.resolve("d"), copies.resolve("d"));
+    cluster.wipe(PUT_BACK);
+    for (String node : PUT_BACK) {
+      Files.move(copies.resolve(node), folder.resolve(node));
+    }
+    cluster = new KeptCluster(folder, LAYOUT);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  /** To the shard that d has. */
+  private List<Quad> write() {
+    used += 60;
+    List<Quad> quads =
+        quads(LEFT, used - 60, used).stream()
+            .filter(quad -> LAYOUT.shard(1).owns(quad.subject().hash()))
+            .toList();
+    cluster.write(insert(quads));
+    return quads;
+  }
+
+  private Salvage bringBack() throws IOException {
+    cluster.wipe("d");
+    Files.move(copies.resolve("d"), folder.resolve("d"));
+    cluster.start("d");
+    await(() -> cluster.catalog().outages().fenced() != 0 || cluster.server("d").ready());
+    Salvage salvage = cluster.salvage("left");
+    assertTrue(salvage.isNeeded());
+    salvage.export();
+    return salvage;
+  }
+
+  @Test
+  void itFencesItsStoreAndASalvageBringsTheWriteBack() throws IOException {
+    cluster.stop("d");
+    bringBack().load();
+
+    written.addAll(lost);
+    assertEquals(written, cluster.content("b"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itDoesNotJoinOnceTheVersionsHavePassedItsOwn(boolean ledgerListsThem) throws IOException {
+    if (ledgerListsThem) {
+      cluster.stop("d");
+    }
+    while (cluster.catalog().lastCommit(1) <= lostVersion) {
+      written.addAll(write());
+    }
+
+    if (!ledgerListsThem) {
+      await(
+          () ->
+              cluster.ledger.commits(1, 0, Long.MAX_VALUE, 0).join().truncatedThrough()
+                  > lostVersion);
+      cluster.stop("d");
+    }
+
+    bringBack().discard();
+
+    cluster.awaitReady();
+    assertEquals(written, cluster.content("d"));
+    assertEquals(lostVersion, new ShardFolder(folder.resolve("d/aside/shard-1.1")).lastCommit());
+  }
+}
