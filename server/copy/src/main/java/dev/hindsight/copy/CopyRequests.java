@@ -75,14 +75,16 @@ final class CopyRequests implements Network.Handler {
 
   /** Stages a load, so that its commit can be applied at once. */
   private CompletableFuture<?> expect(List<ShardBatch> load) {
-    return held.onCurrent(serving -> stage(load, serving));
-  }
-
-  private CompletableFuture<?> stage(List<ShardBatch> load, Kept serving) {
-    Catalog catalog = ledger.latest();
-    if (!upkeep.isWanted() || catalog == null) {
+    if (!upkeep.isWanted()) {
       return CompletableFuture.completedFuture(null);
     }
+    // Its shards may be newer than all that this gateway has heard of.
+    return ledger
+        .snapshot()
+        .thenCompose(catalog -> held.onCurrent(serving -> stage(load, serving, catalog)));
+  }
+
+  private CompletableFuture<?> stage(List<ShardBatch> load, Kept serving, Catalog catalog) {
     List<CompletableFuture<?>> waits = new ArrayList<>();
     for (Store store : catalog.layout().stores()) {
       List<ShardBatch> own = Copy.batchesOf(load, catalog.layout(), store.id());

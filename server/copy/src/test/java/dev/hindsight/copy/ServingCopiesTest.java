@@ -1,5 +1,6 @@
 package dev.hindsight.copy;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -12,6 +13,7 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.compact.CompactStore;
 import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
@@ -22,6 +24,7 @@ import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
+import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.Write;
 import dev.hindsight.writer.protocol.SegmentFile;
@@ -32,6 +35,7 @@ import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -271,6 +275,27 @@ class ServingCopiesTest {
 
     assertEquals(2, first.copies.status().builds());
     assertExact(first.awaitCovered(P, A | B));
+  }
+
+  @Test
+  void aGatewayIsToldOfALoadIntoShardsThatItHasNotHeardOf() {
+    List<Network> networks = new ArrayList<>();
+    cluster.toPeers =
+        network -> {
+          networks.add(network);
+          return network;
+        };
+    CopyCluster.Holder first = cluster.holder("first", CopySettings.NONE);
+    write(first, List.of(), List.of(), draw(200));
+    cluster.holder("second", CopyCluster.SETTINGS).awaitCovered(P, A | B);
+    first.ledger.amend(new LayoutChange.SplitShard(0)).join();
+    int shard = first.snapshot().layout().shards().getLast().id();
+    byte[] load =
+        ShardBatch.encode(
+            List.of(new ShardBatch(shard, new WritePart(new byte[0], List.of(), List.of()))));
+    byte[] notice = new Encoder().number(LoadNotices.EXPECT).bytes(load).toBytes();
+    assertDoesNotThrow(
+        () -> networks.getFirst().call("second", Service.COPY, notice, 60_000).join());
   }
 
   @Test

@@ -61,7 +61,7 @@ final class TrustCommands {
   private static void renew(LocalCluster cluster, List<String> names) throws IOException {
     Deployment.renew(cluster.folder(), cluster.config(), names);
     System.out.printf(
-        "Copy certificate.pem and key.pem from %s to each of %s.%n"
+        "Copy authority.pem, certificate.pem and key.pem from %s to each of %s.%n"
             + "Clients see a gateway's within seconds, and other nodes after its next start.%n",
         new Secrets(cluster.folder()).issuedTo("NAME").folder(), String.join(", ", names));
   }

@@ -15,6 +15,7 @@ public final class CertificateWatch {
 
   private final Supplier<HttpsFiles> files;
   private List<Object> seen;
+  private List<Object> refused = List.of();
   private volatile HttpsFiles.Loaded loaded;
 
   public CertificateWatch(Supplier<HttpsFiles> files) {
@@ -44,13 +45,17 @@ public final class CertificateWatch {
     if (stamp.equals(seen)) {
       return Optional.empty();
     }
-    seen = stamp;
     try {
       loaded = now.load();
+      seen = stamp;
       LOG.info("Serving {}, which ends at {}", now.certificate(), loaded.end());
       return Optional.of(loaded.context());
     } catch (HindsightException unusable) {
-      LOG.warn("Keeping the former certificate: {}", unusable.getMessage());
+      // They are tried again, since mending their owner or mode does not change their times.
+      if (!stamp.equals(refused)) {
+        LOG.warn("Keeping the former certificate: {}", unusable.getMessage());
+      }
+      refused = stamp;
       return Optional.empty();
     }
   }

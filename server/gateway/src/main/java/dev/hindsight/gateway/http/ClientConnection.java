@@ -17,6 +17,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -381,6 +382,15 @@ final class ClientConnection extends ChannelDuplexHandler {
       current.interrupt(new HindsightException(ErrorCode.CANCELLED, "the connection is closing"));
     }
     context.close(promise);
+  }
+
+  /** TLS has a half-close of its own, which leaves the channel open. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslCloseCompletionEvent) {
+      channel.close();
+    }
+    context.fireUserEventTriggered(event);
   }
 
   @Override

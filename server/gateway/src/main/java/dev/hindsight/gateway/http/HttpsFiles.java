@@ -8,6 +8,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.EdECPublicKey;
 import java.time.Instant;
 import java.util.List;
 
@@ -32,6 +34,10 @@ public record HttpsFiles(Path certificate, Path key) {
           (X509Certificate)
               CertificateFactory.getInstance("X.509")
                   .generateCertificate(new ByteArrayInputStream(chain));
+      if (own.getPublicKey() instanceof EdECPublicKey edwards
+          && edwards.getParams().getName().equals("Ed448")) {
+        throw new IOException("browsers and many other clients do not know Ed448");
+      }
       SslContext context =
           SslContextBuilder.forServer(
                   new ByteArrayInputStream(chain), new ByteArrayInputStream(secret))
@@ -70,6 +76,9 @@ public record HttpsFiles(Path certificate, Path key) {
         while (!server.outboundMessages().isEmpty()) {
           client.writeInbound(server.<ByteBuf>readOutbound());
         }
+      }
+      if (!client.pipeline().get(SslHandler.class).handshakeFuture().isSuccess()) {
+        throw new IOException("no handshake succeeds with them");
       }
     } catch (DecoderException refused) {
       throw new IOException("they do not match", refused);

@@ -10,6 +10,8 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +49,7 @@ public enum Format {
         AsciiString.cached(names[0] + (names[0].startsWith("text/") ? "; charset=utf-8" : ""));
   }
 
-  /** The format for a graph or for solutions. A known name in a parameter outranks the header. */
-  public static Format chosenBy(Exchange exchange, boolean graph) {
+  private static @Nullable Format namedIn(Exchange exchange, boolean graph) {
     for (String parameter : PARAMETERS) {
       for (String name : exchange.parameters().all(parameter)) {
         for (Format format : ALL) {
@@ -58,6 +59,40 @@ public enum Format {
         }
       }
     }
+    return null;
+  }
+
+  /**
+   * Makes an answer in the chosen format. If XML turns out not to carry it, and none of it has been
+   * sent, it is made again in the next format that the client accepts.
+   */
+  public static <T> T answer(Exchange exchange, boolean graph, Function<Format, T> maker) {
+    Format chosen = chosenBy(exchange, graph);
+    try {
+      return maker.apply(chosen);
+    } catch (HindsightException failure) {
+      if (failure.code() != ErrorCode.NOT_ACCEPTABLE
+          || exchange.response().isCommitted()
+          || namedIn(exchange, graph) != null) {
+        throw failure;
+      }
+      Format next =
+          best(
+              new Preferences(exchange.headerList(HttpHeaderNames.ACCEPT)),
+              it -> it.graph == graph && it != chosen);
+      if (next == null) {
+        throw failure;
+      }
+      return maker.apply(next);
+    }
+  }
+
+  /** The format for a graph or for solutions. A known name in a parameter outranks the header. */
+  public static Format chosenBy(Exchange exchange, boolean graph) {
+    Format named = namedIn(exchange, graph);
+    if (named != null) {
+      return named;
+    }
     String accept = exchange.headerList(HttpHeaderNames.ACCEPT);
     return !graph && accept.equals(JSON.names.getFirst())
         ? JSON
@@ -66,12 +101,12 @@ public enum Format {
 
   private static Format negotiate(Wish wish) {
     Preferences accepted = new Preferences(wish.accept().isBlank() ? "*/*" : wish.accept());
-    Format best = best(accepted, wish.graph());
+    Format best = best(accepted, it -> it.graph == wish.graph());
     if (best != null) {
       return best;
     }
     // Many clients send one header whatever the form of the query. Keep to their family.
-    Format other = best(accepted, !wish.graph());
+    Format other = best(accepted, it -> it.graph != wish.graph());
     if (other == null) {
       throw new HindsightException(
           ErrorCode.NOT_ACCEPTABLE,
@@ -89,11 +124,11 @@ public enum Format {
     };
   }
 
-  private static @Nullable Format best(Preferences accepted, boolean graph) {
+  private static @Nullable Format best(Preferences accepted, Predicate<Format> suits) {
     Format best = null;
     double bestScore = 0;
     for (Format format : ALL) {
-      double score = format.graph == graph ? format.score(accepted) : 0;
+      double score = suits.test(format) ? format.score(accepted) : 0;
       if (score > bestScore) {
         best = format;
         bestScore = score;

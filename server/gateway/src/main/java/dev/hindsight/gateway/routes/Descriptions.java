@@ -46,12 +46,16 @@ final class Descriptions implements ResultSink, Lookups.Rows, AutoCloseable {
   }
 
   static Answer answer(Call call, ParsedQuery parsed, Query query) {
-    GraphAnswer answer =
-        new GraphAnswer(call.exchange(), Format.chosenBy(call.exchange(), true), List.of());
-    try (Descriptions descriptions = new Descriptions(call, answer)) {
-      descriptions.run(call, parsed, query);
-    }
-    return answer;
+    return Format.answer(
+        call.exchange(),
+        true,
+        format -> {
+          GraphAnswer answer = new GraphAnswer(call.exchange(), format, List.of());
+          try (Descriptions descriptions = new Descriptions(call, answer)) {
+            descriptions.run(call, parsed, query);
+          }
+          return answer;
+        });
   }
 
   /** Gives the resources whose triples the answer would hold, some at a time. */

@@ -273,11 +273,17 @@ final class GraphRoutes {
     if (graph != null) {
       requireExisting(call, graph);
     }
-    Answer answer =
-        graph == null
-            ? new QuadAnswer(exchange)
-            : new GraphAnswer(exchange, Format.chosenBy(exchange, true), GraphAnswer.AS_SELECTED);
-    if (runs) {
+    return graph == null
+        ? filled(call, query, new QuadAnswer(exchange))
+        : Format.answer(
+            exchange,
+            true,
+            format ->
+                filled(call, query, new GraphAnswer(exchange, format, GraphAnswer.AS_SELECTED)));
+  }
+
+  private static Answer filled(Call call, Query query, Answer answer) {
+    if (call.exchange().method().equals("GET")) {
       call.backend().runner().run(query, answer);
     }
     return answer;

@@ -215,9 +215,14 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
       return Descriptions.answer(call, parsed, query);
     }
     boolean graph = parsed.form() == ParsedQuery.Form.CONSTRUCT;
-    Format format = Format.chosenBy(exchange, graph);
+    return Format.answer(exchange, graph, format -> answer(call, text, parsed, dataset, format));
+  }
+
+  private Answer answer(
+      Call call, QueryText text, ParsedQuery parsed, Dataset dataset, Format format) {
+    Exchange exchange = call.exchange();
     Answer answer =
-        graph
+        parsed.form() == ParsedQuery.Form.CONSTRUCT
             ? new GraphAnswer(exchange, format, parsed.template(), call.backend().scratch())
             : new SolutionAnswer(
                 exchange,

@@ -71,7 +71,7 @@ final class Attempts {
       }
       if (attempt == MAX_ATTEMPTS) {
         throw new HindsightException(
-            ErrorCode.WRITE_NOT_APPLIED,
+            ErrorCode.CONFLICT,
             "what the update reads was changed by other writes in each of 30 attempts");
       }
       WriteGate gate = call.backend().admission().writes();

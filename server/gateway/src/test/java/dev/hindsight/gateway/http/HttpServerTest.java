@@ -24,11 +24,13 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -277,11 +279,7 @@ class HttpServerTest {
   @SuppressWarnings("deprecation") // Its successor needs another library.
   void overTlsSuchAnAnswerGetsNoGoodbyeThatWouldMakeItWhole() throws Exception {
     SelfSignedCertificate certificate = new SelfSignedCertificate("localhost");
-    SslContext trusting =
-        SslContextBuilder.forClient()
-            .sslProvider(SslProvider.JDK)
-            .trustManager(certificate.cert())
-            .build();
+
     byte[] part = new byte[100];
     TestServer server =
         new TestServer(
@@ -290,15 +288,50 @@ class HttpServerTest {
               exchange.response().part(part, part.length);
               exchange.await(new CompletableFuture<>());
             });
-    try (Socket socket =
-        ((JdkSslContext) trusting)
-            .context()
-            .getSocketFactory()
-            .createSocket("127.0.0.1", server.port())) {
+    try (Socket socket = connect(certificate.cert(), server)) {
       socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
       assertEquals('H', socket.getInputStream().read());
       server.close();
       assertThrows(IOException.class, () -> socket.getInputStream().readAllBytes());
+    }
+  }
+
+  private static Socket connect(X509Certificate trusted, TestServer server) throws IOException {
+    SslContext trusting =
+        SslContextBuilder.forClient().sslProvider(SslProvider.JDK).trustManager(trusted).build();
+    Socket staysOpen =
+        new Socket("127.0.0.1", server.port()) {
+          @Override
+          public void shutdownOutput() {}
+        };
+    return ((JdkSslContext) trusting)
+        .context()
+        .getSocketFactory()
+        .createSocket(staysOpen, "localhost", server.port(), true);
+  }
+
+  @Test
+  @SuppressWarnings("deprecation") // Its successor needs another library.
+  void theHalfCloseOfTlsCancelsARequest() throws Exception {
+    SelfSignedCertificate certificate = new SelfSignedCertificate("localhost");
+    CompletableFuture<Boolean> begun = new CompletableFuture<>();
+    CompletableFuture<ErrorCode> ended = new CompletableFuture<>();
+    try (TestServer server =
+            new TestServer(
+                SslContextBuilder.forServer(certificate.key(), certificate.cert()).build(),
+                exchange -> {
+                  begun.complete(true);
+                  ended.complete(
+                      assertThrows(
+                              HindsightException.class,
+                              () -> exchange.await(new CompletableFuture<>()))
+                          .code());
+                });
+        Socket socket = connect(certificate.cert(), server)) {
+      socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      begun.join();
+      socket.shutdownOutput();
+      assertEquals(ErrorCode.CANCELLED, ended.get(20, TimeUnit.SECONDS));
     }
   }
 

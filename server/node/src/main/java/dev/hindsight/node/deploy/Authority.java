@@ -12,6 +12,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
@@ -63,17 +64,34 @@ public final class Authority {
     try {
       KeyPair keys = newKeys();
       X500Name name = new X500Name("CN=Hindsight authority " + UUID.randomUUID());
-      X509v3CertificateBuilder draft =
-          draft(name, name, keys)
-              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-      Authority authority = new Authority(sign(draft, keys.getPrivate()), keys.getPrivate());
-      writePem(into.authority(), authority.certificate);
+      Authority authority = selfSigned(name, keys, into);
       writePem(into.authorityKey(), new JcaPKCS8Generator(authority.key, null).generate());
       return authority;
     } catch (GeneralSecurityException | OperatorCreationException failure) {
       throw new IOException("cannot make a certificate: " + failure.getMessage(), failure);
     }
+  }
+
+  /** The same name and key with a later end. Both trust what either has issued. */
+  Authority renewed(Secrets into) throws IOException {
+    try {
+      PublicKey known =
+          new JcaPEMKeyConverter().getPublicKey(certificate.getSubjectPublicKeyInfo());
+      return selfSigned(certificate.getSubject(), new KeyPair(known, key), into);
+    } catch (GeneralSecurityException | OperatorCreationException failure) {
+      throw new IOException("cannot make a certificate: " + failure.getMessage(), failure);
+    }
+  }
+
+  private static Authority selfSigned(X500Name name, KeyPair keys, Secrets into)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
+    X509v3CertificateBuilder draft =
+        draft(name, name, keys)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+    Authority authority = new Authority(sign(draft, keys.getPrivate()), keys.getPrivate());
+    writePem(into.authority(), authority.certificate);
+    return authority;
   }
 
   public static Authority read(Secrets from) throws IOException {

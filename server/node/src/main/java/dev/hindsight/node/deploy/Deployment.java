@@ -115,11 +115,14 @@ public final class Deployment {
     return config.withNode(node);
   }
 
-  /** Writes new keys and certificates for these nodes. */
+  /**
+   * Writes new keys and certificates for these nodes and the operator, and prolongs the authority.
+   */
   public static void renew(Path folder, ClusterConfig config, List<String> names)
       throws IOException {
     Secrets secrets = new Secrets(folder);
-    Authority authority = Authority.read(secrets);
+    Authority authority = Authority.read(secrets).renewed(secrets);
+    authority.issue(Secrets.OPERATOR, List.of(), secrets);
     for (NodeConfig node : names.stream().map(config::node).toList()) {
       certify(node, config.settings(), authority, secrets.issuedTo(node.name()));
     }

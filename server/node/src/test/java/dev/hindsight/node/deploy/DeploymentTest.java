@@ -18,6 +18,7 @@ import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -95,5 +96,21 @@ class DeploymentTest {
       assertEquals(node.has(Role.GATEWAY), Files.exists(own.adminToken()));
     }
     assertThrows(HindsightException.class, () -> deploy("ours"));
+  }
+
+  @Test
+  void aRenewalPostponesTheEndAndRenewedNodesTalkWithTheOthers() throws Exception {
+    ClusterConfig config = deploy("ours");
+    Secrets operator = new Secrets(folder.resolve("ours"));
+    Instant end = Authority.firstEnd(operator);
+    Thread.sleep(1100); // Certificates count whole seconds.
+    Deployment.renew(operator.folder(), config, List.of("node-1"));
+    assertTrue(Authority.firstEnd(operator).isAfter(end));
+    assertTrue(Authority.firstEnd(operator.issuedTo("node-1")).isAfter(end));
+    try (NettyNetwork one = join(config, "ours", "node-1", "node-1");
+        NettyNetwork two = join(config, "ours", "node-2", "node-2")) {
+      assertTrue(reaches(one, two));
+      assertTrue(reaches(two, one));
+    }
   }
 }

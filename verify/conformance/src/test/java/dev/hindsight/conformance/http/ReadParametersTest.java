@@ -287,4 +287,17 @@ class ReadParametersTest extends OnSmallCluster {
         400, client.send("GET", "/sparql?query=ASK%7B%7D", "text/plain", "version=1").status());
     assertTrue(ask(client, "SELECT ?d { BIND(1 AS ?d) }", "$d=<urn:a>").body().contains("assigns"));
   }
+
+  @Test
+  void whatXmlCannotCarryComesInTheNextFormatThatIsAccepted() {
+    client.update("INSERT DATA { <urn:a> <urn:text> 'one\\ftwo' }").ok();
+    String xml = "application/sparql-results+xml, application/rdf+xml";
+    Client lenient =
+        client.with("Accept", xml + ", application/sparql-results+json;q=0.8, text/turtle;q=0.8");
+    String query = "SELECT * { ?s <urn:text> ?o }";
+    assertEquals(
+        "one\ftwo", lenient.query(query).ok().json().at("/results/bindings/0/o/value").asText());
+    assertTrue(lenient.get("/data?default").ok().header("Content-Type").contains("turtle"));
+    assertEquals(406, client.with("Accept", xml).query(query).status());
+  }
 }

@@ -423,4 +423,21 @@ class ServiceAsOneCallTest extends OnSmallCluster {
         List.of("urn:a", "urn:b", "urn:c"),
         rows("SELECT ?s { VALUES ?o { 'x' 'y' } SERVICE <E> { ?s :p ?o } }"));
   }
+
+  @Test
+  void anUpdateThatLosesEveryTryIsAConflict() {
+    hold(":a :p 1 .");
+    AtomicInteger rivals = new AtomicInteger();
+    client.update("INSERT DATA { <urn:a> <urn:read> 0 }").ok();
+    answers =
+        text -> {
+          client.update("INSERT DATA { <urn:a> <urn:read> " + rivals.incrementAndGet() + " }").ok();
+          return evaluate(text);
+        };
+    Client.Reply reply =
+        allowing.update(
+            withAddress("INSERT { ?s :q ?o } WHERE { ?s :read ?n SERVICE <E> { :a :p ?o } }"));
+    assertEquals("409 CONFLICT", reply.problem());
+    assertEquals("WRITE_NOT_APPLIED", reply.json().path("outcome").asText());
+  }
 }

@@ -1,0 +1,9 @@
+# An update that lost 30 times got 503
+
+Status: fixed
+
+- **Found by** a tester of writes.
+- **How it showed.** Clients and alerts took it for an outage.
+- **Cause.** `Attempts` threw the wrong code.
+- **Fix.** It is 409 `CONFLICT`, as the manual says.
+- **Test.** `ServiceAsOneCallTest.anUpdateThatLosesEveryTryIsAConflict`.
