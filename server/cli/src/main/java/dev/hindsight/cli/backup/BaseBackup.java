@@ -1,5 +1,7 @@
 package dev.hindsight.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.cli.client.ChangeLine;
 import dev.hindsight.cli.client.ChangesAnswer;
@@ -17,6 +19,9 @@ import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,16 +63,38 @@ record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> 
             new Gzip(Channels.newOutputStream(BackupFolder.openPrivate(data).truncate(0)));
         Export export = Transfers.remote(() -> new Export(client, store));
         Progress progress = new Progress()) {
-      // Before the data, which may take hours, while the cluster still knows all about the version.
-      manifest = describe(export, before, askedMillis);
-      byte[] buffer = new byte[Gzip.BUFFER_BYTES];
-      IOSupplier<Integer> read = () -> export.read(buffer);
-      for (int count = Transfers.remote(read); count >= 0; count = Transfers.remote(read)) {
-        out.write(buffer, 0, count);
-        progress.show(() -> "Saved %,.1f MB".formatted(data.toFile().length() / 1e6));
+      // Beside the data, which may take hours, while the cluster still knows all about the version.
+      FutureTask<Backup> description =
+          new FutureTask<>(() -> describe(export, before, askedMillis));
+      Thread.startVirtualThread(description);
+      try {
+        byte[] buffer = new byte[Gzip.BUFFER_BYTES];
+        IOSupplier<Integer> read =
+            () -> description.state() == Future.State.FAILED ? -1 : export.read(buffer);
+        for (int count = Transfers.remote(read); count >= 0; count = Transfers.remote(read)) {
+          out.write(buffer, 0, count);
+          progress.show(() -> "Saved %,.1f MB".formatted(data.toFile().length() / 1e6));
+        }
+        manifest = resultOf(description);
+      } finally {
+        description.cancel(true);
       }
     }
     return manifest.withBytes(Files.size(data));
+  }
+
+  private static Backup resultOf(Future<Backup> description) throws IOException {
+    try {
+      return description.get();
+    } catch (ExecutionException failure) {
+      if (failure.getCause() instanceof IOException broken) {
+        throw broken;
+      }
+      throw HindsightException.of(requireNonNull(failure.getCause()));
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted", interrupted);
+    }
   }
 
   private Backup describe(Export export, JsonNode before, long askedMillis) throws IOException {

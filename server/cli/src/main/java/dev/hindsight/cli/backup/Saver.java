@@ -176,9 +176,10 @@ final class Saver implements AutoCloseable {
 
   private void takeBase(Map<Long, Long> eras) throws IOException {
     Path place = folder.nextPlace();
-    folder.note(Origin.of(client));
+    Origin origin = Origin.of(client);
     Backup base = new BaseBackup(client.givingUpAfter(LONG_SILENCE), store, eras).takeInto(place);
     close();
+    folder.note(origin);
     System.out.printf(
         "Saved version %d of %s in %s (%,.1f MB).%n",
         base.version(), String.join(", ", base.graphs().keySet()), place, base.bytes() / 1e6);

@@ -8,7 +8,7 @@ import java.util.function.Predicate;
 /** Passes requests on until a chosen one, and nothing after it, as if their sender had died. */
 final class BreakingProxy implements AutoCloseable {
   final CompletableFuture<Void> broken = new CompletableFuture<>();
-  private final Relay relay;
+  private final ByteRelay relay;
   private volatile boolean chosen;
 
   /**
@@ -17,7 +17,7 @@ final class BreakingProxy implements AutoCloseable {
    */
   BreakingProxy(Client gateway, Predicate<String> last, boolean delivered) throws IOException {
     relay =
-        new Relay(
+        new ByteRelay(
             gateway,
             bytes -> {
               if ((bytes.startsWith("GET /") || bytes.startsWith("POST /")) && last.test(bytes)) {

@@ -228,8 +228,8 @@ class GrowingBackupTest extends OnTwoClusters {
 
   /** Takes a base, and does something while the answer to each export is on its way. */
   private void saveDuring(Runnable meanwhile) throws IOException {
-    try (Relay relay =
-        new Relay(
+    try (ByteRelay relay =
+        new ByteRelay(
             primary,
             bytes -> {
               if (bytes.startsWith("HTTP/1.1 200") && bytes.contains("application/n-quads")) {

@@ -7,12 +7,12 @@ import java.util.concurrent.CompletableFuture;
 final class HoldingProxy implements AutoCloseable {
   final CompletableFuture<Void> held = new CompletableFuture<>();
   private final CompletableFuture<Void> released = new CompletableFuture<>();
-  private final Relay relay;
+  private final ByteRelay relay;
 
   /** The request to hold is known by the start of its first line. */
   HoldingProxy(Client gateway, String start) throws IOException {
     relay =
-        new Relay(
+        new ByteRelay(
             gateway,
             bytes -> {
               if (bytes.startsWith(start) && held.complete(null)) {

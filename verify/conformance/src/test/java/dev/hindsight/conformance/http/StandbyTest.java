@@ -220,7 +220,7 @@ class StandbyTest extends OnTwoClusters {
     write(primary, 1).ok();
     save();
     AtomicInteger pieces = new AtomicInteger();
-    try (Relay relay = new Relay(other, _ -> pieces.incrementAndGet() > 2)) {
+    try (ByteRelay relay = new ByteRelay(other, _ -> pieces.incrementAndGet() > 2)) {
       FutureTask<Integer> follower = follow("restore", "--url=" + relay.url());
       SmallCluster.await(() -> follower.isDone() || export(primary).equals(export(other)));
       assertFalse(follower.isDone());

@@ -10,12 +10,12 @@ import java.net.URI;
 import java.util.function.Predicate;
 
 /** Copies the bytes between a gateway and its clients. */
-final class Relay implements AutoCloseable {
+final class ByteRelay implements AutoCloseable {
   private final ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final Predicate<String> passes;
 
   /** It asks about each piece that it has read from either side, and hangs up at a no. */
-  Relay(Client gateway, Predicate<String> passes) throws IOException {
+  ByteRelay(Client gateway, Predicate<String> passes) throws IOException {
     this.passes = passes;
     int port = URI.create(gateway.url()).getPort();
     Thread.startVirtualThread(() -> serve(port));
