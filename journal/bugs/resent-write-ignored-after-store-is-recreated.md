@@ -9,3 +9,4 @@ Status: fixed
 - **Test.** `RestoredKeysTest`.
 - **Not chosen.** Freeing the keys at a rollback too. A client's retry would apply the bad load again, and a write that the runbook has replayed would apply twice. An earlier test wanted 200 for such a repeat, on the grounds that a restore is only a later write; but the client could not tell that its data was gone.
 - **Limit.** The change stream has a rollback as an ordinary write. So a standby that has followed it still answers the repeat of an undone write with 200, as it would after a delete.
+- **A lead.** A promoted standby's version once moved during the keyed repeat of a rollback. It was not shown again. A rollback [claimed its prefixes in commits of their own](unapplied-rollback-claims-prefixes.md) before its key was looked at, which would explain it; they are now part of its one commit.

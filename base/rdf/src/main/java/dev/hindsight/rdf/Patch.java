@@ -19,6 +19,18 @@ public final class Patch implements AutoCloseable {
   /** What an entry of one of its maps takes, at most, beyond its terms. */
   private static final int ENTRY_BYTES = 200;
 
+  /** Hears of a patch as it is read. */
+  public interface Listener {
+    default void header(String name, String value) {}
+
+    /** A row adds to this graph. The slice is valid during the call only. */
+    default void adds(Slice graph) {}
+
+    /** The headers so far do not apply to what follows. */
+    default void endWrite() {}
+  }
+
+  private Listener listener = new Listener() {};
   private final LastRows rows;
   private final PatchFiles files = new PatchFiles();
   private final Slice usualGraph;
@@ -44,13 +56,19 @@ public final class Patch implements AutoCloseable {
     this.deletesEverywhere = deletesEverywhere;
   }
 
+  public void listen(Listener given) {
+    listener = given;
+  }
+
   void beginFile(String name) {
+    listener.endWrite();
     memory.add(ENTRY_BYTES + 2L * name.length());
     files.begin(name);
     endsAbruptly = false;
   }
 
   void header(String name, String value) {
+    listener.header(name, value);
     if (files.header(name, value)) {
       memory.add(ENTRY_BYTES + 2L * value.length());
     }
@@ -79,6 +97,7 @@ public final class Patch implements AutoCloseable {
   }
 
   void end(boolean committed) {
+    listener.endWrite();
     if (!committed && files.rows() > begun) {
       memory.add(ENTRY_BYTES);
       aborted.put(begun, files.rows());
@@ -88,6 +107,9 @@ public final class Patch implements AutoCloseable {
 
   void add(boolean deleting, Slice subject, Slice predicate, Slice object, @Nullable Slice graph) {
     endsAbruptly = true;
+    if (!deleting && graph != null) {
+      listener.adds(graph);
+    }
     Slice placed = graph != null || (deleting && deletesEverywhere) ? graph : usualGraph;
     rows.add(
         encoded.of(subject, predicate, object, placed), files.nextRow() << 1 | (deleting ? 1 : 0));

@@ -168,6 +168,12 @@ public final class GraphHomes {
         listedBytes + (listed.containsKey(graph) ? 0 : Catalog.bytes(graph)));
   }
 
+  /** With one more claim, to which those of other stores give way. */
+  public GraphHomes seizing(Claim claim) {
+    return releasing(other -> other.store != claim.store && other.prefix.overlaps(claim.prefix))
+        .claiming(List.of(claim));
+  }
+
   /** Without some claims. */
   public GraphHomes releasing(Predicate<Claim> released) {
     NavigableMap<Term, Claim> kept = new TreeMap<>(claims);

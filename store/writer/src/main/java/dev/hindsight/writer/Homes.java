@@ -119,7 +119,8 @@ final class Homes {
     if (catalog.layout().stores().isEmpty()) {
       throw new HindsightException(ErrorCode.UNKNOWN_STORE, "the cluster has no store yet");
     }
-    return newGraphStore;
+    int given = namesStore ? NONE : stores.newHomes().applyAsInt(graph);
+    return given == NONE ? newGraphStore : given;
   }
 
   /** Fails if a graph has got another home than the one, or none, that a load took it to have. */

@@ -11,6 +11,7 @@ import dev.hindsight.core.Term;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ public record Write(
    * @param cleared by store, how many quads it clears, counted up to {@link #LEAST_BULK_QUADS}.
    *     With no count, a store of one shard makes its own, and any other takes it for a bulk write
    * @param allowed the mask of those that it may change. Any other is {@code FORBIDDEN}
+   * @param newHomes gives the id of a new graph's store if none is named, or -1 for the default
    */
   public record Stores(
       @Nullable String named,
@@ -60,7 +62,8 @@ public record Write(
       long bulk,
       Map<Integer, Long> cleared,
       long allowed,
-      Repair repair) {}
+      Repair repair,
+      ToIntFunction<Term> newHomes) {}
 
   /**
    * What only the repair of stray graphs does.
@@ -80,7 +83,7 @@ public record Write(
         deletes,
         inserts,
         Map.of(),
-        new Stores(null, 0, 0, Map.of(), -1, Repair.NONE),
+        new Stores(null, 0, 0, Map.of(), -1, Repair.NONE, _ -> Homes.NONE),
         null,
         "",
         () -> false,
@@ -99,36 +102,86 @@ public record Write(
 
   public Write emptying(long mask) {
     return with(
-        new Stores(stores.named, mask, stores.bulk, stores.cleared, stores.allowed, stores.repair));
+        new Stores(
+            stores.named,
+            mask,
+            stores.bulk,
+            stores.cleared,
+            stores.allowed,
+            stores.repair,
+            stores.newHomes));
   }
 
   public Write withNewGraphStore(@Nullable String store) {
     return with(
         new Stores(
-            store, stores.emptied, stores.bulk, stores.cleared, stores.allowed, stores.repair));
+            store,
+            stores.emptied,
+            stores.bulk,
+            stores.cleared,
+            stores.allowed,
+            stores.repair,
+            stores.newHomes));
   }
 
   public Write bulkIn(long mask) {
     return with(
         new Stores(
-            stores.named, stores.emptied, mask, stores.cleared, stores.allowed, stores.repair));
+            stores.named,
+            stores.emptied,
+            mask,
+            stores.cleared,
+            stores.allowed,
+            stores.repair,
+            stores.newHomes));
   }
 
   public Write clearing(Map<Integer, Long> quads) {
     return with(
         new Stores(
-            stores.named, stores.emptied, stores.bulk, quads, stores.allowed, stores.repair));
+            stores.named,
+            stores.emptied,
+            stores.bulk,
+            quads,
+            stores.allowed,
+            stores.repair,
+            stores.newHomes));
   }
 
   public Write allowedIn(long mask) {
     return with(
-        new Stores(stores.named, stores.emptied, stores.bulk, stores.cleared, mask, stores.repair));
+        new Stores(
+            stores.named,
+            stores.emptied,
+            stores.bulk,
+            stores.cleared,
+            mask,
+            stores.repair,
+            stores.newHomes));
   }
 
   public Write repairing(Repair repair) {
     return with(
         new Stores(
-            stores.named, stores.emptied, stores.bulk, stores.cleared, stores.allowed, repair));
+            stores.named,
+            stores.emptied,
+            stores.bulk,
+            stores.cleared,
+            stores.allowed,
+            repair,
+            stores.newHomes));
+  }
+
+  public Write withNewHomes(ToIntFunction<Term> homes) {
+    return with(
+        new Stores(
+            stores.named,
+            stores.emptied,
+            stores.bulk,
+            stores.cleared,
+            stores.allowed,
+            stores.repair,
+            homes));
   }
 
   private Write with(Stores other) {

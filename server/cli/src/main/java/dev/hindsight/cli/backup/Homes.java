@@ -87,12 +87,7 @@ record Homes(List<String> stores, GraphHomes ids) {
 
   /** With a prefix in this store, to which those of any other give way. */
   Homes claiming(String prefix, String store) {
-    GraphHomes.Claim claim = claim(prefix, store);
-    return new Homes(
-        stores,
-        ids.releasing(
-                other -> other.store() != claim.store() && other.prefix().overlaps(claim.prefix()))
-            .claiming(List.of(claim)));
+    return new Homes(stores, ids.seizing(claim(prefix, store)));
   }
 
   Homes releasing(String prefix, String store) {

@@ -57,7 +57,18 @@ final class RepairPatch {
               add(rows, line, OVERRIDDEN);
             }
           });
-      readDeleted(store, line -> add(rows, line, DELETED));
+      read(
+          store,
+          bad - 1,
+          bad,
+          line -> {
+            switch (line.kind()) {
+              case DELETE -> add(rows, line, DELETED);
+              // A graph that has lost its home goes back to its store by these.
+              case STORE, RELEASED -> out.accept(line.text());
+              default -> {}
+            }
+          });
       readCleared(line -> add(rows, line, OVERRIDDEN));
       out.accept("TX .");
       rows.drain(

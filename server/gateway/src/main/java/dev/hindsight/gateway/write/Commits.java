@@ -289,6 +289,12 @@ public final class Commits {
     }
   }
 
+  /** Where a write puts a graph if that is new. */
+  Store newHome(Write write, Term graph, Catalog catalog) {
+    int given = named == null ? write.stores().newHomes().applyAsInt(graph) : GraphHomes.NONE;
+    return given == GraphHomes.NONE ? store : catalog.layout().store(given);
+  }
+
   RightOfWay rightOfWay() {
     return rightOfWay;
   }
@@ -308,7 +314,7 @@ public final class Commits {
     for (Iterator<Term> each = graphs.get().iterator(); each.hasNext(); Fiber.breathe()) {
       Term graph = each.next();
       if (checked.add(graph)) {
-        rights.requireWrite(call.catalog(), graph, store);
+        rights.requireWrite(call.catalog(), graph, newHome(write, graph, call.catalog()));
       }
     }
     return write.allowedIn(rights.write());

@@ -1,6 +1,7 @@
 package dev.hindsight.gateway.write;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
@@ -44,6 +45,7 @@ final class LoadIntake {
   private final UploadedFiles.Mode mode;
   private final Rights rights;
   private final Catalog catalog;
+  private final PatchHomes patchHomes;
   private final List<Sink> sinks = new ArrayList<>();
   private final List<Sink> forParsers;
   private @Nullable BulkLoad bulk;
@@ -72,12 +74,13 @@ final class LoadIntake {
       int threads) {
     this.call = call;
     this.commits = commits;
-    this.rest = rest;
     this.usualGraph = usualGraph;
     this.deleting = deleting;
     this.mode = mode;
     rights = call.rights();
     catalog = call.catalog();
+    patchHomes = new PatchHomes(catalog, rights);
+    this.rest = rest.withNewHomes(patchHomes::home);
     // A request that names no graph may have no statement for the store's own.
     if (mode != UploadedFiles.Mode.ADD_FORM
         && (mode != UploadedFiles.Mode.ADD || !usualGraph.equals(commits.store().graph()))) {
@@ -119,6 +122,7 @@ final class LoadIntake {
     if (patch == null) {
       Term graph = mode == UploadedFiles.Mode.ADD_FORM ? commits.store().graph() : usualGraph;
       patch = new Patch(call.backend().scratch(), graph, graphless != null);
+      patch.listen(patchHomes);
     }
     return patch;
   }
@@ -152,9 +156,10 @@ final class LoadIntake {
 
   /** Refuses early, and by name, what the commit would. */
   private void checkGraph(Term graph) {
-    rights.requireWrite(catalog, graph, commits.store());
+    Store newHome = commits.newHome(rest, graph, catalog);
+    rights.requireWrite(catalog, graph, newHome);
     int home = catalog.home(graph);
-    call.needs(home >= 0 ? home : commits.store().id());
+    call.needs(home >= 0 ? home : newHome.id());
     if (mode == UploadedFiles.Mode.REPLACE_STORE && home >= 0 && home != commits.store().id()) {
       throw new HindsightException(
           ErrorCode.CONFLICT,
@@ -230,6 +235,7 @@ final class LoadIntake {
 
   /** Frees what it holds, and ends the load unless that has committed. */
   void abort() {
+    patchHomes.close();
     if (patch != null) {
       patch.close();
     }

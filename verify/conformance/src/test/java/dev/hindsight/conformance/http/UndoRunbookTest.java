@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,7 +45,7 @@ class UndoRunbookTest extends OnTwoClusters {
         .ok();
   }
 
-  private void runSection(String heading, long bad) throws IOException {
+  private void runSection(String heading, String store, long bad) throws IOException {
     String section =
         Files.readString(Path.of("../../docs/runbooks/undo-delete.md"))
             .split("### " + heading, -1)[1]
@@ -55,7 +56,7 @@ class UndoRunbookTest extends OnTwoClusters {
           line.replaceFirst(".*?hindsight ", "")
               .replace("$((BAD - 1))", Long.toString(bad - 1))
               .replace("$BAD", Long.toString(bad))
-              .replace("drugs", "a")
+              .replace("drugs", store)
               .split(" > ", -1);
       Shell shell =
           Shell.run(
@@ -79,7 +80,7 @@ class UndoRunbookTest extends OnTwoClusters {
     save();
     long bad = version(primary.update("DELETE WHERE { ?drug <urn:dose> ?dose }"));
     List.of(primary, other).forEach(later);
-    runSection(heading, bad);
+    runSection(heading, "a", bad);
     assertEquals(export(other).size(), export(primary).size());
     assertEquals(export(other), export(primary));
   }
@@ -105,5 +106,48 @@ class UndoRunbookTest extends OnTwoClusters {
                   OnSmallCluster.numbered(2))
               .ok();
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Add the deleted quads again", "Roll the store back"})
+  void aGraphUnderAReleasedPrefixComesBackInItsStore(String heading) throws IOException {
+    primary.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
+    primary
+        .send(
+            "POST", "/load?graph=urn:doc:1", "application/n-triples", OnSmallCluster.numbered(3000))
+        .ok();
+    insert(primary, "b", "urn:doc:2").ok();
+    List<String> before = export(primary);
+    runSection(heading, "b", version(primary.update("DROP ALL")));
+    assertEquals(before, export(primary));
+    assertEquals(
+        0,
+        primary
+            .with("Accept", "application/n-quads")
+            .get("/data?only-store=a")
+            .ok()
+            .body()
+            .length());
+  }
+
+  @Test
+  void writesThatAreReplayedElsewhereMakeTheirGraphsInTheSameStores() {
+    insert(primary, "b", "urn:old").ok();
+    primary.send("POST", "/claim?store=b&prefix=urn:old:").ok();
+    primary.update("DROP GRAPH <urn:old>").ok();
+    long since = newest();
+    insert(primary, "b", "urn:old").ok();
+    insert(primary, "b", "urn:old:1").ok();
+    primary.send("POST", "/load?store=b", PATCH, "A _:s <urn:p> _:o _:g .\n").ok();
+    primary.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
+    primary
+        .update(
+            "INSERT DATA { GRAPH <urn:new> { <urn:s> <urn:p> 1 } GRAPH <urn:doc:1> { <urn:s> <urn:p> 2 } }")
+        .ok();
+    other.send("POST", "/load", PATCH, primary.get("/changes?since=" + since).ok().body()).ok();
+    assertEquals(export(primary), export(other));
+    assertEquals(
+        "[\"urn:new\",\"urn:store:a\"]",
+        other.get("/stores").json().findValue("graphs").toString());
   }
 }

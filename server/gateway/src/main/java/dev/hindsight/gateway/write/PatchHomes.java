@@ -1,0 +1,85 @@
+package dev.hindsight.gateway.write;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.GraphPrefix;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.rdf.Patch;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The stores that a patch from the change stream gives its graphs. A graph that is new to this
+ * cluster goes to its store of that name, and not to the readers of the default store.
+ */
+final class PatchHomes implements Patch.Listener, AutoCloseable {
+  private static final int ENTRY_BYTES = 100;
+
+  private final Catalog catalog;
+  private final Rights rights;
+  private final MemoryAccount.Holding memory = MemoryAccount.PROCESS.open();
+  private final Map<Term, Integer> names = new HashMap<>();
+  private GraphHomes prefixes = GraphHomes.EMPTY;
+
+  /** The one that the next headers are about, and how many the present write has named. */
+  private int store = GraphHomes.NONE;
+
+  private int stores;
+
+  PatchHomes(Catalog catalog, Rights rights) {
+    this.catalog = catalog;
+    this.rights = rights;
+  }
+
+  /** A store's id, or {@link GraphHomes#NONE}. Any thread may ask once the patch has been read. */
+  int home(Term graph) {
+    Integer listed = names.get(graph);
+    return listed == null ? prefixes.home(graph) : listed;
+  }
+
+  @Override
+  public void header(String name, String value) {
+    if (name.equals("store")) {
+      // A hidden store and a missing one look alike.
+      Store named = catalog.layout().store(value);
+      store = named != null && rights.canRead(named.id()) ? named.id() : GraphHomes.NONE;
+      stores++;
+    } else if (store != GraphHomes.NONE && name.equals("graph")) {
+      list(GraphPrefix.parse(value).start());
+    } else if (store != GraphHomes.NONE && (name.equals("prefix") || name.equals("released"))) {
+      // A write that releases a prefix deletes the graphs under it, which its undoing adds.
+      memory.add(ENTRY_BYTES + 3L * value.length());
+      prefixes = prefixes.seizing(new GraphHomes.Claim(GraphPrefix.parse(value), store));
+    }
+  }
+
+  @Override
+  public void adds(Slice graph) {
+    if (stores == 1 && store != GraphHomes.NONE) {
+      list(graph.toTerm());
+    }
+  }
+
+  private void list(Term graph) {
+    if (catalog.home(graph) == GraphHomes.NONE
+        && home(graph) != store
+        && names.put(graph, store) == null) {
+      memory.add(ENTRY_BYTES + (long) graph.bytes().length);
+    }
+  }
+
+  @Override
+  public void endWrite() {
+    store = GraphHomes.NONE;
+    stores = 0;
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+  }
+}
