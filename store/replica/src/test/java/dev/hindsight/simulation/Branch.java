@@ -47,6 +47,8 @@ final class Branch implements KeptLog.Observer {
   /** By the name of the write. */
   final Map<String, Written> writes = new HashMap<>();
 
+  final List<Written> executions = new ArrayList<>();
+
   /** The ids whose commit it has refused or aborted. */
   final Set<WriteId> refused = new HashSet<>();
 
@@ -109,10 +111,17 @@ final class Branch implements KeptLog.Observer {
             stores,
             shards);
     String name = Request.nameIn(record);
-    if (writes.put(name, written) != null) {
+    executions.add(written);
+    Written earlier = writes.put(name, written);
+    if (earlier != null && (earlier.id.equals(written.id) || !wentWithItsStores(earlier))) {
       chronicle.failed(name + " was applied twice");
     }
     chronicle.wrote(name, written);
+  }
+
+  /** A key ends when all its write's stores are dropped, so that the write can be sent again. */
+  private boolean wentWithItsStores(Written written) {
+    return written.stores.entrySet().stream().noneMatch(births.entrySet()::contains);
   }
 
   /** The commits that a copy of a shard holds as of a version. */

@@ -267,7 +267,7 @@ final class Chronicle implements SimulatedRaft.Observer, SimulatedNode.Observer 
     return branches.values().stream()
         .anyMatch(
             branch ->
-                branch.writes.containsValue(written)
+                branch.executions.contains(written)
                     && !written.stores().get(store).equals(branch.births.get(store)));
   }
 

@@ -97,12 +97,18 @@ final class Costs {
     return forced && ledgerLost;
   }
 
-  /** Whether a branch may answer without another's writes, until the two meet. That is a known issue of P1, and needs a forced start and then a lost ledger. */
+  /**
+   * Whether a branch may answer without another's writes, until the two meet. That is a known issue
+   * of P1, and needs a forced start and then a lost ledger.
+   */
   boolean mayHaveForked() {
     return forked || (forced && twoLedgers);
   }
 
-  /** Whether an era that is over may still answer. That is a known issue of P1, and needs a second copy of a running majority. */
+  /**
+   * Whether an era that is over may still answer. That is a known issue of P1, and needs a second
+   * copy of a running majority.
+   */
   boolean mayAnswerLate() {
     return twoLedgers;
   }
