@@ -1,5 +1,6 @@
 package dev.hindsight.views;
 
+import java.util.Set;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
@@ -51,7 +52,7 @@ final class ChangeLog {
       return record != null
           && ((record.wholeStores() & catalog.summary().stores(predicate)) != 0
               || record.effects().stream()
-                  .anyMatch(effect -> effect.predicate().equals(predicate)));
+                  .anyMatch(effect -> !effect.among(Set.of(predicate)).isEmpty()));
     }
 
     private boolean changesAny(long stores) {

@@ -80,7 +80,7 @@ public record CopyScope(long wholeStores, Map<Term, Long> predicates) implements
       return true;
     }
     for (CommitRecord.Effect effect : record.effects()) {
-      if (effect.store() == store && holds(store, effect.predicate())) {
+      if (effect.store() == store && effect.among(predicates.keySet()).stream().anyMatch(each -> holds(store, each))) {
         return true;
       }
     }

@@ -1,5 +1,6 @@
 package dev.hindsight.copy;
 
+import dev.hindsight.catalog.Digests;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -107,7 +108,7 @@ final class Lag {
     if (touchesAll) {
       return false;
     }
-    touchesAll = (record.wholeStores() >>> store & 1) != 0;
+    touchesAll = (record.wholeStores() >>> store & 1) != 0 || record.effects().stream().anyMatch(effect -> effect.store() == store && Digests.isDigest(effect.predicate()));
     boolean news = touchesAll;
     for (CommitRecord.Effect effect : record.effects()) {
       news |= effect.store() == store && touched.add(effect.predicate());

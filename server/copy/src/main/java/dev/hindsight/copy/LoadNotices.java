@@ -1,5 +1,6 @@
 package dev.hindsight.copy;
 
+import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.wire.Network;
@@ -32,6 +33,11 @@ final class LoadNotices implements CopyHolders {
     this.network = network;
     this.gateways = gateways;
     this.settings = settings;
+  }
+
+  @Override
+  public Confinement confinement() {
+    return new Confinement(List.copyOf(settings.uncopied()));
   }
 
   @Override

@@ -230,7 +230,11 @@ public final class Catalog {
 
   /** Exact after a first bulk load, approximate after further writes. */
   public Counts counts(int store, Term predicate) {
-    return statistics.counts(store, predicate);
+    return statistics.counts(store, asCounted(store, predicate));
+  }
+
+  private Term asCounted(int store, Term predicate) {
+    return (summary.concealed() >>> store & 1) == 0 || summary.lists(store, predicate) ? predicate : Digests.shortOf(predicate);
   }
 
   /** Changes only on a bulk load, or when a count has drifted by over a quarter. */
@@ -241,7 +245,8 @@ public final class Catalog {
   /** True only if the loads and drifts between two catalogs were all of other predicates. */
   public boolean hasSameCounts(Catalog other, Term predicate) {
     for (long rest = summary.stores(predicate); rest != 0; rest &= rest - 1) {
-      if (!statistics.agreesWith(other.statistics, Long.numberOfTrailingZeros(rest), predicate)) {
+      int store = Long.numberOfTrailingZeros(rest);
+      if (!statistics.agreesWith(other.statistics, store, asCounted(store, predicate))) {
         return false;
       }
     }

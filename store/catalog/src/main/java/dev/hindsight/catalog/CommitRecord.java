@@ -1,5 +1,6 @@
 package dev.hindsight.catalog;
 
+import java.util.Set;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Region;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * What everyone needs to know of one write. The data itself is kept by replicas.
  *
  * @param shards the shards that hold a batch of it, ascending; may be empty
- * @param graphs the graphs that it changes or assigns, with their homes
+ * @param graphs the graphs that it changes or assigns, with their homes. Any may be one of its {@link Digests}
  * @param wholeStores the mask of stores in which anything at all may have been deleted. Insertions
  *     need an {@link Effect}, unless the record is {@linkplain #isVague vague}
  * @param carried a small write's data, on its way to serving copies, and to replicas if it was not
@@ -50,6 +51,7 @@ public record CommitRecord(
   /**
    * What the write does to one predicate in one store.
    *
+   * @param predicate or one of its {@link Digests}
    * @param subjects the namespaces that it inserts; empty if it only deletes
    * @param tripleChange an estimate, apart from {@code loaded}
    * @param loaded the counts of what a bulk load adds
@@ -63,6 +65,30 @@ public record CommitRecord(
       long tripleChange,
       @Nullable Counts loaded,
       @Nullable List<Key> keys) {
+    /** Whether it only marks its record as {@linkplain #isVague vague}. */
+    public boolean isUnlisted() {
+      return predicate.equals(UNLISTED);
+    }
+
+    /** The same with a digest of its predicate. */
+    public Effect under(Term name) {
+      return new Effect(store, name, subjects, objects, tripleChange, loaded, keys);
+    }
+
+    /** Those of some predicates that it may be of. */
+    public List<Term> among(Set<Term> predicates) {
+      if (!Digests.isDigest(predicate)) {
+        return predicates.contains(predicate) ? List.of(predicate) : List.of();
+      }
+      long hash = Digests.hashOf(predicate);
+      return predicates.stream().filter(each -> Digests.hashOf(each) == hash).toList();
+    }
+
+    /** All quads of its predicate. */
+    public Region region() {
+      return new Region(Digests.hashOf(predicate), Region.ANY, Region.ANY, Region.ANY);
+    }
+
     boolean isIn(long stores) {
       return (stores >>> store & 1) != 0;
     }
@@ -120,7 +146,7 @@ public record CommitRecord(
    */
   public boolean isVague() {
     return wholeStores != 0
-        && effects.stream().anyMatch(effect -> effect.predicate.equals(UNLISTED));
+        && effects.stream().anyMatch(Effect::isUnlisted);
   }
 
   /** Whether it may change the data of any store in a mask. */

@@ -29,12 +29,14 @@ import org.pcollections.PMap;
  * of its names share, and is the home of every graph under them that is not listed, written or not.
  * A claim moves no graph: a name that had no home had no quad. So a graph's home changes only when
  * its store is emptied as a whole, which gives up the store's claims.
+ *
+ * <p>A graph may be listed by one of its {@link Digests} in place of its name.
  */
 public final class GraphHomes {
   public static final int NONE = -1;
   public static final int MAX_LISTED = 250_000;
   public static final int MAX_PREFIXES = 1024;
-  public static final GraphHomes EMPTY = new GraphHomes(HashTreePMap.empty(), new TreeMap<>(), 0);
+  public static final GraphHomes EMPTY = new GraphHomes(HashTreePMap.empty(), new TreeMap<>(), 0, 0);
 
   /** A store's own graph is always listed, and a name that looks like one has no other home. */
   private static final GraphPrefix RESERVED = GraphPrefix.parse(Store.GRAPH_PREFIX);
@@ -47,9 +49,11 @@ public final class GraphHomes {
   private final NavigableMap<Term, Claim> claims;
 
   private final long listedBytes;
+  private final long concealed;
 
   private GraphHomes(
-      PMap<Term, Integer> listed, NavigableMap<Term, Claim> claims, long listedBytes) {
+      PMap<Term, Integer> listed, NavigableMap<Term, Claim> claims, long listedBytes, long concealed) {
+ this.concealed = concealed;
     this.listed = listed;
     this.claims = claims;
     this.listedBytes = listedBytes;
@@ -62,12 +66,23 @@ public final class GraphHomes {
 
   /** A store's id, or {@link #NONE}. */
   public int home(Term graph) {
-    Integer store = listed.get(graph);
+    Integer store = listedHome(graph);
     if (store != null) {
       return store;
     }
     Claim claim = claimOn(graph);
     return claim == null ? NONE : claim.store;
+  }
+
+  /** The home of a graph that is listed, by its name or its digest. */
+  public @Nullable Integer listedHome(Term graph) {
+    Integer store = listed.get(graph);
+    return store != null || concealed == 0 ? store : listed.get(Digests.fullOf(graph));
+  }
+
+  /** The mask of the stores that may have graphs which are listed by digests. */
+  public long concealed() {
+    return concealed;
   }
 
   /** The claim that gives a graph its home, if one does. */
@@ -76,7 +91,7 @@ public final class GraphHomes {
     return nearest != null
             && nearest.getValue().prefix.covers(graph)
             && !RESERVED.covers(graph)
-            && !listed.containsKey(graph)
+            && !Digests.isDigest(graph) && listedHome(graph) == null
         ? nearest.getValue()
         : null;
   }
@@ -87,7 +102,7 @@ public final class GraphHomes {
 
   /** A store's graphs that are older than another store's claim on their names. */
   public List<Term> listedDespiteClaims(int store) {
-    GraphHomes bare = new GraphHomes(HashTreePMap.empty(), claims, 0);
+    GraphHomes bare = new GraphHomes(HashTreePMap.empty(), claims, 0, 0);
     return listed.entrySet().stream()
         .filter(name -> name.getValue() == store && bare.home(name.getKey()) != NONE)
         .map(Map.Entry::getKey)
@@ -98,9 +113,9 @@ public final class GraphHomes {
     return List.copyOf(claims.values());
   }
 
-  /** The mask of the stores whose graphs are not all listed. */
+  /** The mask of the stores whose graphs are not all listed by name. */
   public long claimants() {
-    long stores = 0;
+    long stores = concealed;
     for (Claim claim : claims.values()) {
       stores |= 1L << claim.store;
     }
@@ -126,7 +141,7 @@ public final class GraphHomes {
 
   /** Fails as {@code CONFLICT} unless the claims could be made. */
   public void requireAllowed(Collection<Claim> more) {
-    new GraphHomes(HashTreePMap.empty(), claims, 0).claiming(more);
+    new GraphHomes(HashTreePMap.empty(), claims, 0, 0).claiming(more);
   }
 
   /**
@@ -140,6 +155,7 @@ public final class GraphHomes {
     Stream.concat(
             listed.entrySet().stream().filter(home -> !RESERVED.covers(home.getKey())),
             coming.entrySet().stream().filter(home -> home(home.getKey()) == NONE))
+        .filter(home -> !Digests.isDigest(home.getKey()))
         .forEach(
             home ->
                 byStore
@@ -165,7 +181,7 @@ public final class GraphHomes {
     return new GraphHomes(
         listed.plus(graph, store),
         claims,
-        listedBytes + (listed.containsKey(graph) ? 0 : Catalog.bytes(graph)));
+        listedBytes + (listed.containsKey(graph) ? 0 : Catalog.bytes(graph)), concealed | (Digests.isDigest(graph) ? 1L << store : 0));
   }
 
   /** With one more claim, to which those of other stores give way. */
@@ -178,7 +194,7 @@ public final class GraphHomes {
   public GraphHomes releasing(Predicate<Claim> released) {
     NavigableMap<Term, Claim> kept = new TreeMap<>(claims);
     kept.values().removeIf(released);
-    return new GraphHomes(listed, kept, listedBytes);
+    return new GraphHomes(listed, kept, listedBytes, concealed);
   }
 
   /** With more claims, and without the names that they make needless. */
@@ -196,7 +212,7 @@ public final class GraphHomes {
                   old.store != claim.store
                       && isIn(yielding, old.store)
                       && old.prefix.overlaps(claim.prefix));
-      if (!new GraphHomes(listed, next, listedBytes).allows(claim)) {
+      if (!new GraphHomes(listed, next, listedBytes, concealed).allows(claim)) {
         throw conflict("another store holds graphs whose names begin with " + claim.prefix);
       }
       if (next.values().stream().noneMatch(old -> old.prefix.covers(claim.prefix.start()))) {
@@ -210,7 +226,7 @@ public final class GraphHomes {
     if (next.equals(claims)) {
       return this;
     }
-    GraphHomes bare = new GraphHomes(HashTreePMap.empty(), next, 0);
+    GraphHomes bare = new GraphHomes(HashTreePMap.empty(), next, 0, 0);
     return bare.listingAll(
         listed,
         (graph, store) -> {
@@ -266,10 +282,11 @@ public final class GraphHomes {
 
   private GraphHomes assigning(Term graph, Store store, Layout layout, long yielding) {
     int home = home(graph);
-    if (home == store.id()) {
+    // A short digest is of a graph under its store's prefix.
+    if (home == store.id() || Digests.isShort(graph)) {
       return this;
     }
-    if (home != NONE && !isIn(yielding, home) && (yielding == 0 || listed.containsKey(graph))) {
+    if (home != NONE && !isIn(yielding, home) && (yielding == 0 || listedHome(graph) != null)) {
       throw conflict(
           "graph %s lives in store %s, not in %s"
               .formatted(graph, layout.store(home).name(), store.name()));

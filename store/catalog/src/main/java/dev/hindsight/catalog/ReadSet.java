@@ -173,7 +173,7 @@ public record ReadSet(
             ? !entries.isEmpty() && record.changesAny(visible)
             : LongStream.concat(
                     LongStream.of(ANY),
-                    record.graphs().stream().mapToLong(home -> home.graph().hash()))
+                    record.graphs().stream().mapToLong(home -> Digests.hashOf(home.graph())))
                 .filter(graphs::contains)
                 .anyMatch(
                     graph ->
@@ -185,7 +185,7 @@ public record ReadSet(
                                 .filter(effect -> effect.inserts() || effect.isIn(stores))
                                 .anyMatch(
                                     effect ->
-                                        LongStream.of(effect.predicate().hash(), ANY)
+                                        LongStream.of(Digests.hashOf(effect.predicate()), ANY)
                                             .mapToObj(
                                                 predicate -> new Region(predicate, ANY, ANY, graph))
                                             .anyMatch(

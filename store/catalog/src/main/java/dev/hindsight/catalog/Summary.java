@@ -14,9 +14,11 @@ import org.pcollections.PMap;
 /**
  * A superset of what each store holds, and so a proof of what it does not. A catalog keeps the same
  * object until the summary changes, so what is derived from it can be cached by identity.
+ *
+ * <p>A predicate may be listed by its name, by one of its {@link Digests}, or by both.
  */
 public final class Summary {
-  static final Summary EMPTY = new Summary(HashTreePMap.empty(), 0, Longs.ZEROS, new Object());
+  static final Summary EMPTY = new Summary(HashTreePMap.empty(), 0, Longs.ZEROS, 0, new Object());
 
   private static final Entry ABSENT = new Entry(0, new Namespaces[0], new Namespaces[0]);
 
@@ -54,7 +56,10 @@ public final class Summary {
   /** By store, how often its part has changed. */
   private final Longs changes;
 
-  private Summary(PMap<Term, Entry> entries, long bytes, Longs changes, Object origin) {
+  private final long concealed;
+
+  private Summary(PMap<Term, Entry> entries, long bytes, Longs changes, long concealed, Object origin) {
+ this.concealed = concealed;
     this.changes = changes;
     this.origin = origin;
     this.entries = entries;
@@ -66,29 +71,45 @@ public final class Summary {
     return bytes;
   }
 
-  /** Every predicate that any store may hold. */
+  /** Every predicate that any store may hold, or its digest. */
   public Set<Term> predicates() {
     return entries.keySet();
   }
 
   /** The mask of the stores that may hold the predicate. */
   public long stores(Term predicate) {
-    return entry(predicate).stores;
+    return entry(predicate).stores | underDigest(predicate).stores;
+  }
+
+  /** The mask of the stores that have predicates whose names are not listed. */
+  public long concealed() {
+    return concealed;
+  }
+
+  /** Whether it has just this name, or this digest, for a store. */
+  public boolean lists(int store, Term predicate) {
+    return entry(predicate).has(store);
+  }
+
+  private Entry underDigest(Term predicate) {
+    return concealed == 0 ? ABSENT : entry(Digests.shortOf(predicate));
   }
 
   public Namespaces subjects(int store, Term predicate) {
     Entry entry = entry(predicate);
-    return entry.get(entry.subjects, store);
+    Entry other = underDigest(predicate);
+    return entry.get(entry.subjects, store).union(other.get(other.subjects, store));
   }
 
   public Namespaces objects(int store, Term predicate) {
     Entry entry = entry(predicate);
-    return entry.get(entry.objects, store);
+    Entry other = underDigest(predicate);
+    return entry.get(entry.objects, store).union(other.get(other.objects, store));
   }
 
   /** True only if both say the same of a predicate, as they do until it gains something. */
   public boolean agreesWith(Summary other, Term predicate) {
-    return entry(predicate) == other.entry(predicate);
+    return entry(predicate) == other.entry(predicate) && underDigest(predicate) == other.underDigest(predicate);
   }
 
   /** The same within some stores. */
@@ -125,6 +146,7 @@ public final class Summary {
                 old.put(old.objects, store, allObjects))),
         bytes - before + bytes(predicate, allSubjects, allObjects),
         changes.with(store, changes.get(store) + 1),
+        concealed | (Digests.isDigest(predicate) ? 1L << store : 0),
         entries.isEmpty() ? new Object() : origin);
   }
 
@@ -140,7 +162,7 @@ public final class Summary {
               .sum();
       rest =
           new Summary(
-              rest.entries.minus(predicate), rest.bytes - freed, rest.changes, new Object());
+              rest.entries.minus(predicate), rest.bytes - freed, rest.changes, rest.concealed, new Object());
       for (int other : Store.idsIn(old.stores & ~(1L << store)).toArray()) {
         rest =
             rest.widened(

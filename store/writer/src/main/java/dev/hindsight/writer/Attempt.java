@@ -248,12 +248,12 @@ final class Attempt {
   private Command.Commit command(
       SplitWrite split, WriteId id, List<ShardBatch> carried, List<Holder> holders) {
     return new Command.Commit(
-        split.record(id).carrying(ShardBatch.encode(carried)),
+        split.record(id, shared.copies).carrying(ShardBatch.encode(carried)),
         split.layout().epoch(),
         holders,
         write.reads(),
         write.idempotencyKey(),
-        List.copyOf(split.homeless()));
+        split.homeless(shared.copies));
   }
 
   private void submit(Round round) {

@@ -1,5 +1,6 @@
 package dev.hindsight.writer;
 
+import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.writer.protocol.ShardBatch;
 import java.util.List;
@@ -11,6 +12,11 @@ public interface CopyHolders {
 
   /** Whether a store's data may leave its replicas, other than in answers. */
   boolean mayCopy(Store store);
+
+  /** The stores whose names must not leave their replicas either, as far as it is configured. */
+  default Confinement confinement() {
+    return Confinement.NONE;
+  }
 
   /**
    * Lets holders take in a load's files before it commits. The future completes within a bounded

@@ -1,5 +1,8 @@
 package dev.hindsight.writer;
 
+import dev.hindsight.catalog.Digests;
+import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.core.Release;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Store;
@@ -41,6 +44,10 @@ final class Homes {
   }
 
   private void assign(Term graph, String name) {
+    // Only a restore places a digest. It would take a graph from under any store's prefix.
+    if (stores.allowed() != ReadSet.ALL_STORES || catalog.level() < Release.SECOND_LEVEL) {
+      requireNoDigest(graph);
+    }
     int store = storeNamed(name);
     int home = settled(graph);
     if (home == NONE) {
@@ -52,6 +59,10 @@ final class Homes {
   }
 
   private HindsightException elsewhere(Term graph, int home, int wanted, String advice) {
+    if ((stores.allowed() >>> home & 1) == 0) {
+      // Another write has taken the name meanwhile, in a store that this caller may not know of.
+      return forbidden();
+    }
     GraphHomes.Claim claim = catalog.homes().claimOn(graph);
     return new HindsightException(
         ErrorCode.CONFLICT,
@@ -63,6 +74,10 @@ final class Homes {
                 claim == null
                     ? advice
                     : ", as do all new graphs whose names begin with " + claim.prefix()));
+  }
+
+  static HindsightException forbidden() {
+    return new HindsightException(ErrorCode.FORBIDDEN, "the token lacks the right to write to a graph of the request");
   }
 
   Map<Term, Integer> assigned() {
@@ -108,6 +123,7 @@ final class Homes {
 
   /** The same for a load under way, which says only at its commit which graphs it means. */
   int likelyForInsert(Term graph) {
+    requireNoDigest(graph);
     int home = existing(graph);
     if (home != NONE) {
       if (isForeign(home) && catalog.homes().claimOn(graph) != null) {
@@ -129,8 +145,7 @@ final class Homes {
     if (home != NONE && home != store) {
       throw new HindsightException(
           ErrorCode.CONFLICT,
-          "graph %s got its home in store %s during the load; load again"
-              .formatted(graph, catalog.layout().store(home).name()));
+          "graph %s got its home in another store during the load; load again".formatted(graph));
     }
   }
 
@@ -138,6 +153,12 @@ final class Homes {
   private void requireUnreserved(Term graph) {
     if (GraphHomes.isOwn(graph)) {
       storeNamed(graph.text().substring(Store.GRAPH_PREFIX.length()));
+    }
+  }
+
+  private static void requireNoDigest(Term graph) {
+    if (Digests.isDigest(graph)) {
+      throw new HindsightException(ErrorCode.FORBIDDEN, graph + " is reserved: it stands for a graph of a --no-copy store");
     }
   }
 

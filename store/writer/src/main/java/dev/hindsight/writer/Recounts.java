@@ -1,5 +1,6 @@
 package dev.hindsight.writer;
 
+import dev.hindsight.catalog.Digests;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -133,6 +134,9 @@ public final class Recounts {
     long total = 0;
     for (Map.Entry<Term, Long> count :
         SplitWrite.largestCounts(catalog, store, LoadContents.DETAILED_PREDICATES)) {
+      if (Digests.isDigest(count.getKey())) {
+        continue; // Replicas cannot count it.
+      }
       excesses.put(count.getKey(), count.getValue());
       largest.add(count.getKey());
       total += count.getValue();

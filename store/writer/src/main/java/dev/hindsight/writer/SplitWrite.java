@@ -215,8 +215,7 @@ final class SplitWrite {
 
   private int allowed(int store) {
     if ((stores.allowed() >>> store & 1) == 0) {
-      throw new HindsightException(
-          ErrorCode.FORBIDDEN, "the token lacks the right to write to a graph of the request");
+      throw Homes.forbidden();
     }
     return store;
   }
@@ -304,8 +303,8 @@ final class SplitWrite {
   }
 
   /** Graphs from which nothing is removed because they have no home. The ledger checks that. */
-  Set<Term> homeless() {
-    return homeless;
+  List<Term> homeless(CopyHolders holders) {
+    return homeless.stream().map(new Concealment(catalog, confined(holders))::ofHomeless).toList();
   }
 
   long history() {
@@ -327,8 +326,10 @@ final class SplitWrite {
   List<ShardBatch> carried(CopyHolders holders) {
     List<ShardBatch> carried = new ArrayList<>(drafts.size());
     long bytes = 0;
+    long confined = confined(holders);
     for (Part part : parts()) {
-      if (holders.mayCopy(layout.store(part.shard.store()))) {
+      Store store = layout.store(part.shard.store());
+      if (holders.mayCopy(store) && (confined & store.mask()) == 0) {
         carried.add(new ShardBatch(part.shard.id(), part.batch));
         bytes += part.batch.change().length;
       }
@@ -354,8 +355,12 @@ final class SplitWrite {
     return touched;
   }
 
-  CommitRecord record(WriteId id) {
-    return record.build(id);
+  private long confined(CopyHolders holders) {
+    return holders.confinement().asOf(catalog).mask(layout);
+  }
+
+  CommitRecord record(WriteId id, CopyHolders holders) {
+    return new Concealment(catalog, confined(holders)).of(record.build(id));
   }
 
   private Draft draft(Shard shard) {

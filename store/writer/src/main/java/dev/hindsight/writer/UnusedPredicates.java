@@ -1,5 +1,6 @@
 package dev.hindsight.writer;
 
+import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Shard;
@@ -91,6 +92,8 @@ final class UnusedPredicates {
     List<Term> unused =
         catalog.summary().predicates().stream()
             .filter(predicate -> (catalog.summary().stores(predicate) & store.mask()) != 0)
+            // Replicas cannot count a digest.
+            .filter(predicate -> !Digests.isDigest(predicate))
             .toList();
     for (Shard shard : catalog.layout().shardsOf(store.id())) {
       List<Term> absent = new ArrayList<>();

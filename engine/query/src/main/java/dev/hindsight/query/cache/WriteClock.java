@@ -72,7 +72,7 @@ final class WriteClock {
             }
             return false;
           };
-      effect.touchesAny(Region.of(null, effect.predicate(), null), touching);
+      effect.touchesAny(effect.region(), touching);
       effect.touchesAny(Region.of(null, null, null), touching);
     }
   }

@@ -80,7 +80,7 @@ record QuickCount(List<Tally> tallies, int[] keys, int[] slots) implements Opera
       return new Plan.External(new QuickCount(List.of(tally.apply(whole)), keys, slots));
     }
     Collection<Term> predicates = catalog.summary().predicates();
-    return predicates.size() > MAX_PREDICATES
+    return predicates.size() > MAX_PREDICATES || catalog.summary().concealed() != 0
         ? null
         : new Plan.External(
             new QuickCount(
@@ -120,7 +120,7 @@ record QuickCount(List<Tally> tallies, int[] keys, int[] slots) implements Opera
     Catalog catalog = sources.catalog();
     Term fixed = whole.fixedPredicate();
     Collection<Term> predicates = fixed == null ? catalog.summary().predicates() : List.of(fixed);
-    if (predicates.size() > MAX_PREDICATES) {
+    if (predicates.size() > MAX_PREDICATES || (fixed == null && (catalog.summary().concealed() & sources.of(item.id())) != 0)) {
       return null;
     }
     int[] slots = slotsOf(modifier);

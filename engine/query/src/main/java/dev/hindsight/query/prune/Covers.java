@@ -90,8 +90,8 @@ public final class Covers {
           .forEach(this::drop);
     }
     for (CommitRecord.Effect effect : record.effects()) {
-      for (Proof proof : byPredicate.getOrDefault(effect.predicate(), List.of())) {
-        absorb(proof, effect);
+      for (Term predicate : effect.among(byPredicate.keySet())) {
+        byPredicate.getOrDefault(predicate, List.of()).forEach(proof -> absorb(proof, effect));
       }
     }
   }

@@ -105,9 +105,11 @@ public final class KeyFilters implements MemoryAccount.Cache {
     covers.changed(change, after);
     if (change instanceof CommitRecord record) {
       for (CommitRecord.Effect effect : record.effects()) {
-        Places places = effect.inserts() ? byPredicate.get(effect.predicate()) : null;
-        if (places != null) {
-          absorb(places, effect, after.layout());
+        for (Term predicate : effect.among(byPredicate.keySet())) {
+          Places places = byPredicate.get(predicate);
+          if (places != null && effect.inserts()) {
+            absorb(places, effect, after.layout());
+          }
         }
       }
     }

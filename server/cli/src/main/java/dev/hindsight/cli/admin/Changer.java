@@ -1,5 +1,6 @@
 package dev.hindsight.cli.admin;
 
+import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
@@ -23,7 +24,6 @@ import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.RolePlacement;
 import dev.hindsight.node.config.Usage;
-import dev.hindsight.node.sharding.Confinement;
 import dev.hindsight.node.sharding.MoveSteps;
 import dev.hindsight.replica.Successors;
 import dev.hindsight.wire.Address;
@@ -125,7 +125,7 @@ final class Changer implements AutoCloseable {
   }
 
   Confinement confinement() {
-    return Confinement.of(cluster.config().settings()).asOf(catalog());
+    return new Confinement(cluster.config().settings().noCopy()).asOf(catalog());
   }
 
   /** Tells every node where this one is. */

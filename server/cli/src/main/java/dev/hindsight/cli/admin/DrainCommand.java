@@ -1,5 +1,6 @@
 package dev.hindsight.cli.admin;
 
+import dev.hindsight.catalog.Confinement;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -11,7 +12,6 @@ import dev.hindsight.node.NodeReport;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Usage;
-import dev.hindsight.node.sharding.Confinement;
 import dev.hindsight.node.sharding.DiskReport;
 import dev.hindsight.node.sharding.Disks;
 import java.io.IOException;

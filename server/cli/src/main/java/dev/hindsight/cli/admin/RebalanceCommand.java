@@ -1,12 +1,12 @@
 package dev.hindsight.cli.admin;
 
+import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.node.NodeReport;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Usage;
-import dev.hindsight.node.sharding.Confinement;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,5 +1,6 @@
 package dev.hindsight.cli.admin;
 
+import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.cli.local.LocalCluster;
@@ -9,7 +10,6 @@ import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Settings;
 import dev.hindsight.node.config.Topology;
 import dev.hindsight.node.config.Usage;
-import dev.hindsight.node.sharding.Confinement;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.hindsight.cli.backup;
 
+import dev.hindsight.catalog.Digests;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.GraphHomes;
@@ -55,7 +56,7 @@ record Homes(List<String> stores, GraphHomes ids) {
   }
 
   boolean lists(String graph) {
-    return ids.listed().containsKey(termOf(graph));
+    return ids.listedHome(termOf(graph)) != null;
   }
 
   /** Whether no other store has a prefix that overlaps this one. */
@@ -141,8 +142,13 @@ record Homes(List<String> stores, GraphHomes ids) {
             .allMatch(
                 store ->
                     graphs.containsKey(store.getKey())
-                        ? store.getValue().equals(graphs.get(store.getKey()))
+                        ? digests(store.getValue()).equals(digests(graphs.get(store.getKey())))
                         : store.getValue().stream()
                             .allMatch(graph -> wanted.storeOf(graph) == null));
+  }
+
+  /** One cluster may list a name where another lists its digest. */
+  private static Set<Term> digests(List<String> graphs) {
+    return graphs.stream().map(Homes::termOf).map(Digests::fullOf).collect(Collectors.toSet());
   }
 }

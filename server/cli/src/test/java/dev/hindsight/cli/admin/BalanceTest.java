@@ -1,12 +1,12 @@
 package dev.hindsight.cli.admin;
 
+import dev.hindsight.catalog.Confinement;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.node.NodeReport;
 import dev.hindsight.node.NodeState;
-import dev.hindsight.node.sharding.Confinement;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

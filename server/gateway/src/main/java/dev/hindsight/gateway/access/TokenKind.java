@@ -59,6 +59,13 @@ final class TokenKind {
         && !hasAny(claims, CLIENT_CLAIMS)) {
       throw otherKind("it has a sid or uti but names no scope or client, like an ID token");
     }
+    if (claims.getAudience().size() > 1
+        && claims.getClaim("azp") instanceof String client
+        && claims.getAudience().contains(client)
+        && !hasAny(claims, Memberships.SCOPES)
+        && claims.getClaim("client_id") == null) {
+      throw otherKind("it is addressed to its own client too and has no scope, like an ID token");
+    }
   }
 
   private static boolean hasAny(JWTClaimsSet claims, List<String> names) {

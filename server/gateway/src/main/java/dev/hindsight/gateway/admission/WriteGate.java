@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.admission;
 
+import org.jspecify.annotations.Nullable;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.Refusal;
@@ -45,10 +46,17 @@ public final class WriteGate {
 
   private record Heard(CommitRecord record, long nanos) {}
 
+  /** What an update may read, and the mask of the stores that its caller can see. */
+  private record Reads(Set<Region> regions, long stores) {
+    boolean rivals(@Nullable Reads other) {
+      return other != null && (stores & other.stores) != 0 && !Collections.disjoint(regions, other.regions);
+    }
+  }
+
   private final Gate commits = new Gate("writes", "commits are too slow", 1, false);
   private final Gate updates = new Gate("updates of the same data", 1, false);
   private final CommitDelay delay = new CommitDelay();
-  private final Map<Object, Set<Region>> admitted = new ConcurrentHashMap<>();
+  private final Map<Object, Reads> admitted = new ConcurrentHashMap<>();
 
   /** Since when some of those have waited for their turn, after a conflict. */
   private final Map<Object, Long> queued = new ConcurrentHashMap<>();
@@ -95,15 +103,17 @@ public final class WriteGate {
   /**
    * Judges a write that has just arrived.
    *
-   * @param reads what it may read; nothing for a load
+   * @param regions what it may read; nothing for a load
+   * @param stores the mask of those that its caller can see
    * @param strained whether the gateway has lately refused requests
    * @throws Refusal if it might not finish in time
    */
-  public void check(Set<Region> reads, boolean strained, long timeoutNanos, long now) {
+  public void check(Set<Region> regions, long stores, boolean strained, long timeoutNanos, long now) {
     long commitNanos = delay.nanos(now);
     long ownNanos = strained ? COMMITS_UNDER_STRAIN * commitNanos : 0;
     commits.judge(Gate.Outlook.ofDelay(ownNanos), false, timeoutNanos, now);
-    if (!reads.isEmpty()) {
+    if (!regions.isEmpty()) {
+Reads reads = new Reads(regions, stores);
       long nanos =
           ownNanos + rivalsNanos(reads, strained, commitNanos, timeoutNanos - ownNanos, now);
       nanos = isQueueLong(reads, timeoutNanos, now) ? Long.MAX_VALUE : nanos;
@@ -111,7 +121,7 @@ public final class WriteGate {
     }
   }
 
-  private boolean isQueueLong(Set<Region> reads, long timeoutNanos, long now) {
+  private boolean isQueueLong(Reads reads, long timeoutNanos, long now) {
     return !queued.isEmpty()
         && queued.entrySet().stream()
             .filter(
@@ -120,12 +130,12 @@ public final class WriteGate {
                         > Admission.WAIT_SHARE * (double) timeoutNanos)
             .anyMatch(
                 rival ->
-                    !Collections.disjoint(reads, admitted.getOrDefault(rival.getKey(), Set.of())));
+                    reads.rivals(admitted.get(rival.getKey())));
   }
 
   /** For how long rivals may keep it from winning. None is sought that it has the time for. */
   private long rivalsNanos(
-      Set<Region> reads, boolean strained, long commitNanos, long spareNanos, long now) {
+      Reads reads, boolean strained, long commitNanos, long spareNanos, long now) {
     if (admitted.isEmpty()) {
       busySinceNanos = now;
     }
@@ -143,8 +153,8 @@ public final class WriteGate {
   }
 
   /** Counts an update as a rival of those that read the same, until it is {@link #withdraw}n. */
-  public void admit(Object update, Set<Region> reads) {
-    admitted.put(update, reads);
+  public void admit(Object update, Set<Region> regions, long stores) {
+    admitted.put(update, new Reads(regions, stores));
   }
 
   public void withdraw(Object update) {
@@ -156,16 +166,16 @@ public final class WriteGate {
     return now - busySinceNanos > BRISK_NANOS && delay.isCold(now);
   }
 
-  private long rivals(Set<Region> reads) {
-    return admitted.values().stream().filter(other -> !Collections.disjoint(reads, other)).count();
+  private long rivals(Reads reads) {
+    return admitted.values().stream().filter(reads::rivals).count();
   }
 
-  private boolean hasChanged(Set<Region> reads, long sinceNanos) {
+  private boolean hasChanged(Reads reads, long sinceNanos) {
     List<Heard> recent;
     synchronized (heard) {
       recent = List.copyOf(heard);
     }
-    Predicate<CommitRecord> overlap = new ReadSet(0, List.copyOf(reads)).overlap();
+    Predicate<CommitRecord> overlap = new ReadSet(0, List.copyOf(reads.regions)).under(reads.stores, List.of()).overlap();
     return recent.stream()
         .anyMatch(each -> each.nanos - sinceNanos > 0 && overlap.test(each.record));
   }

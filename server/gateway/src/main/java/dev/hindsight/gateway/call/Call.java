@@ -290,8 +290,13 @@ public final class Call implements AutoCloseable {
   public void checkWrite(Set<Region> reads) {
     Admission admission = backend.admission();
     if (mayRefuse()) {
-      admission.writes().check(reads, admission.isStrained(), timeoutNanos(), System.nanoTime());
+      admission.writes().check(reads, visibleStores(), admission.isStrained(), timeoutNanos(), System.nanoTime());
     }
+  }
+
+  /** The mask of the stores that the caller may read, without waiting for a snapshot. */
+  public long visibleStores() {
+    return backend.callers().lastKnownRights(caller).read();
   }
 
   /** See {@link Admission#REFUSABLE_NANOS}. */

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.routes;
 
+import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Term;
@@ -25,7 +26,7 @@ import java.util.function.Supplier;
  *
  * @param tellGateways returns once they have heard of a revocation
  */
-record AdminRoutes(Learner learner, Runnable tellGateways) {
+record AdminRoutes(Learner learner, Runnable tellGateways, ConcealedNames predicateNames) {
   private static final long USUAL_SEARCH_MILLIS = 30_000;
   private static final int MAX_PREDICATES = 1000;
 
@@ -76,7 +77,7 @@ record AdminRoutes(Learner learner, Runnable tellGateways) {
   }
 
   /** The busiest predicates of each store that the caller may read, with the catalog's counts. */
-  static void predicates(Call call) {
+  void predicates(Call call) {
     Route.segments(call.exchange(), 0);
     Rights rights = call.rights();
     Catalog catalog = call.catalog();
@@ -84,7 +85,9 @@ record AdminRoutes(Learner learner, Runnable tellGateways) {
     for (Store store : catalog.layout().liveStores()) {
       if (rights.canRead(store.id())) {
         Set<Term> all = catalog.summary().predicates();
-        byStore.put(store.name(), Fiber.inOneGo(all.size(), () -> busiest(all, store, catalog)));
+        List<Term> own = Fiber.inOneGo(all.size(), () -> all.stream().filter(each -> catalog.summary().lists(store.id(), each)).toList());
+        Map<Term, Term> names = predicateNames.find(own, store, call);
+        byStore.put(store.name(), Fiber.inOneGo(own.size(), () -> busiest(own, names, store, catalog)));
       }
     }
     call.exchange().response().json(200, Map.of("stores", byStore));
@@ -92,8 +95,9 @@ record AdminRoutes(Learner learner, Runnable tellGateways) {
 
   private record Tally(String predicate, long triples) {}
 
-  private static List<Tally> busiest(Set<Term> predicates, Store store, Catalog catalog) {
+  private static List<Tally> busiest(List<Term> predicates, Map<Term, Term> names, Store store, Catalog catalog) {
     return predicates.stream()
+        .map(each -> names.getOrDefault(each, each)).filter(each -> !Digests.isDigest(each)).distinct()
         .map(each -> new Tally(each.text(), catalog.counts(store.id(), each).triples()))
         .filter(tally -> tally.triples() > 0)
         .sorted(Comparator.comparingLong(Tally::triples).reversed())

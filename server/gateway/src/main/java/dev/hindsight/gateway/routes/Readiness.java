@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.routes;
 
+import dev.hindsight.core.Term;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -129,6 +130,7 @@ public final class Readiness {
     }
   }
 
+  private final ConcealedNames graphNames = ConcealedNames.ofGraphs();
   private final LedgerClient ledger;
   private final Rounds brief;
 
@@ -227,8 +229,7 @@ public final class Readiness {
                         "graph",
                         store.graph().text(),
                         "graphs",
-                        Fiber.inOneGo(
-                            catalog.homes().listed().size(), () -> graphsOf(store, catalog)),
+                        graphsOf(store, catalog, call),
                         "prefixes",
                         catalog.homes().claims().stream()
                             .filter(claim -> claim.store() == store.id())
@@ -270,11 +271,15 @@ public final class Readiness {
                 stores));
   }
 
-  private static List<String> graphsOf(Store store, Catalog catalog) {
-    return Commits.graphsOf(store, catalog).stream()
+  private List<String> graphsOf(Store store, Catalog catalog, Call call) {
+    List<Term> listed = Commits.graphsOf(store, catalog);
+    Map<Term, Term> names = graphNames.find(listed, store, call);
+    return Fiber.inOneGo(listed.size(), () -> listed.stream()
+        .map(graph -> names.getOrDefault(graph, graph))
         .map(graph -> graph.kind() == TermKind.BLANK ? graph.toString() : graph.text())
         .sorted()
-        .toList();
+        .distinct()
+        .toList());
   }
 
   private static Map<String, Object> describe(Shard shard, Catalog catalog, Survey survey) {

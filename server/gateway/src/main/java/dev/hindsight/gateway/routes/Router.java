@@ -67,7 +67,7 @@ public final class Router implements Consumer<Exchange> {
     this.changes = changes;
     sparql = new SparqlRoutes(learner, forwarder, copies);
     graphs = new GraphRoutes(graphBase, readiness);
-    admin = new AdminRoutes(learner, tellGateways);
+    admin = new AdminRoutes(learner, tellGateways, ConcealedNames.ofPredicates());
   }
 
   @Override
@@ -172,7 +172,7 @@ public final class Router implements Consumer<Exchange> {
       case TOKENS -> admin.tokens(call);
       case STORES -> readiness.serveStores(call, graphs.bases(call));
       case CALLER -> describeCaller(call);
-      case PREDICATES -> AdminRoutes.predicates(call);
+      case PREDICATES -> admin.predicates(call);
       case NODES -> probes.nodes(call);
       case COPIES -> copies.serve(call);
       case VIEWS -> running.serveViews(call);

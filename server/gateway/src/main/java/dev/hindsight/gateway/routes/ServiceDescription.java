@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.routes;
 
+import dev.hindsight.catalog.Digests;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.gateway.access.Rights;
@@ -51,6 +52,7 @@ final class ServiceDescription {
     answer.add(Term.blank("union"), TYPE, sd("Graph"));
     call.catalog().homes().listed().entrySet().stream()
         .filter(home -> rights.canRead(home.getValue()) && home.getKey().kind() == TermKind.IRI)
+.filter(home -> !Digests.isDigest(home.getKey()))
         .limit(MAX_GRAPHS)
         .forEach(
             home -> {

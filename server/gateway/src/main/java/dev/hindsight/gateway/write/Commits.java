@@ -331,7 +331,7 @@ public final class Commits {
       Set<Term> checked = new HashSet<>();
       for (Iterator<Term> each = filled.get().iterator(); each.hasNext(); Fiber.breathe()) {
         Term graph = each.next();
-        Integer home = call.catalog().homes().listed().get(graph);
+        Integer home = call.catalog().homes().listedHome(graph);
         if (home != null && home != store.id() && checked.add(graph) && reads.existed(graph)) {
           homes.putIfAbsent(graph, call.catalog().layout().store(home).name());
         }

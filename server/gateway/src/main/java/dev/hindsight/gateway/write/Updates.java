@@ -66,7 +66,7 @@ public final class Updates {
     ParsedUpdate parsed = call.parse(text, () -> ParsedUpdate.of(text, this::namesDataset));
     if (!parsed.likelyReads().isEmpty()) {
       call.checkWrite(parsed.likelyReads());
-      gate.admit(call, parsed.likelyReads());
+      gate.admit(call, parsed.likelyReads(), call.visibleStores());
     }
     return parsed;
   }

@@ -40,6 +40,9 @@ class WriteGateTest {
   private final WriteGate gate = new WriteGate(0);
   private long now;
 
+  /** Those that the next update can see. All earlier ones, and all commits, are of the first. */
+  private long stores = 1;
+
   private void timeACommit(WriteGate on, long millis) {
     on.delay().began(this, now - millis * MILLI);
     on.delay().ended(this, now);
@@ -47,7 +50,7 @@ class WriteGateTest {
 
   private boolean admits(WriteGate on, Set<Region> reads, boolean strained, long timeout) {
     try {
-      on.check(reads, strained, timeout, now);
+      on.check(reads, stores, strained, timeout, now);
       return true;
     } catch (HindsightException refusal) {
       assertEquals(ErrorCode.OVERLOADED, refusal.code());
@@ -68,7 +71,7 @@ class WriteGateTest {
   @Test
   void aRivalThatHasLongWaitedForItsTurnKeepsNewOnesOut() {
     timeACommit(gate, 50);
-    gate.admit("old", READS);
+    gate.admit("old", READS, 1);
     gate.queue(
         "old",
         now,
@@ -86,7 +89,7 @@ class WriteGateTest {
   @Test
   void aNewRivalGivesWayToAnOldUpdateUntilThatEnds() {
     timeACommit(gate, 900);
-    gate.admit("old", READS);
+    gate.admit("old", READS, 1);
     assertFalse(admits(gate, READS, true, TIMEOUT));
     assertTrue(admits(gate, OTHER, true, TIMEOUT));
     assertTrue(admits(gate, READS, true, 30 * TIMEOUT));
@@ -106,7 +109,7 @@ class WriteGateTest {
 
   @Test
   void aGatewayThatHasTimedNoCommitTakesOnlyPatientRivals() {
-    gate.admit("first", READS);
+    gate.admit("first", READS, 1);
     now += 30 * MILLI;
     assertTrue(admits(gate, READS, false, TIMEOUT));
 
@@ -147,7 +150,7 @@ class WriteGateTest {
       for (int arrival = 0; arrival < 20; arrival++) {
         Update update = new Update(gates.get(random.nextInt(gates.size())), now + arrival);
         if (admits(update.gate, READS, true, TIMEOUT)) {
-          update.gate.admit(update, READS);
+          update.gate.admit(update, READS, 1);
           open.add(update);
         }
       }
@@ -160,5 +163,17 @@ class WriteGateTest {
       }
     }
     assertTrue(won > 100, won + " won");
+  }
+
+  @Test
+  void writesAndUpdatesInHiddenStoresAreNoRivals() {
+    timeACommit(gate, 900);
+    gate.heard(INCREMENT, now);
+    gate.lost(now);
+    gate.admit("old", READS, 1);
+    stores = 2;
+    assertTrue(admits(gate, READS, false, TIMEOUT));
+    stores = 3;
+    assertFalse(admits(gate, READS, false, TIMEOUT));
   }
 }

@@ -385,9 +385,9 @@ class CallTest extends OnOneCall {
     Set<Region> reads = Set.of(Region.of(null, Term.iri("urn:value"), null));
     WriteGate gate = admission.writes();
     gate.delay().began("stuck", System.nanoTime() - TimeUnit.HOURS.toNanos(1));
-    gate.admit("rival", reads);
+    gate.admit("rival", reads, -1);
     assertThrows(
-        HindsightException.class, () -> gate.check(reads, false, PATIENT_NANOS, System.nanoTime()));
+        HindsightException.class, () -> gate.check(reads, -1, false, PATIENT_NANOS, System.nanoTime()));
 
     assertEquals(
         "spared",

@@ -1,5 +1,6 @@
 package dev.hindsight.node.sharding;
 
+import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
@@ -24,7 +25,7 @@ record PlacementRules(List<List<String>> cells, boolean storesApart, Confinement
             && config.nodesWith(Role.REPLICA).stream()
                 .allMatch(
                     node -> node.roles().size() == 1 && storesOn(first, node.name()).count() <= 1),
-        Confinement.of(config.settings()));
+        new Confinement(config.settings().noCopy()));
   }
 
   PlacementRules asOf(Catalog catalog) {

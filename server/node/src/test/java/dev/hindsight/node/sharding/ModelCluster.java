@@ -1,5 +1,6 @@
 package dev.hindsight.node.sharding;
 
+import dev.hindsight.catalog.Confinement;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hindsight.catalog.Catalog;

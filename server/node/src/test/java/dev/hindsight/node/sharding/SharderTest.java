@@ -1,5 +1,6 @@
 package dev.hindsight.node.sharding;
 
+import dev.hindsight.catalog.Confinement;
 import static dev.hindsight.node.sharding.ModelCluster.DISK_BYTES;
 import static dev.hindsight.node.sharding.ModelCluster.GIB;
 import static org.junit.jupiter.api.Assertions.assertEquals;

@@ -1,5 +1,6 @@
 package dev.hindsight.ledger.state;
 
+import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.ReadSet;
@@ -57,7 +58,7 @@ final class ChangedPlaces {
   }
 
   void addGraph(long version, Term graph) {
-    byGraph[bucket(graph.hash())] = version;
+    byGraph[bucket(Digests.hashOf(graph))] = version;
   }
 
   private void addStore(long version, int store, boolean namesChanged) {

@@ -1,5 +1,7 @@
 package dev.hindsight.ledger.state;
 
+import dev.hindsight.catalog.Digests;
+import dev.hindsight.core.Term;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -47,6 +49,17 @@ final class HomeChanges {
       }
     }
     addWithinLimits(changes);
+  }
+
+  /**
+   * Whether a home that was given after a version may be that of one of these digests. Only the
+   * writer knows their names, so it has ruled out all earlier homes.
+   */
+  boolean mayHavePlaced(Set<Term> digests, long after) {
+    return !digests.isEmpty()
+        && (!covers(after)
+            || between(after, Long.MAX_VALUE).stream()
+                .anyMatch(change -> change.kind() != HomeChange.Kind.GRAPH || digests.contains(Digests.fullOf(change.name()))));
   }
 
   /** Notes that a dropped store is back, with the names and prefixes that were reserved for it. */

@@ -1,5 +1,6 @@
 package dev.hindsight.ledger.state;
 
+import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Degrees;
 import dev.hindsight.catalog.ReadSet;
@@ -61,7 +62,7 @@ final class RecentWrites {
       places().add(version, record, changedByPredicate[GRAPH_NAMES_BUCKET] == version);
     }
     for (CommitRecord.Effect effect : record.effects()) {
-      changedByPredicate[bucket(effect.predicate().hash())] = version;
+      changedByPredicate[bucket(Digests.hashOf(effect.predicate()))] = version;
     }
     if (record.wholeStores() != 0) {
       everythingChanged = version;

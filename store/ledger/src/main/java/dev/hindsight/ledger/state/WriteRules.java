@@ -1,5 +1,10 @@
 package dev.hindsight.ledger.state;
 
+import dev.hindsight.catalog.Digests;
+import java.util.stream.Collectors;
+import dev.hindsight.core.Term;
+import java.util.Set;
+import java.util.stream.Stream;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
@@ -69,7 +74,7 @@ final class WriteRules {
     if (objection != null) {
       return Refused.invalid(objection);
     }
-    if (commit.homeless().stream().anyMatch(graph -> books.catalog.home(graph) >= 0)) {
+    if (commit.homeless().stream().anyMatch(graph -> books.catalog.home(graph) >= 0) || books.homeChanges.mayHavePlaced(newDigests(commit), record.id().begin())) {
       return new Refused(Reason.GRAPH_HOME, "a graph that the write names has just been made");
     }
     if (books.catalog.hasWithdrawn(record)) {
@@ -158,6 +163,12 @@ final class WriteRules {
       books.keep(draft -> Store.idsIn(written).forEach(draft.fenced::remove));
     }
     return new Outcome.Committed(version, previous);
+  }
+
+  private Set<Term> newDigests(Command.Commit commit) {
+    return Stream.concat(commit.homeless().stream(), commit.record().graphs().stream().map(CommitRecord.GraphHome::graph))
+        .filter(graph -> Digests.isFull(graph) && books.catalog.home(graph) == GraphHomes.NONE)
+        .collect(Collectors.toSet());
   }
 
   /**

@@ -208,4 +208,12 @@ class HiddenStoresTest extends OnSmallCluster {
       assertEquals(List.of(), other.quads());
     }
   }
+
+  @Test
+  void losingARaceForANameTellsNothingOfTheWinner() {
+    String insert = "INSERT DATA { GRAPH <urn:contested> { <urn:s> <urn:p> 1 } }";
+    beforeCommit.set(() -> write(client, "a", insert).ok());
+
+    assertEquals("403 FORBIDDEN", write(tenant, "b", insert).problem());
+  }
 }

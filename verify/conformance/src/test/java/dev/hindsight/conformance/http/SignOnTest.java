@@ -92,6 +92,8 @@ class SignOnTest extends OnSmallCluster {
           401 | "events": {"http://schemas.openid.net/event/backchannel-logout": {}}
           401 | "ver": "2.0", "tid": "t", "uti": "u"
           401 | "sid": "s", "nickname": "ann"
+          401 | "aud": ["app", "urn:hindsight"], "azp": "app"
+          200 | "aud": ["app", "urn:hindsight"], "azp": "app", "scope": "read"
           200 | "ver": "2.0", "tid": "t", "uti": "u", "azp": "daemon"
           200 | "ver": "1.0", "tid": "t", "uti": "u", "appid": "daemon"
           200 | "sid": "s", "scope": "read"

@@ -1,36 +1,29 @@
-package dev.hindsight.node.sharding;
+package dev.hindsight.catalog;
 
-import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.Change;
-import dev.hindsight.catalog.Layout;
-import dev.hindsight.catalog.Shard;
-import dev.hindsight.catalog.ShardingSettings;
-import dev.hindsight.node.config.Settings;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * The stores that {@code --no-copy} keeps on their own nodes. Only an operator gives one of them a
- * further node. The ledger has the list too, since a planner reads its configuration only once.
+ * further node. The ledger has the list too, since a node reads its configuration only once.
  */
 public record Confinement(List<String> stores) {
   public static final Confinement NONE = new Confinement(List.of());
 
   private static final String SETTING = ShardingSettings.PREFIX + "no-copy";
 
-  public static Confinement of(Settings configured) {
-    return new Confinement(configured.noCopy());
-  }
-
   /** With those that the ledger lists at a snapshot. */
   public Confinement asOf(Catalog catalog) {
-    Stream<String> listed = Stream.of(catalog.settings().getOrDefault(SETTING, "").split(" "));
-    return new Confinement(
-        Stream.concat(stores.stream(), listed).filter(name -> !name.isEmpty()).distinct().toList());
+    String listed = catalog.settings().get(SETTING);
+    return listed == null ? this : new Confinement(Stream.concat(stores.stream(), Stream.of(listed.split(" "))).distinct().toList());
   }
 
   public Change.Setting asSetting() {
     return new Change.Setting(SETTING, String.join(" ", stores));
+  }
+
+  public long mask(Layout layout) {
+    return stores.isEmpty() ? 0 : layout.stores().stream().filter(store -> stores.contains(store.name())).mapToLong(Store::mask).sum();
   }
 
   /** Whether a node that nobody has named may be given a replica of the shard. */

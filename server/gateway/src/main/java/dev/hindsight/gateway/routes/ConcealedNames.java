@@ -1,0 +1,93 @@
+package dev.hindsight.gateway.routes;
+
+import java.util.Map;
+import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.algebra.Dataset;
+import java.util.Set;
+import dev.hindsight.core.Term;
+import dev.hindsight.operators.Deadline;
+import dev.hindsight.sparql.Queries;
+import java.util.Collection;
+import java.util.concurrent.TimeUnit;
+import dev.hindsight.catalog.Digests;
+import java.util.HashMap;
+import java.util.function.UnaryOperator;
+import static java.util.Objects.requireNonNull;
+import dev.hindsight.wire.Fiber;
+import java.util.concurrent.ConcurrentHashMap;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.call.Lookups;
+import dev.hindsight.query.Query;
+
+/**
+ * Finds the names behind the catalog's {@link Digests} for a listing, by asking their store. They
+ * stay in memory only. A name that has no triples, or is not found in time, remains a digest.
+ */
+final class ConcealedNames {
+  private static final long LIMIT_MILLIS = 3_000;
+
+  /** After a search that took longer than this, the store is left alone for a while. */
+  private static final long QUICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int REST_PER_WORK = 20;
+
+  private record Search(long version, long nextNanos, Map<Term, Term> names) {}
+
+  private final String text;
+  private final UnaryOperator<Term> digest;
+  private final Map<Integer, Search> byStore = new ConcurrentHashMap<>();
+
+  private ConcealedNames(String text, UnaryOperator<Term> digest) {
+    this.text = text;
+    this.digest = digest;
+  }
+
+  static ConcealedNames ofGraphs() {
+    return new ConcealedNames("SELECT DISTINCT ?g { GRAPH ?g { ?s ?p ?o } }", Digests::fullOf);
+  }
+
+  static ConcealedNames ofPredicates() {
+    return new ConcealedNames("SELECT DISTINCT ?p { ?s ?p ?o }", Digests::shortOf);
+  }
+
+  /** By digest, the names of some of these. The caller must be allowed to read the store. */
+  Map<Term, Term> find(Collection<Term> listed, Store store, Call call) {
+    long version = call.catalog().version();
+    Search last = byStore.getOrDefault(store.id(), new Search(-1, System.nanoTime(), Map.of()));
+    if (last.version == version
+        || System.nanoTime() - last.nextNanos < 0
+        || Fiber.inOneGo(listed.size(), () -> listed.stream().filter(Digests::isDigest).allMatch(last.names::containsKey))) {
+      return last.names;
+    }
+    long began = System.nanoTime();
+    Set<Term> wanted = Fiber.inOneGo(listed.size(), () -> Set.copyOf(listed));
+    Map<Term, Term> names = Fiber.inOneGo(last.names.size(), () -> new HashMap<>(last.names));
+    try {
+      ask(
+          store,
+          call,
+          row -> {
+            Term name = requireNonNull(row[0]);
+            Term key = digest.apply(name);
+            if (wanted.contains(key)) {
+              names.put(key, name);
+            }
+          });
+    } catch (HindsightException _) {
+      // A listing must work while the store is down. The next one asks again.
+      version = -1;
+    }
+    long nanos = System.nanoTime() - began;
+    byStore.put(store.id(), new Search(version, began + (nanos < QUICK_NANOS ? 0 : REST_PER_WORK * nanos), names));
+    return names;
+  }
+
+  private void ask(Store store, Call call, Lookups.Rows rows) {
+    ParsedQuery parsed = Queries.parse(text, null);
+    Query query =
+        new Query(parsed.shape(), parsed.parameters(), Dataset.EVERYTHING, call.catalog(), store.mask(), Deadline.afterMillis(LIMIT_MILLIS), true, false, null);
+    call.backend().runner().run(query, Lookups.decoding(rows));
+  }
+}
