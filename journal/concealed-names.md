@@ -18,8 +18,11 @@ Three things needed more than a lookup:
 - **Races.** The ledger cannot tell whether a new digest is of a name that another store has just listed or claimed. So it compares it with the homes given since the write began, and has the write split again after any new prefix.
 - **Backups.** A manifest may hold digests, which a restore places like names.
 
+To check it, twelve classes of cluster tests were run once with every store concealed. Of 188 cases, none gave a wrong answer. Four differed: in an `H graph` line, in how two answers were served, and in the third cost below. One of those showed that emptying a store ended the cached answers of all others, which is fixed.
+
 ## Costs
 
 - Prefixes cannot be derived from digests, so past 250,000 graphs an operator must have claimed one.
 - The counts of concealed predicates are not corrected by recounts, so they can run high after many replacing loads of single graphs.
+- A later prefix does not take in digests, so those names stay with their store even after it is emptied.
 - Names that were written before the setting, or before level 2, stay in the catalog.

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** `WriteClock`, the summary's proofs, the list of graphs and the views' log all went by every store.
 - **Fix.** `VisibleWrites` keeps a second clock, in which each store's regions have a secret salt, and asks it for a query's own stores. Summaries are compared store by store. Views skip commits to other stores. Hiding the header would have left the timing.
 - **Test.** `HiddenStoresTest.onlyAVisibleWriteEndsACachedAnswer`
-- **Notes.** Cost: up to 16 MiB on a gateway, and each commit is stamped twice. A sibling: `version=` was gone after any store was dropped, split or emptied. Now only the stores that are read count (`HiddenStoresTest.aDropEndsTheCountsOfItsStoreAndNoVersionOfAnother`).
+- **Notes.** Cost: up to 16 MiB on a gateway, and each commit is stamped twice. Emptying any store, or a very wide load, still has views and copies built again, which shows only that such a write happened. A sibling: `version=` was gone after any store was dropped, split or emptied. Now only the stores that are read count (`HiddenStoresTest.aDropEndsTheCountsOfItsStoreAndNoVersionOfAnother`).

@@ -1,6 +1,5 @@
 package dev.hindsight.views;
 
-import java.util.Set;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
@@ -12,6 +11,7 @@ import dev.hindsight.storage.ShardChange;
 import dev.hindsight.writer.protocol.ShardBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;

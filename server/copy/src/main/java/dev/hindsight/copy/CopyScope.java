@@ -80,7 +80,8 @@ public record CopyScope(long wholeStores, Map<Term, Long> predicates) implements
       return true;
     }
     for (CommitRecord.Effect effect : record.effects()) {
-      if (effect.store() == store && effect.among(predicates.keySet()).stream().anyMatch(each -> holds(store, each))) {
+      if (effect.store() == store
+          && effect.among(predicates.keySet()).stream().anyMatch(each -> holds(store, each))) {
         return true;
       }
     }

@@ -1,10 +1,10 @@
 package dev.hindsight.copy;
 
-import dev.hindsight.catalog.Digests;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.Digests;
 import dev.hindsight.core.Term;
 import dev.hindsight.writer.protocol.ShardBatch;
 import java.util.ArrayDeque;
@@ -108,7 +108,11 @@ final class Lag {
     if (touchesAll) {
       return false;
     }
-    touchesAll = (record.wholeStores() >>> store & 1) != 0 || record.effects().stream().anyMatch(effect -> effect.store() == store && Digests.isDigest(effect.predicate()));
+    touchesAll =
+        (record.wholeStores() >>> store & 1) != 0
+            || record.effects().stream()
+                .anyMatch(
+                    effect -> effect.store() == store && Digests.isDigest(effect.predicate()));
     boolean news = touchesAll;
     for (CommitRecord.Effect effect : record.effects()) {
       news |= effect.store() == store && touched.add(effect.predicate());

@@ -308,6 +308,14 @@ public final class Gateway implements AutoCloseable {
             }
           }
 
+          // The cache knows which stores each result needs, so it keeps those of all others.
+          @Override
+          public void changedVaguely(CommitRecord record, Catalog after) {
+            filters.jumped(after);
+            results.changed(record, after);
+            views.jumped(after);
+          }
+
           @Override
           public void jumped(Catalog after) {
             filters.jumped(after);

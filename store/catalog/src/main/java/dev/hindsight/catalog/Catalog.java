@@ -234,7 +234,9 @@ public final class Catalog {
   }
 
   private Term asCounted(int store, Term predicate) {
-    return (summary.concealed() >>> store & 1) == 0 || summary.lists(store, predicate) ? predicate : Digests.shortOf(predicate);
+    return (summary.concealed() >>> store & 1) == 0 || summary.lists(store, predicate)
+        ? predicate
+        : Digests.shortOf(predicate);
   }
 
   /** Changes only on a bulk load, or when a count has drifted by over a quarter. */

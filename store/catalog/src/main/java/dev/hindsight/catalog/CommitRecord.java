@@ -1,12 +1,12 @@
 package dev.hindsight.catalog;
 
-import java.util.Set;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * What everyone needs to know of one write. The data itself is kept by replicas.
  *
  * @param shards the shards that hold a batch of it, ascending; may be empty
- * @param graphs the graphs that it changes or assigns, with their homes. Any may be one of its {@link Digests}
+ * @param graphs the graphs that it changes or assigns, with their homes. Any may be one of its
+ *     {@link Digests}
  * @param wholeStores the mask of stores in which anything at all may have been deleted. Insertions
  *     need an {@link Effect}, unless the record is {@linkplain #isVague vague}
  * @param carried a small write's data, on its way to serving copies, and to replicas if it was not
@@ -145,8 +146,7 @@ public record CommitRecord(
    * may then insert and delete under any that the catalog already gives its {@code wholeStores}.
    */
   public boolean isVague() {
-    return wholeStores != 0
-        && effects.stream().anyMatch(Effect::isUnlisted);
+    return wholeStores != 0 && effects.stream().anyMatch(Effect::isUnlisted);
   }
 
   /** Whether it may change the data of any store in a mask. */

@@ -15,7 +15,10 @@ public record Confinement(List<String> stores) {
   /** With those that the ledger lists at a snapshot. */
   public Confinement asOf(Catalog catalog) {
     String listed = catalog.settings().get(SETTING);
-    return listed == null ? this : new Confinement(Stream.concat(stores.stream(), Stream.of(listed.split(" "))).distinct().toList());
+    return listed == null
+        ? this
+        : new Confinement(
+            Stream.concat(stores.stream(), Stream.of(listed.split(" "))).distinct().toList());
   }
 
   public Change.Setting asSetting() {
@@ -23,7 +26,12 @@ public record Confinement(List<String> stores) {
   }
 
   public long mask(Layout layout) {
-    return stores.isEmpty() ? 0 : layout.stores().stream().filter(store -> stores.contains(store.name())).mapToLong(Store::mask).sum();
+    return stores.isEmpty()
+        ? 0
+        : layout.stores().stream()
+            .filter(store -> stores.contains(store.name()))
+            .mapToLong(Store::mask)
+            .sum();
   }
 
   /** Whether a node that nobody has named may be given a replica of the shard. */

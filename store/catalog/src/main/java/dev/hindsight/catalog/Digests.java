@@ -1,12 +1,12 @@
 package dev.hindsight.catalog;
 
-import java.util.Arrays;
 import dev.hindsight.core.Term;
-import java.util.Base64;
-import java.security.MessageDigest;
-import java.util.regex.Pattern;
-import java.security.NoSuchAlgorithmException;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.regex.Pattern;
 
 /**
  * What stands for the names of a {@linkplain Confinement confined} store in commit records and in
@@ -53,7 +53,11 @@ public final class Digests {
     }
     try {
       byte[] strong = MessageDigest.getInstance("SHA-256").digest(name.bytes());
-      return of(ByteBuffer.allocate(FULL_BYTES).putLong(name.hash()).put(strong, 0, FULL_BYTES - Long.BYTES).array());
+      return of(
+          ByteBuffer.allocate(FULL_BYTES)
+              .putLong(name.hash())
+              .put(strong, 0, FULL_BYTES - Long.BYTES)
+              .array());
     } catch (NoSuchAlgorithmException impossible) {
       throw new AssertionError(impossible);
     }
@@ -62,7 +66,8 @@ public final class Digests {
   /** The {@link Term#hash} of a name, given that name or its digest. */
   public static long hashOf(Term name) {
     return isDigest(name)
-        ? ByteBuffer.wrap(Base64.getUrlDecoder().decode(name.text().substring(PREFIX.length()))).getLong()
+        ? ByteBuffer.wrap(Base64.getUrlDecoder().decode(name.text().substring(PREFIX.length())))
+            .getLong()
         : name.hash();
   }
 

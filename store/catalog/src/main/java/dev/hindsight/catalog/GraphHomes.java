@@ -36,7 +36,8 @@ public final class GraphHomes {
   public static final int NONE = -1;
   public static final int MAX_LISTED = 250_000;
   public static final int MAX_PREFIXES = 1024;
-  public static final GraphHomes EMPTY = new GraphHomes(HashTreePMap.empty(), new TreeMap<>(), 0, 0);
+  public static final GraphHomes EMPTY =
+      new GraphHomes(HashTreePMap.empty(), new TreeMap<>(), 0, 0);
 
   /** A store's own graph is always listed, and a name that looks like one has no other home. */
   private static final GraphPrefix RESERVED = GraphPrefix.parse(Store.GRAPH_PREFIX);
@@ -52,8 +53,11 @@ public final class GraphHomes {
   private final long concealed;
 
   private GraphHomes(
-      PMap<Term, Integer> listed, NavigableMap<Term, Claim> claims, long listedBytes, long concealed) {
- this.concealed = concealed;
+      PMap<Term, Integer> listed,
+      NavigableMap<Term, Claim> claims,
+      long listedBytes,
+      long concealed) {
+    this.concealed = concealed;
     this.listed = listed;
     this.claims = claims;
     this.listedBytes = listedBytes;
@@ -91,7 +95,8 @@ public final class GraphHomes {
     return nearest != null
             && nearest.getValue().prefix.covers(graph)
             && !RESERVED.covers(graph)
-            && !Digests.isDigest(graph) && listedHome(graph) == null
+            && !Digests.isDigest(graph)
+            && listedHome(graph) == null
         ? nearest.getValue()
         : null;
   }
@@ -181,7 +186,8 @@ public final class GraphHomes {
     return new GraphHomes(
         listed.plus(graph, store),
         claims,
-        listedBytes + (listed.containsKey(graph) ? 0 : Catalog.bytes(graph)), concealed | (Digests.isDigest(graph) ? 1L << store : 0));
+        listedBytes + (listed.containsKey(graph) ? 0 : Catalog.bytes(graph)),
+        concealed | (Digests.isDigest(graph) ? 1L << store : 0));
   }
 
   /** With one more claim, to which those of other stores give way. */

@@ -58,8 +58,9 @@ public final class Summary {
 
   private final long concealed;
 
-  private Summary(PMap<Term, Entry> entries, long bytes, Longs changes, long concealed, Object origin) {
- this.concealed = concealed;
+  private Summary(
+      PMap<Term, Entry> entries, long bytes, Longs changes, long concealed, Object origin) {
+    this.concealed = concealed;
     this.changes = changes;
     this.origin = origin;
     this.entries = entries;
@@ -109,7 +110,8 @@ public final class Summary {
 
   /** True only if both say the same of a predicate, as they do until it gains something. */
   public boolean agreesWith(Summary other, Term predicate) {
-    return entry(predicate) == other.entry(predicate) && underDigest(predicate) == other.underDigest(predicate);
+    return entry(predicate) == other.entry(predicate)
+        && underDigest(predicate) == other.underDigest(predicate);
   }
 
   /** The same within some stores. */
@@ -162,7 +164,11 @@ public final class Summary {
               .sum();
       rest =
           new Summary(
-              rest.entries.minus(predicate), rest.bytes - freed, rest.changes, rest.concealed, new Object());
+              rest.entries.minus(predicate),
+              rest.bytes - freed,
+              rest.changes,
+              rest.concealed,
+              new Object());
       for (int other : Store.idsIn(old.stores & ~(1L << store)).toArray()) {
         rest =
             rest.widened(

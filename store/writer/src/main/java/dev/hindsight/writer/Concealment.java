@@ -1,13 +1,13 @@
 package dev.hindsight.writer;
 
-import dev.hindsight.catalog.GraphHomes;
-import dev.hindsight.core.Term;
-import dev.hindsight.catalog.Digests;
-import dev.hindsight.core.Release;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecord.Effect;
 import dev.hindsight.catalog.CommitRecord.GraphHome;
+import dev.hindsight.catalog.Digests;
+import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.core.Release;
+import dev.hindsight.core.Term;
 
 /**
  * Puts {@link Digests} in place of the names that the ledger must not be told. A name that the
@@ -49,7 +49,9 @@ record Concealment(Catalog catalog, long confined) {
     if (claim != null && claim.store() == home.store()) {
       return isConfined(home.store()) ? Digests.shortOf(graph) : graph;
     }
-    return isConfined(home.store()) || homes.home(graph) == home.store() ? Digests.fullOf(graph) : graph;
+    return isConfined(home.store()) || homes.home(graph) == home.store()
+        ? Digests.fullOf(graph)
+        : graph;
   }
 
   private Term nameOf(Effect effect) {
@@ -58,7 +60,9 @@ record Concealment(Catalog catalog, long confined) {
       return predicate;
     }
     Term digest = Digests.shortOf(predicate);
-    return isConfined(effect.store()) || catalog.summary().lists(effect.store(), digest) ? digest : predicate;
+    return isConfined(effect.store()) || catalog.summary().lists(effect.store(), digest)
+        ? digest
+        : predicate;
   }
 
   private boolean isConfined(int store) {

@@ -1,14 +1,14 @@
 package dev.hindsight.writer;
 
-import dev.hindsight.catalog.Digests;
-import dev.hindsight.catalog.ReadSet;
-import dev.hindsight.core.Release;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -77,7 +77,8 @@ final class Homes {
   }
 
   static HindsightException forbidden() {
-    return new HindsightException(ErrorCode.FORBIDDEN, "the token lacks the right to write to a graph of the request");
+    return new HindsightException(
+        ErrorCode.FORBIDDEN, "the token lacks the right to write to a graph of the request");
   }
 
   Map<Term, Integer> assigned() {
@@ -158,7 +159,8 @@ final class Homes {
 
   private static void requireNoDigest(Term graph) {
     if (Digests.isDigest(graph)) {
-      throw new HindsightException(ErrorCode.FORBIDDEN, graph + " is reserved: it stands for a graph of a --no-copy store");
+      throw new HindsightException(
+          ErrorCode.FORBIDDEN, graph + " is reserved: it stands for a graph of a --no-copy store");
     }
   }
 

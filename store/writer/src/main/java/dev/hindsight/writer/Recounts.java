@@ -1,9 +1,9 @@
 package dev.hindsight.writer;
 
-import dev.hindsight.catalog.Digests;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Decoder;

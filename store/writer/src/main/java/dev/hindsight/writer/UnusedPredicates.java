@@ -1,7 +1,7 @@
 package dev.hindsight.writer;
 
-import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;

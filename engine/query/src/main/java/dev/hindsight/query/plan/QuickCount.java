@@ -120,7 +120,8 @@ record QuickCount(List<Tally> tallies, int[] keys, int[] slots) implements Opera
     Catalog catalog = sources.catalog();
     Term fixed = whole.fixedPredicate();
     Collection<Term> predicates = fixed == null ? catalog.summary().predicates() : List.of(fixed);
-    if (predicates.size() > MAX_PREDICATES || (fixed == null && (catalog.summary().concealed() & sources.of(item.id())) != 0)) {
+    if (predicates.size() > MAX_PREDICATES
+        || (fixed == null && (catalog.summary().concealed() & sources.of(item.id())) != 0)) {
       return null;
     }
     int[] slots = slotsOf(modifier);

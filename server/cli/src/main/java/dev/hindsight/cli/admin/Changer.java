@@ -1,7 +1,7 @@
 package dev.hindsight.cli.admin;
 
-import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Outages;

@@ -1,9 +1,9 @@
 package dev.hindsight.cli.admin;
 
-import dev.hindsight.catalog.Confinement;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Moves.Move;
 import dev.hindsight.catalog.Shard;

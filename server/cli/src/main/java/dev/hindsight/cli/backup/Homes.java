@@ -1,8 +1,8 @@
 package dev.hindsight.cli.backup;
 
-import dev.hindsight.catalog.Digests;
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.Store;

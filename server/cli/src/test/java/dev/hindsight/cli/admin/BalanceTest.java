@@ -1,8 +1,8 @@
 package dev.hindsight.cli.admin;
 
-import dev.hindsight.catalog.Confinement;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.node.NodeReport;

@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.admission;
 
-import org.jspecify.annotations.Nullable;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.Refusal;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates, as a load or an update that reads arrives, the time of the commits that it may need,
@@ -49,7 +49,9 @@ public final class WriteGate {
   /** What an update may read, and the mask of the stores that its caller can see. */
   private record Reads(Set<Region> regions, long stores) {
     boolean rivals(@Nullable Reads other) {
-      return other != null && (stores & other.stores) != 0 && !Collections.disjoint(regions, other.regions);
+      return other != null
+          && (stores & other.stores) != 0
+          && !Collections.disjoint(regions, other.regions);
     }
   }
 
@@ -108,12 +110,13 @@ public final class WriteGate {
    * @param strained whether the gateway has lately refused requests
    * @throws Refusal if it might not finish in time
    */
-  public void check(Set<Region> regions, long stores, boolean strained, long timeoutNanos, long now) {
+  public void check(
+      Set<Region> regions, long stores, boolean strained, long timeoutNanos, long now) {
     long commitNanos = delay.nanos(now);
     long ownNanos = strained ? COMMITS_UNDER_STRAIN * commitNanos : 0;
     commits.judge(Gate.Outlook.ofDelay(ownNanos), false, timeoutNanos, now);
     if (!regions.isEmpty()) {
-Reads reads = new Reads(regions, stores);
+      Reads reads = new Reads(regions, stores);
       long nanos =
           ownNanos + rivalsNanos(reads, strained, commitNanos, timeoutNanos - ownNanos, now);
       nanos = isQueueLong(reads, timeoutNanos, now) ? Long.MAX_VALUE : nanos;
@@ -128,9 +131,7 @@ Reads reads = new Reads(regions, stores);
                 rival ->
                     (double) (now - rival.getValue())
                         > Admission.WAIT_SHARE * (double) timeoutNanos)
-            .anyMatch(
-                rival ->
-                    reads.rivals(admitted.get(rival.getKey())));
+            .anyMatch(rival -> reads.rivals(admitted.get(rival.getKey())));
   }
 
   /** For how long rivals may keep it from winning. None is sought that it has the time for. */
@@ -175,7 +176,8 @@ Reads reads = new Reads(regions, stores);
     synchronized (heard) {
       recent = List.copyOf(heard);
     }
-    Predicate<CommitRecord> overlap = new ReadSet(0, List.copyOf(reads.regions)).under(reads.stores, List.of()).overlap();
+    Predicate<CommitRecord> overlap =
+        new ReadSet(0, List.copyOf(reads.regions)).under(reads.stores, List.of()).overlap();
     return recent.stream()
         .anyMatch(each -> each.nanos - sinceNanos > 0 && overlap.test(each.record));
   }

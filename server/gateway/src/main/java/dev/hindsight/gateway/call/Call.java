@@ -290,7 +290,9 @@ public final class Call implements AutoCloseable {
   public void checkWrite(Set<Region> reads) {
     Admission admission = backend.admission();
     if (mayRefuse()) {
-      admission.writes().check(reads, visibleStores(), admission.isStrained(), timeoutNanos(), System.nanoTime());
+      admission
+          .writes()
+          .check(reads, visibleStores(), admission.isStrained(), timeoutNanos(), System.nanoTime());
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.hindsight.gateway.routes;
 
-import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.access.Rights;
@@ -85,9 +85,16 @@ record AdminRoutes(Learner learner, Runnable tellGateways, ConcealedNames predic
     for (Store store : catalog.layout().liveStores()) {
       if (rights.canRead(store.id())) {
         Set<Term> all = catalog.summary().predicates();
-        List<Term> own = Fiber.inOneGo(all.size(), () -> all.stream().filter(each -> catalog.summary().lists(store.id(), each)).toList());
+        List<Term> own =
+            Fiber.inOneGo(
+                all.size(),
+                () ->
+                    all.stream()
+                        .filter(each -> catalog.summary().lists(store.id(), each))
+                        .toList());
         Map<Term, Term> names = predicateNames.find(own, store, call);
-        byStore.put(store.name(), Fiber.inOneGo(own.size(), () -> busiest(own, names, store, catalog)));
+        byStore.put(
+            store.name(), Fiber.inOneGo(own.size(), () -> busiest(own, names, store, catalog)));
       }
     }
     call.exchange().response().json(200, Map.of("stores", byStore));
@@ -95,9 +102,12 @@ record AdminRoutes(Learner learner, Runnable tellGateways, ConcealedNames predic
 
   private record Tally(String predicate, long triples) {}
 
-  private static List<Tally> busiest(List<Term> predicates, Map<Term, Term> names, Store store, Catalog catalog) {
+  private static List<Tally> busiest(
+      List<Term> predicates, Map<Term, Term> names, Store store, Catalog catalog) {
     return predicates.stream()
-        .map(each -> names.getOrDefault(each, each)).filter(each -> !Digests.isDigest(each)).distinct()
+        .map(each -> names.getOrDefault(each, each))
+        .filter(each -> !Digests.isDigest(each))
+        .distinct()
         .map(each -> new Tally(each.text(), catalog.counts(store.id(), each).triples()))
         .filter(tally -> tally.triples() > 0)
         .sorted(Comparator.comparingLong(Tally::triples).reversed())

@@ -1,25 +1,26 @@
 package dev.hindsight.gateway.routes;
 
-import java.util.Map;
-import dev.hindsight.sparql.ParsedQuery;
-import dev.hindsight.core.HindsightException;
-import dev.hindsight.algebra.Dataset;
-import java.util.Set;
-import dev.hindsight.core.Term;
-import dev.hindsight.operators.Deadline;
-import dev.hindsight.sparql.Queries;
-import java.util.Collection;
-import java.util.concurrent.TimeUnit;
-import dev.hindsight.catalog.Digests;
-import java.util.HashMap;
-import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
-import dev.hindsight.wire.Fiber;
-import java.util.concurrent.ConcurrentHashMap;
+
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
+import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;
+import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.sparql.Queries;
+import dev.hindsight.wire.Fiber;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 
 /**
  * Finds the names behind the catalog's {@link Digests} for a listing, by asking their store. They
@@ -58,7 +59,9 @@ final class ConcealedNames {
     Search last = byStore.getOrDefault(store.id(), new Search(-1, System.nanoTime(), Map.of()));
     if (last.version == version
         || System.nanoTime() - last.nextNanos < 0
-        || Fiber.inOneGo(listed.size(), () -> listed.stream().filter(Digests::isDigest).allMatch(last.names::containsKey))) {
+        || Fiber.inOneGo(
+            listed.size(),
+            () -> listed.stream().filter(Digests::isDigest).allMatch(last.names::containsKey))) {
       return last.names;
     }
     long began = System.nanoTime();
@@ -80,14 +83,25 @@ final class ConcealedNames {
       version = -1;
     }
     long nanos = System.nanoTime() - began;
-    byStore.put(store.id(), new Search(version, began + (nanos < QUICK_NANOS ? 0 : REST_PER_WORK * nanos), names));
+    byStore.put(
+        store.id(),
+        new Search(version, began + (nanos < QUICK_NANOS ? 0 : REST_PER_WORK * nanos), names));
     return names;
   }
 
   private void ask(Store store, Call call, Lookups.Rows rows) {
     ParsedQuery parsed = Queries.parse(text, null);
     Query query =
-        new Query(parsed.shape(), parsed.parameters(), Dataset.EVERYTHING, call.catalog(), store.mask(), Deadline.afterMillis(LIMIT_MILLIS), true, false, null);
+        new Query(
+            parsed.shape(),
+            parsed.parameters(),
+            Dataset.EVERYTHING,
+            call.catalog(),
+            store.mask(),
+            Deadline.afterMillis(LIMIT_MILLIS),
+            true,
+            false,
+            null);
     call.backend().runner().run(query, Lookups.decoding(rows));
   }
 }

@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.routes;
 
-import dev.hindsight.core.Term;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -11,6 +10,7 @@ import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Call;
@@ -274,12 +274,15 @@ public final class Readiness {
   private List<String> graphsOf(Store store, Catalog catalog, Call call) {
     List<Term> listed = Commits.graphsOf(store, catalog);
     Map<Term, Term> names = graphNames.find(listed, store, call);
-    return Fiber.inOneGo(listed.size(), () -> listed.stream()
-        .map(graph -> names.getOrDefault(graph, graph))
-        .map(graph -> graph.kind() == TermKind.BLANK ? graph.toString() : graph.text())
-        .sorted()
-        .distinct()
-        .toList());
+    return Fiber.inOneGo(
+        listed.size(),
+        () ->
+            listed.stream()
+                .map(graph -> names.getOrDefault(graph, graph))
+                .map(graph -> graph.kind() == TermKind.BLANK ? graph.toString() : graph.text())
+                .sorted()
+                .distinct()
+                .toList());
   }
 
   private static Map<String, Object> describe(Shard shard, Catalog catalog, Survey survey) {

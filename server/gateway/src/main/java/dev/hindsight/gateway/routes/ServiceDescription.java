@@ -52,7 +52,7 @@ final class ServiceDescription {
     answer.add(Term.blank("union"), TYPE, sd("Graph"));
     call.catalog().homes().listed().entrySet().stream()
         .filter(home -> rights.canRead(home.getValue()) && home.getKey().kind() == TermKind.IRI)
-.filter(home -> !Digests.isDigest(home.getKey()))
+        .filter(home -> !Digests.isDigest(home.getKey()))
         .limit(MAX_GRAPHS)
         .forEach(
             home -> {

@@ -387,7 +387,8 @@ class CallTest extends OnOneCall {
     gate.delay().began("stuck", System.nanoTime() - TimeUnit.HOURS.toNanos(1));
     gate.admit("rival", reads, -1);
     assertThrows(
-        HindsightException.class, () -> gate.check(reads, -1, false, PATIENT_NANOS, System.nanoTime()));
+        HindsightException.class,
+        () -> gate.check(reads, -1, false, PATIENT_NANOS, System.nanoTime()));
 
     assertEquals(
         "spared",

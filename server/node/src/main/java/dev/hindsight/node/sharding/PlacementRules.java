@@ -1,7 +1,7 @@
 package dev.hindsight.node.sharding;
 
-import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.node.config.ClusterConfig;

@@ -1,10 +1,10 @@
 package dev.hindsight.node.sharding;
 
-import dev.hindsight.catalog.Confinement;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;

@@ -1,11 +1,11 @@
 package dev.hindsight.node.sharding;
 
-import dev.hindsight.catalog.Confinement;
 import static dev.hindsight.node.sharding.ModelCluster.DISK_BYTES;
 import static dev.hindsight.node.sharding.ModelCluster.GIB;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Moves;

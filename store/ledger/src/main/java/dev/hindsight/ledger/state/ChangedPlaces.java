@@ -1,7 +1,7 @@
 package dev.hindsight.ledger.state;
 
-import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;

@@ -1,14 +1,14 @@
 package dev.hindsight.ledger.state;
 
-import dev.hindsight.catalog.Digests;
-import dev.hindsight.core.Term;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Term;
 import dev.hindsight.ledger.CommitNotes.HomeChange;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +59,10 @@ final class HomeChanges {
     return !digests.isEmpty()
         && (!covers(after)
             || between(after, Long.MAX_VALUE).stream()
-                .anyMatch(change -> change.kind() != HomeChange.Kind.GRAPH || digests.contains(Digests.fullOf(change.name()))));
+                .anyMatch(
+                    change ->
+                        change.kind() != HomeChange.Kind.GRAPH
+                            || digests.contains(Digests.fullOf(change.name()))));
   }
 
   /** Notes that a dropped store is back, with the names and prefixes that were reserved for it. */

@@ -1,8 +1,8 @@
 package dev.hindsight.ledger.state;
 
-import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Degrees;
+import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;

@@ -1,13 +1,9 @@
 package dev.hindsight.ledger.state;
 
-import dev.hindsight.catalog.Digests;
-import java.util.stream.Collectors;
-import dev.hindsight.core.Term;
-import java.util.Set;
-import java.util.stream.Stream;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
@@ -18,13 +14,17 @@ import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Outcome.Reason;
 import dev.hindsight.ledger.Outcome.Refused;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which writes, and which changes of the layout and the settings, get a version. */
@@ -74,7 +74,8 @@ final class WriteRules {
     if (objection != null) {
       return Refused.invalid(objection);
     }
-    if (commit.homeless().stream().anyMatch(graph -> books.catalog.home(graph) >= 0) || books.homeChanges.mayHavePlaced(newDigests(commit), record.id().begin())) {
+    if (commit.homeless().stream().anyMatch(graph -> books.catalog.home(graph) >= 0)
+        || books.homeChanges.mayHavePlaced(newDigests(commit), record.id().begin())) {
       return new Refused(Reason.GRAPH_HOME, "a graph that the write names has just been made");
     }
     if (books.catalog.hasWithdrawn(record)) {
@@ -166,7 +167,9 @@ final class WriteRules {
   }
 
   private Set<Term> newDigests(Command.Commit commit) {
-    return Stream.concat(commit.homeless().stream(), commit.record().graphs().stream().map(CommitRecord.GraphHome::graph))
+    return Stream.concat(
+            commit.homeless().stream(),
+            commit.record().graphs().stream().map(CommitRecord.GraphHome::graph))
         .filter(graph -> Digests.isFull(graph) && books.catalog.home(graph) == GraphHomes.NONE)
         .collect(Collectors.toSet());
   }

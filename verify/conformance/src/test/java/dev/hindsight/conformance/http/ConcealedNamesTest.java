@@ -1,21 +1,22 @@
 package dev.hindsight.conformance.http;
 
-import java.util.List;
-import java.nio.file.Path;
-import java.nio.file.NoSuchFileException;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import java.util.concurrent.atomic.AtomicReference;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import dev.hindsight.core.Folders;
-import java.nio.file.Files;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import org.junit.jupiter.api.io.TempDir;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.Folders;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The names in store b, which may not be copied, stay on its node, and all else works as ever. */
 class ConcealedNamesTest extends OnSmallCluster {
@@ -24,7 +25,8 @@ class ConcealedNamesTest extends OnSmallCluster {
 
   @BeforeAll
   void startGateway() {
-    cluster.toLedger = network -> new BeforeCommits(network, () -> beforeCommit.getAndSet(() -> {}).run());
+    cluster.toLedger =
+        network -> new BeforeCommits(network, () -> beforeCommit.getAndSet(() -> {}).run());
     wary = cluster.gatewayNotCopying("b");
   }
 
@@ -38,7 +40,12 @@ class ConcealedNamesTest extends OnSmallCluster {
     write("DROP SILENT GRAPH <urn:secret-1>").ok();
     write("INSERT DATA { GRAPH <urn:secret-1> { <urn:s> <urn:secret-p> 1 } }").ok();
     write("INSERT DATA { GRAPH <urn:claimed:secret-2> { <urn:s> <urn:p> 1 } }").ok();
-    wary.send("PUT", "/data?store=b&graph=urn:secret-3", "application/n-triples", numbered(3000).replace("urn:p", "urn:secret-q")).ok();
+    wary.send(
+            "PUT",
+            "/data?store=b&graph=urn:secret-3",
+            "application/n-triples",
+            numbered(3000).replace("urn:p", "urn:secret-q"))
+        .ok();
     wary.update("DELETE DATA { GRAPH <urn:secret-3> { <urn:s0> <urn:secret-q> '0' } }").ok();
     load("a", numbered(1));
 
@@ -52,7 +59,9 @@ class ConcealedNamesTest extends OnSmallCluster {
   private static List<Path> filesWithSecrets(Path path) throws IOException {
     try {
       if (!Files.isDirectory(path)) {
-        return Files.readString(path, StandardCharsets.ISO_8859_1).contains("secret-") ? List.of(path) : List.of();
+        return Files.readString(path, StandardCharsets.ISO_8859_1).contains("secret-")
+            ? List.of(path)
+            : List.of();
       }
       List<Path> found = new ArrayList<>();
       for (Path child : Folders.list(path)) {
@@ -73,7 +82,9 @@ class ConcealedNamesTest extends OnSmallCluster {
       for (Client reader : List.of(wary, client, client, client)) {
         assertEquals(count, reader.rows(values).size());
         assertEquals(List.of("urn:g"), reader.rows("SELECT ?g { GRAPH ?g {} }"));
-        assertEquals(List.of("urn:value," + count), reader.rows("SELECT ?p (COUNT(*) AS ?n) { ?s ?p ?o } GROUP BY ?p"));
+        assertEquals(
+            List.of("urn:value," + count),
+            reader.rows("SELECT ?p (COUNT(*) AS ?n) { ?s ?p ?o } GROUP BY ?p"));
       }
     }
 

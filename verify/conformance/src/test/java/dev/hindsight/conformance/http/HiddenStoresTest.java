@@ -216,4 +216,12 @@ class HiddenStoresTest extends OnSmallCluster {
 
     assertEquals("403 FORBIDDEN", write(tenant, "b", insert).problem());
   }
+
+  @Test
+  void onlyEmptyingAVisibleStoreEndsACachedAnswer() {
+    client.send("POST", "/claim?store=a&prefix=urn:a:").ok();
+    client.send("POST", "/claim?store=b&prefix=urn:b:").ok();
+
+    onlyAVisibleWriteEndsACachedAnswer("?s <urn:note> 'x'", "CLEAR ALL");
+  }
 }
