@@ -19,6 +19,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.NodeConfig;
@@ -253,6 +254,23 @@ class OperatorCommandsTest {
       cluster.command("drain", "node-2", "--on=node-3");
       cluster.command("add-replica", "host", "--on=node-4");
       assertEquals(List.of("node-4"), followers("genes", cluster));
+    }
+  }
+
+  @Test
+  void anAddedNodeIsNeverNamedAfterANodeThatItsFolderLacks(@TempDir Path folder) throws Exception {
+    Path out = init(folder, 1, "--replicas=1", "--shards=1");
+    try (Machines _ = Machines.running(folder, out)) {
+      int port = TestCluster.freePorts();
+      String older = Files.readString(out.resolve("cluster.json"));
+      succeeds("cluster", "add-node", "--dir", out, "--host=127.0.0.1:" + port);
+      String first = LocalCluster.open(out).names().getLast();
+      Files.writeString(out.resolve("cluster.json"), older);
+      Folders.delete(out.resolve("nodes").resolve(first));
+
+      Shell.failsWith(first, "cluster", "add-node", "--dir", out, "--host=127.0.0.1:" + port);
+      succeeds("cluster", "add-node", "--dir", out, "--host=127.0.0.1:" + (port + 1));
+      assertFalse(LocalCluster.open(out).names().contains(first));
     }
   }
 

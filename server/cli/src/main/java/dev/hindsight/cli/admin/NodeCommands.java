@@ -25,8 +25,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +55,14 @@ final class NodeCommands {
     /**
      * Issues the node's files, and tells the cluster where it will be. It is named under the lock.
      *
+     * @param naming is given the host, and the names that the ledger has addresses for
      * @param former the node whose place it takes, and so by default its ports and its zone
      */
     void put(
-        Changer changer, Supplier<String> naming, List<Role> roles, @Nullable NodeConfig former)
+        Changer changer,
+        BiFunction<String, Set<String>, String> naming,
+        List<Role> roles,
+        @Nullable NodeConfig former)
         throws IOException {
       LocalCluster cluster = changer.cluster();
       if (host == null) {
@@ -74,13 +80,20 @@ final class NodeCommands {
               ? model.httpAddress().port()
               : config.gateways().getFirst().getPort();
       int httpPort = port == null ? usualHttp : port;
+      Map<String, String> known = changer.catalog().layout().addresses();
+      known.forEach(
+          (other, address) ->
+              Usage.require(
+                  !address.equals(place.address())
+                      || (former != null && former.name().equals(other)),
+                  "another node already has %s: %s".formatted(address, other)));
       AtomicReference<String> named = new AtomicReference<>("");
       cluster.reconfigure(
           present ->
               Deployment.put(
                   cluster.folder(),
                   present,
-                  named.updateAndGet(_ -> naming.get()),
+                  named.updateAndGet(_ -> naming.apply(place.host(), known.keySet())),
                   roles,
                   place,
                   httpPort));
@@ -96,6 +109,16 @@ final class NodeCommands {
           new Secrets(cluster.folder()).issuedTo(name).folder(),
           host,
           name);
+      List<String> lacking =
+          known.keySet().stream()
+              .filter(other -> !cluster.names().contains(other))
+              .sorted()
+              .toList();
+      if (!lacking.isEmpty()) {
+        System.err.printf(
+            "This folder is an older copy: add %s to its %s first.%n",
+            String.join(", ", lacking), ClusterConfig.FILE_NAME);
+      }
     }
 
     void requireUnused() {
@@ -114,7 +137,8 @@ final class NodeCommands {
         machine.requireUnused();
         changer.awaitReady(changer.spawn(namePrefix, role).name(), 0);
       } else {
-        machine.put(changer, () -> cluster.freeName(namePrefix), List.of(role), null);
+        machine.put(
+            changer, (host, taken) -> cluster.nameOn(host, namePrefix, taken), List.of(role), null);
       }
     }
   }
@@ -152,6 +176,11 @@ final class NodeCommands {
     void change(Changer changer) throws IOException {
       LocalCluster cluster = changer.cluster();
       NodeConfig node = cluster.config().node(name);
+      // An older copy of the folder has the address from before an earlier replacement.
+      String address = changer.catalog().layout().addresses().get(name);
+      if (address != null && !cluster.isLocal()) {
+        changer.operator().network().locate(name, Address.parse(address));
+      }
       Usage.require(
           !changer.operator().report(name).state().answers()
               && cluster.process(name).find().isEmpty(),
@@ -168,7 +197,7 @@ final class NodeCommands {
         changer.awaitReady(name, 0);
         System.out.println(name + " is ready.");
       } else {
-        machine.put(changer, () -> name, node.roles(), node);
+        machine.put(changer, (_, _) -> name, node.roles(), node);
       }
     }
 

@@ -16,6 +16,7 @@ import dev.hindsight.node.config.RolePlacement;
 import dev.hindsight.node.config.Settings;
 import dev.hindsight.node.config.Topology;
 import dev.hindsight.node.config.Usage;
+import dev.hindsight.node.deploy.Deployment;
 import dev.hindsight.wire.Address;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
@@ -157,11 +159,22 @@ public final class LocalCluster {
     }
   }
 
+  /**
+   * A name for a new node on a host: that of the host, as for the first nodes, if it is free.
+   *
+   * @param taken the names that the ledger knows. An older copy of the folder lacks some
+   */
+  public String nameOn(String host, String prefix, Set<String> taken) {
+    return Deployment.canName(host) && !names().contains(host) && !taken.contains(host)
+        ? host
+        : freeName(prefix, taken);
+  }
+
   /** The prefix with the first number that no node has, or has left a folder under. */
-  public String freeName(String prefix) {
+  private String freeName(String prefix, Set<String> taken) {
     return IntStream.iterate(1, number -> number + 1)
         .mapToObj(number -> prefix + number)
-        .filter(name -> !names().contains(name))
+        .filter(name -> !names().contains(name) && !taken.contains(name))
         .filter(name -> !Files.exists(folder.resolve("nodes").resolve(name)))
         .findFirst()
         .orElseThrow();
@@ -174,7 +187,7 @@ public final class LocalCluster {
   }
 
   private NodeConfig nextNode(String namePrefix, Role role) {
-    String name = freeName(namePrefix);
+    String name = freeName(namePrefix, Set.of());
     String address =
         Address.parse(config.nodes().getLast().address()) instanceof Address.Tcp last
             ? loopback(last.port() + 1)

@@ -76,10 +76,14 @@ public final class Deployment {
   private static String nameOf(int index, List<Host> hosts) {
     String host = hosts.get(index).host();
     boolean usable =
-        host.matches("[a-z]([a-z0-9-]{0,61}[a-z0-9])?")
-            && !host.matches("node-[0-9]+|localhost|" + Secrets.OPERATOR)
-            && hosts.stream().filter(other -> other.host().equals(host)).count() == 1;
+        canName(host) && hosts.stream().filter(other -> other.host().equals(host)).count() == 1;
     return usable ? host : "node-" + (index + 1);
+  }
+
+  /** Whether a node can be called after this host. */
+  public static boolean canName(String host) {
+    return host.matches("[a-z]([a-z0-9-]{0,61}[a-z0-9])?")
+        && !host.matches("node-[0-9]+|localhost|" + Secrets.OPERATOR);
   }
 
   /**
