@@ -216,7 +216,7 @@ final class Guard {
     boolean isRenewal = !isNews && guarded != null && guarded.id().equals(decision.plan());
     return !knownClass.mixed
         && (!isRenewal
-            || (knownClass.study.lease.mayTrustOthers(peers.areFew())
+            || (knownClass.study.lease.mayTrustOthers(peers.areFew(), nanoTime.getAsLong())
                 && (knownClass.selected().isLearned() || !knownClass.study.contested)));
   }
 

@@ -23,6 +23,9 @@ final class Lease {
   /** Other gateways may see other constants, so their trials stand for only so many runs here. */
   private static final int MOST_RUNS_ON_TRUST = 40;
 
+  /** And for only so long, so that with the last one's term it is a minute. */
+  private static final long MOST_NANOS_ON_TRUST = 60_000_000_000L - TERM_NANOS;
+
   private boolean granted;
   private long grantedNanos;
   private boolean due;
@@ -38,6 +41,9 @@ final class Lease {
 
   private double runsSinceOwnTrial;
 
+  /** The last renewal before any of those runs. */
+  private long vouchedNanos;
+
   /** The plan has passed a trial on this gateway. */
   void renew(long nowNanos) {
     if (granted && work.weight() > 0 && hasDrifted()) {
@@ -51,14 +57,16 @@ final class Lease {
    * Whether nothing that has run here calls for a trial of this gateway's own. Among few, any run
    * does. Many would each spend more on trials of rare classes than on their queries.
    */
-  boolean mayTrustOthers(boolean amongFew) {
+  boolean mayTrustOthers(boolean amongFew, long nowNanos) {
     return !doubted
         && (work.weight() == 0 || !hasDrifted())
-        && runsSinceOwnTrial < (amongFew ? 1 : MOST_RUNS_ON_TRUST);
+        && runsSinceOwnTrial
+            < (amongFew || nowNanos - vouchedNanos > MOST_NANOS_ON_TRUST ? 1 : MOST_RUNS_ON_TRUST);
   }
 
   /** The plan has passed a trial on another gateway. */
   void renewOnTrust(long nowNanos) {
+    vouchedNanos = runsSinceOwnTrial < 1 ? nowNanos : vouchedNanos;
     work = Moments.NONE;
     granted = true;
     grantedNanos = nowNanos;

@@ -35,7 +35,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What may change a plan, and what may not. The test is the learning thread. One plan starts from
@@ -311,7 +310,6 @@ class DecidingTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void amongManyGatewaysEachTimesItsOwnQueriesHoweverRare() {
     assertTrue(checksARareClassInAMinute());
   }

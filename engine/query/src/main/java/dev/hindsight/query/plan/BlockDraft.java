@@ -21,6 +21,8 @@ final class BlockDraft {
   private final List<Slots> guarded = new ArrayList<>();
 
   private Slots fragile = Slots.NONE;
+  private Slots anyGuarded = Slots.NONE;
+  private boolean anyDraws;
 
   BlockDraft(ShapeNumbers numbering) {
     this.numbering = numbering;
@@ -72,7 +74,14 @@ final class BlockDraft {
       Operation operation, Variables variables, Slots needs, Slots follows, Slots ownFragile) {
     boolean draws = draws(operation);
     Slots after = Slots.NONE;
-    for (int position = 0; position < items.size(); position++) {
+    anyDraws |= draws;
+    // Most items follow none, and comparing thousands in pairs would hold the loop for seconds.
+    boolean mayFollow =
+        anyDraws
+            || !follows.isEmpty()
+            || !variables.endpoints().isEmpty()
+            || anyGuarded.meets(variables.possible());
+    for (int position = 0; mayFollow && position < items.size(); position++) {
       Item earlier = items.get(position);
       if (draws
           || earlier.draws()
@@ -91,6 +100,7 @@ final class BlockDraft {
             id ->
                 new Item(id, operation, all, needs, predecessors, isRepeatable(operation), draws)));
     guarded.add(ownFragile.plus(variables.endpoints()));
+    anyGuarded = anyGuarded.plus(guarded.getLast());
     fragile = fragile.plus(ownFragile);
   }
 

@@ -1,7 +1,7 @@
 package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.Clock;
@@ -203,29 +203,33 @@ class CopyDifferentialTest {
       for (String token : List.of(ROOT, limitedToken)) {
         String where =
             "after %s, %s: %s".formatted(after, token.equals(ROOT) ? "root" : "limited", query);
-        Client.Reply copied = ask(gateway.token(token), query, "");
+        Client client = gateway.token(token);
+        int leastRows = shape.equals(QUERIES.getFirst()) ? kind.quads() / 4 : 0;
         // Some of this noise is too long to travel with its commit, so the copy fetches it later.
-        while (kind == DataKind.LONG_AND_REPEATED_TEXT
-            && shape.contains(":noise")
-            && copied.status() == 200
-            && !"copy".equals(copied.header("Hindsight-Served"))) {
+        boolean mayLag = kind == DataKind.LONG_AND_REPEATED_TEXT && shape.contains(":noise");
+        for (int tries = 1; !isExactAndFromCopy(client, query, leastRows, where); tries++) {
+          assertTrue(mayLag && tries < 100, "not from the copy " + where);
           awaitCopy(gateway);
-          copied = ask(gateway.token(token), query, "");
-        }
-        Client.Reply stored = ask(gateway.token(token), query, "&copies=off");
-        assertEquals(stored.status(), copied.status(), where);
-        if (stored.status() != 403) {
-          List<String> expected = lines(stored.ok());
-          List<String> actual = lines(copied);
-          assertEquals(List.of(), sample(expected, actual), "missing " + where);
-          assertEquals(List.of(), sample(actual, expected), "extra " + where);
-          assertEquals(expected.size(), actual.size(), where);
-          assertFalse(
-              shape.equals(QUERIES.getFirst()) && expected.size() < kind.quads() / 4, where);
-          assertEquals("copy", copied.header("Hindsight-Served"), where);
         }
       }
     }
+  }
+
+  /** Fails unless the answer is exact, wherever it came from. */
+  private boolean isExactAndFromCopy(Client client, String query, int leastRows, String where) {
+    Client.Reply copied = ask(client, query, "");
+    Client.Reply stored = ask(client, query, "&copies=off");
+    assertEquals(stored.status(), copied.status(), where);
+    if (stored.status() == 403) {
+      return true;
+    }
+    List<String> expected = lines(stored.ok());
+    List<String> actual = lines(copied);
+    assertEquals(List.of(), sample(expected, actual), "missing " + where);
+    assertEquals(List.of(), sample(actual, expected), "extra " + where);
+    assertEquals(expected.size(), actual.size(), where);
+    assertTrue(expected.size() >= leastRows, where);
+    return "copy".equals(copied.header("Hindsight-Served"));
   }
 
   private static List<String> sample(List<String> some, List<String> notIn) {

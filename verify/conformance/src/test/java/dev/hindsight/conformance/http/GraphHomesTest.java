@@ -274,13 +274,38 @@ class GraphHomesTest {
 
   @Test
   void aRepeatOfALoadThatCouldNoLongerApplyGetsItsVersion() {
+    assertRepeatAfterAMoveHasTheSame("version");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void andItsCounts() {
+    assertRepeatAfterAMoveHasTheSame("triples");
+  }
+
+  private void assertRepeatAfterAMoveHasTheSame(String field) {
     claim();
     Client keyed = client.with("Idempotency-Key", "tonight");
     String quads = OnSmallCluster.numbered(3000).replace(" .", " <urn:doc:1> .");
-    long first = version(keyed.send("POST", "/load?store=b", "application/n-quads", quads));
+    Client.Reply first = keyed.send("POST", "/load?store=b", "application/n-quads", quads).ok();
     replaceB("<urn:s> <urn:p> <urn:o> .");
     client.send("POST", "/claim?store=a&prefix=urn:doc:").ok();
-    assertEquals(first, version(keyed.send("POST", "/load?store=b", "application/n-quads", quads)));
+    Client.Reply again = keyed.send("POST", "/load?store=b", "application/n-quads", quads).ok();
+    assertEquals(first.json().get(field), again.json().get(field));
+  }
+
+  @Test
+  void anUpsertIntoThousandsOfNewGraphsIsNoConflict() {
+    String quads =
+        IntStream.range(0, 6000)
+            .mapToObj("GRAPH <urn:wide:%040d> { <urn:s> <urn:p> # }"::formatted)
+            .collect(Collectors.joining(" "));
+    client
+        .update(
+            "DELETE DATA {%s}; INSERT DATA {%s}"
+                .formatted(quads.replace("#", "1"), quads.replace("#", "2")))
+        .ok();
+    assertEquals(6000, client.quads().size());
   }
 
   @Test

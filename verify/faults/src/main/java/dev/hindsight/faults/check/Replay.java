@@ -111,9 +111,7 @@ final class Replay {
         Doubt next = acknowledged.remove();
         apply(next, next.earliest);
       }
-      if (openAt(observation).size() > Subsets.MAX_EFFECTS) {
-        placeByNamedVersions(observation);
-      }
+      placeByNamedVersions(observation);
       Digest expected = state.getOrDefault(observation.view(), Digest.NONE);
       List<Doubt> open = openAt(observation);
       Digest surplus = observation.answer().minus(expected);
