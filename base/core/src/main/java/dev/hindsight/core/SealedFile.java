@@ -1,8 +1,11 @@
 package dev.hindsight.core;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -36,6 +39,23 @@ public record SealedFile(String marker, int format) {
       }
     }
     throw new IOException(file + " is not an intact " + marker + " file of format " + format);
+  }
+
+  /**
+   * Gives the content, or nothing if the file is missing or damaged.
+   *
+   * @throws FileSystemException if it cannot be opened just now, which says nothing of its content
+   */
+  public Optional<Decoder> readIfIntact(Path file) throws FileSystemException {
+    try {
+      return Optional.of(read(file));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    } catch (FileSystemException refused) {
+      throw refused;
+    } catch (IOException _) {
+      return Optional.empty();
+    }
   }
 
   private static long checksum(byte[] bytes, int length) {

@@ -1,6 +1,7 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Encoder;
@@ -28,6 +29,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -195,6 +197,30 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
         && own.stream().allMatch(replica -> replica.setAside() || replica.lastCommit() < last)
         && own.stream()
             .anyMatch(replica -> replica.setAside() && !present.includes(replica.flushedVersion()));
+  }
+
+  /** Whether a shard will never catch up without a salvage. */
+  boolean isStuck(Shard shard) {
+    return isStranded(shard) || isEmptied(shard);
+  }
+
+  /**
+   * Whether all its nodes answer, and none has any of the commits that the ledger has forgotten.
+   */
+  private boolean isEmptied(Shard shard) {
+    Layout layout = present.layout();
+    return remains.keySet().containsAll(shard.nodes())
+        && present.commits(shard.id(), 0).truncatedThrough() > 0
+        && IntStream.iterate(
+                shard.id(), id -> id != Shard.NO_PARENT, id -> layout.shard(id).parent())
+            .noneMatch(
+                id ->
+                    replicas().stream()
+                        .anyMatch(
+                            replica ->
+                                replica.isOf(layout, id)
+                                    && !replica.setAside()
+                                    && replica.lastCommit() > 0));
   }
 
   List<FoundReplica> replicas() {

@@ -136,7 +136,7 @@ public final class Salvage {
   public boolean isNeeded() {
     return fenced.fencing() != null
         || fenced.store() == null
-        || fenced.present().shards().stream().anyMatch(fenced::isStranded);
+        || fenced.present().shards().stream().anyMatch(fenced::isStuck);
   }
 
   /** Writes the store to the folder as its own branch had it. It changes nothing in the cluster. */
@@ -374,7 +374,7 @@ public final class Salvage {
           ErrorCode.CONFLICT,
           "store " + name + " has changed during the export; run the command again");
     }
-    if (now.fencing() == null && now.present().shards().stream().anyMatch(now::isStranded)) {
+    if (now.fencing() == null && now.present().shards().stream().anyMatch(now::isStuck)) {
       submit(new Command.Fence(requireNonNull(now.store()).id(), Position.NONE, false));
     }
     submit(

@@ -1,6 +1,8 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.FirstEra;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.SealedFile;
@@ -11,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +30,15 @@ record ShardFolder(Path path) {
 
   /** Null if it has no intact note. */
   @Nullable Provenance provenance() {
+    return read(PROVENANCE, PROVENANCE_NAME).map(Provenance::decode).orElse(null);
+  }
+
+  private Optional<Decoder> read(SealedFile kind, String name) {
     try {
-      return Provenance.decode(PROVENANCE.read(path.resolve(PROVENANCE_NAME)));
-    } catch (IOException _) {
-      return null;
+      return kind.readIfIntact(path.resolve(name));
+    } catch (IOException refused) {
+      throw new HindsightException(
+          ErrorCode.NOT_READY, "cannot read " + refused.getMessage(), refused);
     }
   }
 
@@ -40,11 +48,7 @@ record ShardFolder(Path path) {
 
   /** The {@link FirstEra} of its cluster. It is unknown if the folder has no intact note of it. */
   long firstEra() {
-    try {
-      return FIRST_ERA.read(path.resolve(FIRST_ERA_NAME)).number();
-    } catch (IOException _) {
-      return FirstEra.UNKNOWN;
-    }
+    return read(FIRST_ERA, FIRST_ERA_NAME).map(Decoder::number).orElse(FirstEra.UNKNOWN);
   }
 
   /** It leaves a folder that already names a cluster as it is. */

@@ -1,6 +1,7 @@
 package dev.hindsight.conformance;
 
 import static dev.hindsight.conformance.Shell.succeeds;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -10,11 +11,13 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.hindsight.core.Folders;
 import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.node.config.ConfigJson;
 import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.node.config.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -124,6 +127,14 @@ class KubernetesTest {
             .toList());
     assertEquals(2, budget.at("/spec/minAvailable").intValue());
     assertFalse(objects.toString().contains("authority-key"));
+    String mounted =
+        new String(
+            Base64.getDecoder()
+                .decode(object("ConfigMap", "hindsight").at("/binaryData/cluster.json").asText()),
+            UTF_8);
+    assertEquals(
+        ConfigJson.MAPPER.readTree(out.resolve(ClusterConfig.FILE_NAME).toFile()).toString(),
+        mounted.strip());
   }
 
   @ParameterizedTest

@@ -8,6 +8,7 @@ import dev.hindsight.catalog.Outages;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.NodeConfig;
@@ -185,7 +186,15 @@ final class NodeCommands {
           !changer.operator().report(name).state().answers()
               && cluster.process(name).find().isEmpty(),
           name + " is still running; stop it first");
-      requireSpare(changer, node);
+      try {
+        requireSpare(changer, node);
+      } catch (HindsightException refusal) {
+        throw new HindsightException(
+            refusal.code(),
+            "%s. If its disk is gone, start %s on an empty folder, under its old host name"
+                .formatted(refusal.getMessage(), name),
+            refusal);
+      }
       if (cluster.isLocal()) {
         machine.requireUnused();
         Path old = cluster.process(name).folder();

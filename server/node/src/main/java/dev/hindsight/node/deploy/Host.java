@@ -2,6 +2,7 @@ package dev.hindsight.node.deploy;
 
 import dev.hindsight.node.config.Usage;
 import io.netty.util.NetUtil;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,11 @@ public record Host(String host, int port, String zone) {
     java.util.regex.Matcher parts = ADDRESS.matcher(address);
     Usage.require(parts.matches(), "'" + address + "' is not HOST[:PORT]");
     String host = parts.group(1);
+    Usage.require(
+        host.startsWith("[") || URI.create("https://" + host).getHost() != null,
+        "clients cannot use '"
+            + host
+            + "' in a URL; give a name of letters, digits, '-' and '.', or an address");
     int port =
         parts.group(2) != null
             ? Integer.parseInt(parts.group(2))

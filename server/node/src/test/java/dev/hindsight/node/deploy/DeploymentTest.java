@@ -113,4 +113,13 @@ class DeploymentTest {
       assertTrue(reaches(two, one));
     }
   }
+
+  @Test
+  void aHostThatNoUrlCanNameIsRefused() {
+    for (String host : List.of("db_1", "db..example", "db-")) {
+      String refusal =
+          assertThrows(HindsightException.class, () -> Host.parse(host, 7170)).getMessage();
+      assertTrue(refusal.contains("'" + host + "' in a URL"), refusal);
+    }
+  }
 }

@@ -62,6 +62,15 @@ final class Journal implements AutoCloseable {
     notesFile = folder.resolve("notes");
     logs = Folders.create(folder.resolve("log"));
     aside = Folders.create(AsideLogs.folderOf(folder));
+    if (Files.exists(notesFile)) {
+      Decoder in = NOTES.readIfIntact(notesFile).orElse(null);
+      if (in == null) {
+        LOG.warn("{} is damaged, so the keeper counts as empty until it has caught up", notesFile);
+      } else {
+        notes = Notes.decode(in);
+        firstEra = FirstEra.decode(in);
+      }
+    }
     NavigableSet<Long> found = numbersIn(logs);
     if (!found.isEmpty()) {
       number = found.removeLast();
@@ -69,15 +78,6 @@ final class Journal implements AutoCloseable {
     }
     for (long replaced : found) {
       setAside(replaced);
-    }
-    if (Files.exists(notesFile)) {
-      try {
-        Decoder in = NOTES.read(notesFile);
-        notes = Notes.decode(in);
-        firstEra = FirstEra.decode(in);
-      } catch (IOException damaged) {
-        LOG.warn("The keeper counts as empty until it has caught up: {}", damaged.getMessage());
-      }
     }
     Outline outline = outline();
     if (outline != null) {
@@ -179,14 +179,13 @@ final class Journal implements AutoCloseable {
     }
   }
 
-  private boolean areNotesOnDisk() {
-    try {
-      // A log has its own ancestry, which overrules the noted one.
-      return Files.exists(notesFile)
-          && Notes.decode(NOTES.read(notesFile)).with(notes.ancestry()).equals(stored(notes));
-    } catch (IOException _) {
-      return false;
-    }
+  private boolean areNotesOnDisk() throws IOException {
+    // A log has its own ancestry, which overrules the noted one.
+    return Files.exists(notesFile)
+        && NOTES
+            .readIfIntact(notesFile)
+            .filter(in -> Notes.decode(in).with(notes.ancestry()).equals(stored(notes)))
+            .isPresent();
   }
 
   /** It knows that it has lost entries, so it vouches for none until it has caught up. */

@@ -16,6 +16,9 @@ import dev.hindsight.core.SealedFile;
 import dev.hindsight.ledger.log.Entry;
 import dev.hindsight.ledger.log.Position;
 import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -111,6 +114,18 @@ class JournalTest {
       Folders.delete(folder);
       fill();
     }
+  }
+
+  @Test
+  void notesThatCannotBeOpenedAreNotTakenForDamaged() throws IOException {
+    // A socket cannot be opened as a file, as no file can while too many are open.
+    Path notes = folder.resolve("notes");
+    Files.delete(notes);
+    ServerSocketChannel.open(StandardProtocolFamily.UNIX)
+        .bind(UnixDomainSocketAddress.of(notes))
+        .close();
+
+    assertThrows(IOException.class, this::restart);
   }
 
   @Test
