@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** The clock was read after the snapshot.
 - **Fix.** A base is dated just before the first write that it lacks, which the change stream tells, and within the time that its request took. So one time serves as both ends of what it covers, and the format stays. If the stream cannot tell, it is dated at its request.
 - **Test.** `GrowingBackupTest.aBaseIsDatedBeforeTheFirstWriteThatItLacks`.
-- **Sibling.** Writes that were 65,536 versions old when they were saved have their times rounded up. `--to` with a time inside such a second is now refused, with the two whole seconds that are exact. That was found by reading, and has no test.
+- **Sibling.** [Rounded times](restore-to-time-omits-acknowledged-writes.md).

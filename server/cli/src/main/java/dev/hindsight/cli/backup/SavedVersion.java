@@ -82,7 +82,7 @@ final class SavedVersion implements AutoCloseable {
         wanted.getNano() == 0
             || firstLeft.getEpochSecond() > second
             || lastTaken.getEpochSecond() == second,
-        "the backup may have the times of that second's writes only rounded; give --to %s or %s"
+        "the backup may have the times of that second's writes only rounded; give --to %s or %s, or a version"
             .formatted(Instant.ofEpochSecond(second), Instant.ofEpochSecond(second + 1)));
   }
 

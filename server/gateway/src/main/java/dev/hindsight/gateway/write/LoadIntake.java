@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.write;
 
+import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
@@ -10,6 +11,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.http.Parameters;
 import dev.hindsight.query.PseudoGraphs;
 import dev.hindsight.rdf.Document;
@@ -215,6 +217,9 @@ final class LoadIntake {
       Fiber.await(CompletableFuture.runAsync(this::seal, call.backend().workers()));
     }
     if (bulk != null) {
+      if (mode == UploadedFiles.Mode.ADD && call.exchange().header(Rewinds.RESTORES) != null) {
+        requireEmptyCluster(pending);
+      }
       Rewinds.noteRestore(
           call, bulk, mode == UploadedFiles.Mode.REPLACE_STORE ? commits.store() : null);
       return mode == UploadedFiles.Mode.REPLACE_STORE
@@ -225,6 +230,16 @@ final class LoadIntake {
         rest.withQuads(
             Stream.concat(found.held.stream(), held(true)).toList(), held(false).toList()),
         pending);
+  }
+
+  /** A restore may take hours, in which another or a client may have written. */
+  private void requireEmptyCluster(Pending pending) {
+    List<Boolean> any = new ArrayList<>();
+    new Reads(call, pending).select(Lookups.anyTriple(), Dataset.EVERYTHING, _ -> any.add(true));
+    if (!any.isEmpty()) {
+      throw new HindsightException(
+          ErrorCode.CONFLICT, "the cluster is not empty any more, so nothing was restored");
+    }
   }
 
   private Stream<Quad> held(boolean deleted) {

@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -300,5 +301,23 @@ class GrowingBackupTest extends OnTwoClusters {
     assertEquals(0, run(other, "restore", "--store=b", saved));
     assertEquals(export(primary), export(other));
     assertSameHomes();
+  }
+
+  @Test
+  void aRestoreThatAnotherHasOvertakenIsRefused() throws Exception {
+    write(primary, 1).ok();
+    save();
+    try (HoldingProxy proxy = new HoldingProxy(other, "POST /load")) {
+      CompletableFuture<Integer> stalled =
+          CompletableFuture.supplyAsync(
+              () -> run(new Client(proxy.url(), List.of()), "restore", saved));
+      proxy.held.get();
+      primary.update("DELETE WHERE { ?s <urn:q> ?o }").ok();
+      save();
+      assertEquals(0, run(other, "restore", saved));
+      proxy.release();
+      assertEquals(1, stalled.get());
+    }
+    assertEquals(export(primary), export(other));
   }
 }
