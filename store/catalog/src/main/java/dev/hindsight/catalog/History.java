@@ -72,6 +72,12 @@ public record History(Ancestry ancestry, List<Era> eras) {
     return eras.stream().anyMatch(era -> version > era.after && version < era.first);
   }
 
+  /** Whether a shard was made after a forced start that is later than a commit. */
+  public boolean isTooNewFor(int shard, long commit) {
+    return eras.stream()
+        .anyMatch(era -> era.isForced() && commit < era.first() && shard >= era.shards());
+  }
+
   public Encoder encode(Encoder out) {
     return ancestry
         .encode(out)

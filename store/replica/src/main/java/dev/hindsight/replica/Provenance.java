@@ -51,8 +51,7 @@ record Provenance(Identity shard, long history, boolean mirror) {
   static boolean isOfAnotherShard(
       @Nullable Provenance noted, int shard, long lastCommit, Layout layout, History history) {
     if (noted == null) {
-      return history.eras().stream()
-          .anyMatch(era -> era.isForced() && lastCommit < era.first() && shard >= era.shards());
+      return history.isTooNewFor(shard, lastCommit);
     }
     boolean related =
         noted.history == history.name() || history.ancestry().replaced().contains(noted.history);

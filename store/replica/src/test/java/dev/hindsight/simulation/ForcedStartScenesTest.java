@@ -200,6 +200,23 @@ class ForcedStartScenesTest extends Scene {
   }
 
   @Test
+  void norDoesALostSplitsFolderHoldUpAColdStartOnceItsIdIsTaken() {
+    begin("a b");
+    leaveBehind(
+        () -> {
+          amend(new LayoutChange.SplitShard(0));
+          simulator.run(3_000);
+        });
+    start("a");
+    assertFenced("A");
+    amend(new LayoutChange.AddStore("X", List.of(List.of("p"))));
+    simulator.run(1_000);
+    cutPower();
+
+    assertServes();
+  }
+
+  @Test
   void aStoreThatWasDroppedInALostBranchStillHasItsData() {
     begin("a b");
     starve("b");

@@ -223,7 +223,8 @@ record Hearing(
   private boolean isOfAnotherHistory(Report report, int shard, long commit) {
     Catalog catalog = stages.getLast().catalog;
     if (report.notes().ancestry().name() != best.ancestry().name()
-        || catalog.history().skipped(commit)) {
+        || catalog.history().skipped(commit)
+        || catalog.history().isTooNewFor(shard, commit)) {
       return true;
     }
     if (shard >= layout().shards().size() || commit - catalog.version() >= SKIP / 2) {
