@@ -28,6 +28,13 @@
     </dependency>
     <dependency>
       <groupId>dev.hindsight</groupId>
+      <artifactId>hindsight-core</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.hindsight</groupId>
       <artifactId>hindsight-text</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

@@ -1,5 +1,6 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.core.LeakCheck;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -48,7 +49,8 @@ final class LocalCluster implements AutoCloseable {
   static final Term RIGHT = Term.iri("urn:store:right");
   static final Term PREDICATE = Term.iri("http://example.org/p");
 
-  final LocalNetworks networks = new LocalNetworks();
+  private final LeakCheck leaks = new LeakCheck();
+final LocalNetworks networks = new LocalNetworks();
   final MemoryLedger ledger;
   final Writer writer;
 
@@ -228,5 +230,6 @@ final class LocalCluster implements AutoCloseable {
     writer.close();
     networks.close();
     servers.values().forEach(ReplicaServer::close);
+leaks.close();
   }
 }

@@ -1,5 +1,9 @@
 package dev.hindsight.conformance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.net.URI;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import dev.hindsight.core.LeakCheck;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -37,10 +41,7 @@ class GatewayMemoryTest {
   void stop() throws Exception {
     try (SmallHeaps _ = heaps) {
       hangUp();
-      for (int look = 0; heldBytes() > 2 << 20; look++) {
-        assertTrue(look < 600, "memory has not come back");
-        Thread.sleep(100);
-      }
+      LeakCheck.awaitAtMost(2 << 20, () -> (long) heldBytes());
     }
   }
 
@@ -57,7 +58,41 @@ class GatewayMemoryTest {
         .orElseThrow();
   }
 
-  private void hangUp() throws IOException {
+  /** Each of many readers gets the whole answer, or a refusal. */
+private void readTogether(int readers, String path, int lines) throws InterruptedException {
+IntFunction<Endpoint.Reply> read = _ -> heaps.endpoint.send("GET", path, new byte[0]);
+Endpoint.Reply alone = heaps.patiently(read);
+assertEquals(lines, alone.text().lines().filter(line -> line.contains("<urn:p>")).count());
+heaps.together(readers, read).forEach(reply -> assertArrayEquals(alone.response().body(), reply.response().body()));
+}
+
+@Test
+void readersOfChangesWithLongLiteralsAreAnsweredOrRefused() throws InterruptedException {
+heaps.load(1, _ -> "<urn:s> <urn:p> \"%s\" .".formatted("x".repeat(12 << 20)));
+readTogether(24, "/changes?since=0", 1);
+}
+
+/** A graph this small is listed in each shard's commit, in a fraction of its size as objects. */
+@Test
+void readersOfChangesThatStallInALargeWriteAreAnsweredOrRefused() throws IOException {
+heaps.cluster.command("split", "main");
+heaps.cluster.command("split", "main");
+String quads = SmallHeaps.joined(200_000, i -> "<s:%1$d> <p:> <o:%1$d> <g:%2$d> .".formatted(i, i % 4));
+String loaded = heaps.endpoint.send("POST", "/load?format=nq", quads.getBytes(UTF_8)).succeeded().header("Hindsight-Version");
+for (int graph = 0; graph < 4; graph++) { heaps.endpoint.update("DROP GRAPH <g:" + graph + ">", "").succeeded(); }
+URI base = heaps.endpoint.base();
+for (int reader = 0; reader < 80; reader++) {
+Socket socket = new Socket();
+sockets.add(socket);
+socket.setReceiveBufferSize(4096);
+socket.connect(new InetSocketAddress(base.getHost(), base.getPort()));
+String request = "GET /changes?since=%s HTTP/1.1\r\nHost: localhost\r\nUser-Agent: reader-%d\r\n\r\n";
+socket.getOutputStream().write(request.formatted(loaded, reader).getBytes(UTF_8));
+String status = new String(socket.getInputStream().readNBytes(12), UTF_8);
+assertTrue(status.matches("HTTP/1.1 (200|429)"), status);
+} }
+
+private void hangUp() throws IOException {
     for (Socket socket : sockets) {
       socket.close();
     }

@@ -1,5 +1,6 @@
 package dev.hindsight.conformance.http;
 
+import dev.hindsight.core.LeakCheck;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -58,7 +59,8 @@ final class SmallCluster implements AutoCloseable {
   private static final long COPY_BYTES = 64 << 20;
   private static final List<String> HUB = List.of("hub");
 
-  final LocalNetworks networks = new LocalNetworks();
+  private final LeakCheck leaks = new LeakCheck();
+final LocalNetworks networks = new LocalNetworks();
 
   /** What gateways are told of the one node. */
   volatile boolean hubIsReady = true;
@@ -337,5 +339,6 @@ final class SmallCluster implements AutoCloseable {
       part.close();
     }
     networks.close();
+leaks.close();
   }
 }
