@@ -35,7 +35,8 @@ public final class LeakCheck implements AutoCloseable {
     long end = System.nanoTime() + LIMIT.toNanos();
     for (long held; (held = heldBytes.getAsLong()) > mostBytes; ) {
       assertTrue(
-          System.nanoTime() < end, (held - mostBytes) + " bytes of booked memory have not come back");
+          System.nanoTime() < end,
+          (held - mostBytes) + " bytes of booked memory have not come back");
       LockSupport.parkNanos(20_000_000);
     }
   }

@@ -1,6 +1,5 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.core.LeakCheck;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,6 +11,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.LeakCheck;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Release;
 import dev.hindsight.core.Slice;
@@ -50,7 +50,7 @@ final class LocalCluster implements AutoCloseable {
   static final Term PREDICATE = Term.iri("http://example.org/p");
 
   private final LeakCheck leaks = new LeakCheck();
-final LocalNetworks networks = new LocalNetworks();
+  final LocalNetworks networks = new LocalNetworks();
   final MemoryLedger ledger;
   final Writer writer;
 
@@ -230,6 +230,6 @@ final LocalNetworks networks = new LocalNetworks();
     writer.close();
     networks.close();
     servers.values().forEach(ReplicaServer::close);
-leaks.close();
+    leaks.close();
   }
 }

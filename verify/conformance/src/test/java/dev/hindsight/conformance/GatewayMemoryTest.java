@@ -1,19 +1,19 @@
 package dev.hindsight.conformance;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.net.URI;
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import dev.hindsight.core.LeakCheck;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.conformance.http.MockServer;
+import dev.hindsight.core.LeakCheck;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -59,40 +59,53 @@ class GatewayMemoryTest {
   }
 
   /** Each of many readers gets the whole answer, or a refusal. */
-private void readTogether(int readers, String path, int lines) throws InterruptedException {
-IntFunction<Endpoint.Reply> read = _ -> heaps.endpoint.send("GET", path, new byte[0]);
-Endpoint.Reply alone = heaps.patiently(read);
-assertEquals(lines, alone.text().lines().filter(line -> line.contains("<urn:p>")).count());
-heaps.together(readers, read).forEach(reply -> assertArrayEquals(alone.response().body(), reply.response().body()));
-}
+  private void readTogether(int readers, String path, int lines) throws InterruptedException {
+    IntFunction<Endpoint.Reply> read = _ -> heaps.endpoint.send("GET", path, new byte[0]);
+    Endpoint.Reply alone = heaps.patiently(read);
+    assertEquals(lines, alone.text().lines().filter(line -> line.contains("<urn:p>")).count());
+    heaps
+        .together(readers, read)
+        .forEach(reply -> assertArrayEquals(alone.response().body(), reply.response().body()));
+  }
 
-@Test
-void readersOfChangesWithLongLiteralsAreAnsweredOrRefused() throws InterruptedException {
-heaps.load(1, _ -> "<urn:s> <urn:p> \"%s\" .".formatted("x".repeat(12 << 20)));
-readTogether(24, "/changes?since=0", 1);
-}
+  @Test
+  void readersOfChangesWithLongLiteralsAreAnsweredOrRefused() throws InterruptedException {
+    heaps.load(1, _ -> "<urn:s> <urn:p> \"%s\" .".formatted("x".repeat(12 << 20)));
+    readTogether(24, "/changes?since=0", 1);
+  }
 
-/** A graph this small is listed in each shard's commit, in a fraction of its size as objects. */
-@Test
-void readersOfChangesThatStallInALargeWriteAreAnsweredOrRefused() throws IOException {
-heaps.cluster.command("split", "main");
-heaps.cluster.command("split", "main");
-String quads = SmallHeaps.joined(200_000, i -> "<s:%1$d> <p:> <o:%1$d> <g:%2$d> .".formatted(i, i % 4));
-String loaded = heaps.endpoint.send("POST", "/load?format=nq", quads.getBytes(UTF_8)).succeeded().header("Hindsight-Version");
-for (int graph = 0; graph < 4; graph++) { heaps.endpoint.update("DROP GRAPH <g:" + graph + ">", "").succeeded(); }
-URI base = heaps.endpoint.base();
-for (int reader = 0; reader < 80; reader++) {
-Socket socket = new Socket();
-sockets.add(socket);
-socket.setReceiveBufferSize(4096);
-socket.connect(new InetSocketAddress(base.getHost(), base.getPort()));
-String request = "GET /changes?since=%s HTTP/1.1\r\nHost: localhost\r\nUser-Agent: reader-%d\r\n\r\n";
-socket.getOutputStream().write(request.formatted(loaded, reader).getBytes(UTF_8));
-String status = new String(socket.getInputStream().readNBytes(12), UTF_8);
-assertTrue(status.matches("HTTP/1.1 (200|429)"), status);
-} }
+  /** A graph this small is listed in each shard's commit, in a fraction of its size as objects. */
+  @Test
+  void readersOfChangesThatStallInALargeWriteAreAnsweredOrRefused() throws IOException {
+    heaps.cluster.command("split", "main");
+    heaps.cluster.command("split", "main");
+    String quads =
+        SmallHeaps.joined(200_000, i -> "<s:%1$d> <p:> <o:%1$d> <g:%2$d> .".formatted(i, i % 4));
+    String loaded =
+        heaps
+            .endpoint
+            .send("POST", "/load?format=nq", quads.getBytes(UTF_8))
+            .succeeded()
+            .header("Hindsight-Version");
+    for (int graph = 0; graph < 4; graph++) {
+      heaps.endpoint.update("DROP GRAPH <g:" + graph + ">", "").succeeded();
+    }
+    URI base = heaps.endpoint.base();
+    for (int reader = 0; reader < 80; reader++) {
+      Socket socket = new Socket();
+      sockets.add(socket);
+      socket.setReceiveBufferSize(4096);
+      socket.connect(new InetSocketAddress(base.getHost(), base.getPort()));
+      String request =
+          "GET /changes?since=%s HTTP/1.1\r\nHost: localhost\r\nUser-Agent: reader-%d\r\n\r\n"
+              .formatted(loaded, reader);
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      String status = new String(socket.getInputStream().readNBytes(12), UTF_8);
+      assertTrue(status.matches("HTTP/1.1 (200|429)"), status);
+    }
+  }
 
-private void hangUp() throws IOException {
+  private void hangUp() throws IOException {
     for (Socket socket : sockets) {
       socket.close();
     }

@@ -14,23 +14,28 @@ import org.junit.jupiter.api.Test;
 
 class AnswerMemoryTest {
   @Test
-void aLongLiteralIsSentInPartsEvenIfItRepeats() throws Exception {
-AtomicLong charged = new AtomicLong();
-try (TestServer server = new TestServer(exchange -> {
-Answer answer = new SolutionAnswer(exchange, Format.chosenBy(exchange, false), List.of("o"));
-TermTable terms = new TermTable();
-int id = terms.intern(Term.string("é\n".repeat(2 << 20)));
-answer.rows(new int[][] {{id, id}}, 2, terms);
-charged.set(exchange.memory().heldBytes());
-answer.finish();
-})) {
-String row = "{\"o\":{\"type\":\"literal\",\"value\":\"" + "é\\n".repeat(2 << 20) + "\"}}";
-assertTrue(new String(server.send(server.request("/")).body(), UTF_8).endsWith("[\n" + row + ",\n" + row + "\n]}}\n"));
-}
-assertTrue(charged.get() < 3 << 20, "charged " + charged);
-}
+  void aLongLiteralIsSentInPartsEvenIfItRepeats() throws Exception {
+    AtomicLong charged = new AtomicLong();
+    try (TestServer server =
+        new TestServer(
+            exchange -> {
+              Answer answer =
+                  new SolutionAnswer(exchange, Format.chosenBy(exchange, false), List.of("o"));
+              TermTable terms = new TermTable();
+              int id = terms.intern(Term.string("é\n".repeat(2 << 20)));
+              answer.rows(new int[][] {{id, id}}, 2, terms);
+              charged.set(exchange.memory().heldBytes());
+              answer.finish();
+            })) {
+      String row = "{\"o\":{\"type\":\"literal\",\"value\":\"" + "é\\n".repeat(2 << 20) + "\"}}";
+      assertTrue(
+          new String(server.send(server.request("/")).body(), UTF_8)
+              .endsWith("[\n" + row + ",\n" + row + "\n]}}\n"));
+    }
+    assertTrue(charged.get() < 3 << 20, "charged " + charged);
+  }
 
-@Test
+  @Test
   void aStreamOfShortRowsIsChargedLittleMoreThanItsBuffers() throws Exception {
     AtomicLong charged = new AtomicLong();
     try (TestServer server =

@@ -1,6 +1,5 @@
 package dev.hindsight.conformance.http;
 
-import dev.hindsight.core.LeakCheck;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,6 +9,7 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.copy.CopySettings;
 import dev.hindsight.copy.SegmentService;
 import dev.hindsight.copy.placement.PlacementLoop;
+import dev.hindsight.core.LeakCheck;
 import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.gateway.access.Policy;
@@ -60,7 +60,7 @@ final class SmallCluster implements AutoCloseable {
   private static final List<String> HUB = List.of("hub");
 
   private final LeakCheck leaks = new LeakCheck();
-final LocalNetworks networks = new LocalNetworks();
+  final LocalNetworks networks = new LocalNetworks();
 
   /** What gateways are told of the one node. */
   volatile boolean hubIsReady = true;
@@ -339,6 +339,6 @@ final LocalNetworks networks = new LocalNetworks();
       part.close();
     }
     networks.close();
-leaks.close();
+    leaks.close();
   }
 }
