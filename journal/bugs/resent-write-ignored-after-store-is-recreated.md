@@ -8,5 +8,5 @@ Status: fixed
 - **Fix.** From level 2, `StoreLosses` has the rule for every way in which writes go. A drop frees the store's keys. A standby that is given a whole version after a gap forgets all others. A rollback or a restore says in its commit which version it brings back, and the repeat of a later write is refused until a restore brings that write back.
 - **Test.** `RestoredKeysTest`.
 - **Not chosen.** Freeing the keys at a rollback too. A client's retry would apply the bad load again, and a write that the runbook has replayed would apply twice. An earlier test wanted 200 for such a repeat, on the grounds that a restore is only a later write; but the client could not tell that its data was gone.
-- **Limit.** The change stream has a rollback as an ordinary write. So a standby that has followed it still answers the repeat of an undone write with 200, as it would after a delete.
+- **A hole in this fix.** [The keys came back through a backup](undone-key-vouches-again.md).
 - **A lead.** A promoted standby's version once moved during the keyed repeat of a rollback. It was not shown again. A rollback [claimed its prefixes in commits of their own](unapplied-rollback-claims-prefixes.md) before its key was looked at, which would explain it; they are now part of its one commit.

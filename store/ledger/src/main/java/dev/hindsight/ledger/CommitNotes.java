@@ -27,7 +27,9 @@ public record CommitNotes(long through, List<Time> times, List<HomeChange> homes
     public enum Kind {
       RELEASED,
       PREFIX,
-      GRAPH
+      GRAPH,
+      /** It has been taken back to the version that is the name. From level 2 on. */
+      REWOUND
     }
 
     public void encode(Encoder out) {

@@ -72,6 +72,22 @@ public final class SharedKeys {
     return count > 1 && storesIn(fingerprint) == 0 ? withCount(fingerprint, count) : fingerprint;
   }
 
+  /**
+   * The fingerprint of a key of these stores, once one of them has lost its write. With no store
+   * left, it would otherwise pass for one that a whole cluster's restore has brought.
+   */
+  public static long afterLoss(long fingerprint, long stores, long lost) {
+    return stores == lost ? withCount(fingerprint, DOUBTFUL) : counted(fingerprint, stores);
+  }
+
+  /** The same for a whole bare key. */
+  public static byte[] afterLoss(byte[] bare, long stores, long lost) {
+    return new Encoder()
+        .raw(bare, 0, FINGERPRINT_AT)
+        .fixed(afterLoss(new Decoder(bare, FINGERPRINT_AT, Long.BYTES).fixed(), stores, lost))
+        .toBytes();
+  }
+
   public static long withCount(long fingerprint, int count) {
     return (long) count << Integer.SIZE | Integer.toUnsignedLong((int) fingerprint);
   }

@@ -7,8 +7,10 @@ import dev.hindsight.cli.client.ChangeLine;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.KeyTable;
+import dev.hindsight.ledger.SharedKeys;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -32,8 +34,24 @@ final class ManifestEditor {
   private final Backup start;
   private Homes homes;
 
-  /** Oldest first, each with a mask of places in the list of stores. */
-  private final SequencedMap<ByteBuffer, Long> keys = new LinkedHashMap<>();
+  /** Oldest first, by the hash that names them. */
+  private final SequencedMap<ByteBuffer, Key> keys = new LinkedHashMap<>();
+
+  private boolean rewound;
+
+  /** A bare key, and a mask of places in the list of stores. */
+  private record Key(byte[] bare, long stores) {
+    /** A key that comes again with a later write replaces what was known of it. */
+    Key then(Key next) {
+      return Arrays.equals(bare, next.bare) ? new Key(bare, stores | next.stores) : next;
+    }
+
+    Key rewound(long store, long version) {
+      return (stores & store) == 0 || KeyTable.versionOf(bare) <= version
+          ? this
+          : new Key(SharedKeys.afterLoss(bare, stores, store), stores & ~store);
+    }
+  }
 
   /** Those that the present write has named. Its next headers are about the last. */
   private final List<String> written = new ArrayList<>();
@@ -83,6 +101,12 @@ final class ManifestEditor {
         released.put(line.value(), written.getLast());
         homes = homes.releasing(line.value(), written.getLast());
       }
+      case REWOUND -> {
+        long store = 1L << homes.stores().indexOf(written.getLast());
+        long version = line.version();
+        keys.replaceAll((_, key) -> key.rewound(store, version));
+        rewound = true;
+      }
       case ADD -> requireHome(line.graph());
       case COMMIT -> endWrite();
       case VERSION, TIME, CLEARED, EMPTIED, BEGIN, DELETE -> {}
@@ -130,7 +154,8 @@ final class ManifestEditor {
   private void addKeys(byte[] bare, @Nullable String of) {
     long mask = of == null ? 0 : 1L << homes.stores().indexOf(of);
     for (int at = 0; at < bare.length; at += KeyTable.BARE_KEY_BYTES) {
-      keys.merge(ByteBuffer.wrap(bare, at, KeyTable.BARE_KEY_BYTES), mask, (a, b) -> a | b);
+      byte[] key = Arrays.copyOfRange(bare, at, at + KeyTable.BARE_KEY_BYTES);
+      keys.merge(ByteBuffer.wrap(key, 0, 2 * Long.BYTES), new Key(key, mask), Key::then);
       if (keys.size() > MOST_KEYS) {
         keys.pollFirstEntry();
       }
@@ -156,6 +181,11 @@ final class ManifestEditor {
     return manifest(version, homes);
   }
 
+  /** Whether writes have been undone, whose keys may be from before those that it has seen. */
+  boolean hasRewound() {
+    return rewound;
+  }
+
   boolean hasKeys() {
     return !keys.isEmpty();
   }
@@ -169,14 +199,14 @@ final class ManifestEditor {
     ByteBuffer bare = ByteBuffer.allocate(keys.size() * KeyTable.BARE_KEY_BYTES);
     Map<String, BitSet> places = new LinkedHashMap<>();
     keys.forEach(
-        (key, mask) -> {
-          Store.idsIn(mask)
+        (_, key) -> {
+          Store.idsIn(key.stores)
               .forEach(
                   id ->
                       places
                           .computeIfAbsent(homes.stores().get(id), _ -> new BitSet())
                           .set(bare.position() / KeyTable.BARE_KEY_BYTES));
-          bare.put(key.duplicate());
+          bare.put(key.bare);
         });
     Map<String, byte[]> keysOf = new LinkedHashMap<>();
     places.forEach((name, own) -> keysOf.put(name, own.toByteArray()));

@@ -145,12 +145,14 @@ final class StandbySteps {
                 }
               });
       long millis = version == head.through() ? head.millis() : state.millis();
+      // With no keys, it is next given those that still hold.
+      long keysThrough = news.hasRewound() ? Standby.NOTHING : state.version();
       Homes beforeFreeing = news.beforeFreeing();
       if (beforeFreeing != null) {
         // A claim frees the names under it when it is released, so it must have been made.
         giveHomes(state, new ManifestEditor(beforeFreeing).at(version));
         // A store gives up a prefix only by being emptied, which no patch can say.
-        replace(source, state, at(head, version, state.version(), millis));
+        replace(source, state, at(head, version, keysThrough, millis));
         return;
       }
       news.homeless()
@@ -163,14 +165,17 @@ final class StandbySteps {
       if (!news.homes().equals(present)) {
         giveHomes(state, news.at(version));
       }
-      Standby next = at(head, version, news.hasKeys() ? state.version() : version, millis);
+      Standby next =
+          at(head, version, news.hasKeys() || news.hasRewound() ? keysThrough : version, millis);
       if (patch.isEmpty()) {
         standby.move(state, next);
       } else {
         stepping(state, next, progress).load(patch.finish(), List.of());
       }
       known = new Known(next.era(), version, news.homes());
-      if (next.keysThrough() != version) {
+      if (news.hasRewound()) {
+        finishWhole(source, next);
+      } else if (news.hasKeys()) {
         giveKeys(next, news.keysAt(version));
       }
     }
@@ -196,6 +201,10 @@ final class StandbySteps {
         return;
       }
     }
+    finishWhole(source, state);
+  }
+
+  private void finishWhole(Source source, Standby state) throws IOException {
     try (SavedVersion saved = source.whole(state.version())) {
       giveHomesAndKeys(state, saved.manifest());
     }

@@ -31,6 +31,7 @@ public record ChangeLine(Kind kind, String text) {
     GRAPH("H graph "),
     PREFIX("H prefix "),
     RELEASED("H released "),
+    REWOUND("H rewound "),
     CLEARED("H cleared "),
     EMPTIED("H emptied "),
     /** One that is cut short, or of a later release. */

@@ -119,9 +119,11 @@ final class Headers {
       if (home.store() == store.id()) {
         answer.header(
             home.kind().name().toLowerCase(Locale.ROOT),
-            home.kind() == HomeChange.Kind.GRAPH
-                ? home.name()
-                : Term.string(new GraphPrefix(home.name()).toString()));
+            switch (home.kind()) {
+              case GRAPH -> home.name();
+              case REWOUND -> Term.string(home.name().text());
+              case PREFIX, RELEASED -> Term.string(new GraphPrefix(home.name()).toString());
+            });
       }
     }
     for (Key key : notes.keys) {

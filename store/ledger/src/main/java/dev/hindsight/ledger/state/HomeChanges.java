@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /** The versions at which graphs and prefixes got their homes. The catalog has only the result. */
 final class HomeChanges {
@@ -78,6 +79,12 @@ final class HomeChanges {
     addWithinLimits(changes);
   }
 
+  /** Notes that a version has undone keyed writes of a store after an earlier one. */
+  void addRewind(long version, int store, long earlier) {
+    addWithinLimits(
+        List.of(new HomeChange(version, store, HomeChange.Kind.REWOUND, Term.integer(earlier))));
+  }
+
   private void addWithinLimits(List<HomeChange> changes) {
     add(changes);
     dropWhile(_ -> byVersion.size() > 1 && (count > MOST || bytes > LedgerState.MAX_CONTENT_BYTES));
@@ -94,7 +101,10 @@ final class HomeChanges {
 
   private void add(List<HomeChange> ofOneVersion) {
     if (!ofOneVersion.isEmpty()) {
-      byVersion.put(ofOneVersion.getFirst().version(), List.copyOf(ofOneVersion));
+      byVersion.merge(
+          ofOneVersion.getFirst().version(),
+          List.copyOf(ofOneVersion),
+          (some, more) -> Stream.concat(some.stream(), more.stream()).toList());
       count += ofOneVersion.size();
       bytes += bytesOf(ofOneVersion);
     }

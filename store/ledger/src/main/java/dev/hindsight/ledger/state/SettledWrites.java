@@ -19,6 +19,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.LongUnaryOperator;
@@ -76,14 +77,9 @@ final class SettledWrites {
       return new KeyUse(marked, otherFingerprint, stores);
     }
 
-    /** With no store left, it would pass for one that a whole cluster's restore has brought. */
     KeyUse without(long store, long live) {
       return new KeyUse(
-          marked,
-          stores == store
-              ? SharedKeys.withCount(fingerprint, SharedKeys.DOUBTFUL)
-              : SharedKeys.counted(fingerprint, stores & live),
-          stores & ~store);
+          marked, SharedKeys.afterLoss(fingerprint, stores & live, store), stores & ~store);
     }
 
     KeyUse and(long more) {
@@ -315,30 +311,61 @@ final class SettledWrites {
   /**
    * Has the repeat of a write refused that a store has been taken back from. It must not be
    * acknowledged, since it is gone, nor be applied, since someone has chosen to undo it.
+   *
+   * @return whether there was any
    */
-  void rewound(long store, long live, long version) {
+  boolean rewound(long store, long live, long version) {
+    AtomicBoolean any = new AtomicBoolean();
     for (PackedMap<KeyHash, KeyUse> table : List.of(restored, own)) {
       table.rewrite(
-          use ->
-              use.version() > version && (use.stores & store) != 0
-                  ? use.without(store, live)
-                  : use);
+          use -> {
+            if (use.version() <= version || (use.stores & store) == 0) {
+              return use;
+            }
+            any.set(true);
+            return use.without(store, live);
+          });
     }
+    return any.get();
   }
 
-  /** Lifts that refusal for the keys of a {@link KeyTable}, whose writes have been restored. */
-  void reinstate(byte[] table) {
+  /**
+   * Lifts that refusal for the keys of a {@link KeyTable}, whose writes a version has restored.
+   * They count as of that version, so that it can be undone too, and the change stream gives them
+   * again.
+   *
+   * @return the table without the keys of writes that stay undone, which belong to no store
+   */
+  byte[] reinstate(byte[] table, long version) {
+    Encoder rest = new Encoder();
     forEachIn(
         table,
         (key, use) -> {
-          KeyUse known = find(key);
-          if (known != null
-              && known.stores == 0
-              && use.stores != 0
-              && known.fingerprint == SharedKeys.withCount(use.fingerprint, SharedKeys.DOUBTFUL)) {
-            used(key, known.with(use.fingerprint).and(use.stores));
+          KeyUse known = Objects.requireNonNullElse(find(key), use);
+          boolean undone =
+              known.stores == 0
+                  && use.stores != 0
+                  && known.fingerprint
+                      == SharedKeys.withCount(use.fingerprint, SharedKeys.DOUBTFUL);
+          if (undone && use.fingerprint == known.fingerprint) {
+            return;
           }
+          if (undone || (known.stores != 0 && (use.stores & ~known.stores) != 0)) {
+            tableOf(known).remove(key);
+            used(
+                key,
+                new KeyUse(
+                    ~version,
+                    undone ? use.fingerprint : known.fingerprint,
+                    known.stores | use.stores));
+          }
+          rest.fixed(key.high)
+              .fixed(key.low)
+              .fixed(use.marked)
+              .fixed(use.fingerprint)
+              .fixed(use.stores);
         });
+    return rest.toBytes();
   }
 
   private static void forEachIn(byte[] table, BiConsumer<KeyHash, KeyUse> action) {

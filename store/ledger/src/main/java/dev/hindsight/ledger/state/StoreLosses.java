@@ -52,7 +52,9 @@ final class StoreLosses {
   void after(CommitRecord record) {
     for (StoreOperation operation : record.operations()) {
       if (operation instanceof StoreOperation.Rewind(int store, long version)) {
-        books.settled.rewound(1L << store, liveIn(books.catalog.layout()), version);
+        if (books.settled.rewound(1L << store, liveIn(books.catalog.layout()), version)) {
+          books.homeChanges.addRewind(books.catalog.version(), store, version);
+        }
       } else if (operation instanceof Standby.Step(Standby from, Standby to)
           && apply()
           && from != null

@@ -289,11 +289,9 @@ final class WriteRules {
 
   Outcome remember(byte[] keys) {
     long version = books.takeVersion();
-    if (losses.apply()) {
-      books.settled.reinstate(keys);
-    }
+    byte[] rest = losses.apply() ? books.settled.reinstate(keys, version) : keys;
     // Earlier releases logged keys without the mark, and those still count as the cluster's own.
-    books.settled.remember(keys, given -> given < 0 ? ~version : version);
+    books.settled.remember(rest, given -> given < 0 ? ~version : version);
 
     return new Outcome.Committed(version, List.of());
   }

@@ -34,7 +34,7 @@ class RestoredKeysTest extends OnTwoClusters {
   }
 
   @Test
-  void aWriteThatIsRolledBackIsNotAcknowledgedUntilItIsRestored() {
+  void aWriteThatIsRolledBackIsNotAcknowledgedUntilItIsRestored() throws Exception {
     long before = version(keyed(primary, 1));
     primary
         .send(
@@ -43,19 +43,32 @@ class RestoredKeysTest extends OnTwoClusters {
             "application/n-triples",
             OnSmallCluster.numbered(2))
         .ok();
-    long undone = version(keyed(primary, 2));
-    write(primary, 3).ok();
+    keyed(primary, 2).ok();
+    long last = version(write(primary, 3));
     List<String> all = export(primary);
-    save();
+    attach();
     primary.send("POST", "/rollback?store=b&to=" + before).ok();
-    assertEquals(before, version(keyed(primary, 1)));
-    assertEquals(400, keyed(primary, 2).status());
-    assertEquals(400, write(primary, 3).status());
+    assertUndone(primary);
 
+    save();
+    assertEquals(0, promoteAlone());
+    assertUndone(other);
     assertEquals(0, run(primary, "restore", "--store=b", saved));
-    assertEquals(undone, version(keyed(primary, 2)));
+    assertUndone(primary);
+
+    long without = newest();
+    assertEquals(0, run(primary, "restore", "--store=b", saved, "--to", last));
+    keyed(primary, 2).ok();
     write(primary, 3).ok();
     assertEquals(all, export(primary));
+    primary.send("POST", "/rollback?store=b&to=" + without).ok();
+    assertUndone(primary);
+  }
+
+  private static void assertUndone(Client cluster) {
+    keyed(cluster, 1).ok();
+    assertEquals(400, keyed(cluster, 2).status());
+    assertEquals(400, write(cluster, 3).status());
   }
 
   @ParameterizedTest
