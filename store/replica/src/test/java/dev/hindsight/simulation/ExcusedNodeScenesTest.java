@@ -2,6 +2,7 @@ package dev.hindsight.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.replica.SimulatedNode;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,18 @@ class ExcusedNodeScenesTest extends Scene {
     start("b");
 
     assertFenced("A");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {GATEWAY, STAGING})
+  void aWriteIsNotAcknowledgedUntilItsKeepersKnowThatItHasSettled(String gateway) {
+    begin("abc");
+    Request request = send(gateway, "A");
+    simulator.lose = message -> isExecuted(request) && shipsTo("abc", message);
+    simulator.run(2_000);
+
+    assertTrue(isExecuted(request));
+    assertFalse(request.isAcknowledged());
   }
 
   @Test
