@@ -21,6 +21,7 @@ import dev.hindsight.core.Term;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes to other graphs and stores do not conflict with a read, however many there are. */
 class RecentWritesTest {
@@ -74,6 +75,19 @@ class RecentWritesTest {
     assertTrue(changed(Region.of(null, VALUE, null), ReadSet.ofGraphIn(0)));
     add(write(MINE, 0));
     assertTrue(changed(MINE, 0));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aReadOlderThanTheWindowIgnoresHiddenStores() {
+    add(CommitRecord.builder().graph(MINE, 0).deleteMany(0, Term.iri("urn:unread"), 1));
+    for (int i = 0; i < RecentWrites.WINDOW_WEIGHT / 2; i++) {
+      add(write(Term.iri("urn:hidden"), 1));
+    }
+
+    assertFalse(
+        recent.changed(
+            new ReadSet(1, List.of(Region.of(null, VALUE, null)), 1).under(1, List.of())));
   }
 
   private byte[] encoded() {
