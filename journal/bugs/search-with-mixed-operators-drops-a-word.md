@@ -5,5 +5,5 @@ Status: fixed
 - **Found by** a tester of text search.
 - **How it showed.** It answered as `a AND b`.
 - **Cause.** Lucene's classic parser has no precedence.
-- **Fix.** `Operators` lets AND bind tighter than OR, and applies an exclusion to what is on its left. A refusal was turned down, since names such as "HYDROCODONE BITARTRATE AND ACETAMINOPHEN" are ordinary searches.
+- **Fix.** `Operators` lets AND bind tighter than OR. A refusal was turned down, since names such as "HYDROCODONE BITARTRATE AND ACETAMINOPHEN" are ordinary searches.
 - **Test.** `SearchTest.findsOneAndNotTheOther`. `DrugNamesTest` compares searches with a scan that shares no code with the product.

@@ -52,6 +52,7 @@ users.addEventListener("change", () => {
   [slot, isOfKnownUser] = [ownSlot(), user() != null];
   if (goesAlong) noteText(text);
   else setText(keptText(), false);
+  editor?.clearHistory();
 });
 
 /** Completes in the places where one of YASGUI's own completers would, but from the data. */

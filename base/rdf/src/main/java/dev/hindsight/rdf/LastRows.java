@@ -120,6 +120,7 @@ public final class LastRows implements AutoCloseable {
         file = new RandomAccessFile(path.toFile(), "rw");
         Files.delete(path);
       }
+      file.seek(fileBytes);
       file.write(rows.array(), 0, rows.size());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

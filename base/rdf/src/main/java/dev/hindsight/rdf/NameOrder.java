@@ -1,16 +1,54 @@
 package dev.hindsight.rdf;
 
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
-/** The order of files' names in which 2 comes before 10. */
+/** The order that the names of some patches mean. */
 public final class NameOrder {
+  public static final String UNCLEAR =
+      "the names of its patches have one order as text and another by their numbers; pad the numbers with zeros, or list the files in order";
+
   private static final Pattern NUMBER = Pattern.compile("0*(\\d+)");
 
-  public static final Comparator<String> BY_NUMBERS =
+  /** What follows the shared start of two names, if they differ in a counter. */
+  private static final Pattern COUNTER = Pattern.compile("(?s)\\d+(\\P{Alnum}.*)?");
+
+  private static final Comparator<String> BY_NUMBERS =
       Comparator.comparing(NameOrder::key).thenComparing(Comparator.naturalOrder());
 
   private NameOrder() {}
+
+  /**
+   * Counters go by number, with 2 before 10. Other names of one length, such as those in
+   * hexadecimal, go as text. Empty if either order may be meant, as for 1.9 and 1.10.
+   */
+  public static Optional<Comparator<String>> of(List<String> names) {
+    List<String> asText = names.stream().sorted().toList();
+    if (IntStream.range(1, asText.size())
+        .allMatch(at -> agreeOrCount(asText.get(at - 1), asText.get(at)))) {
+      return Optional.of(BY_NUMBERS);
+    }
+    return names.stream().map(String::length).distinct().count() == 1
+        ? Optional.of(Comparator.naturalOrder())
+        : Optional.empty();
+  }
+
+  private static boolean agreeOrCount(String first, String second) {
+    if (BY_NUMBERS.compare(first, second) <= 0) {
+      return true;
+    }
+    String shared =
+        first
+            .substring(0, Arrays.mismatch(first.toCharArray(), second.toCharArray()))
+            .replaceFirst("\\d+$", "");
+    return !shared.matches("(?s).*\\d\\.")
+        && COUNTER.matcher(first.substring(shared.length())).matches()
+        && COUNTER.matcher(second.substring(shared.length())).matches();
+  }
 
   /** Puts each number's length before it. */
   private static String key(String name) {

@@ -74,8 +74,8 @@ public final class Patch implements AutoCloseable {
     }
   }
 
-  void endArchive(int count) {
-    files.sortLast(count);
+  boolean endArchive(int count) {
+    return files.sortLast(count);
   }
 
   /** Hears of each line. The last is what follows a file's last line end, and is mostly empty. */
@@ -129,7 +129,8 @@ public final class Patch implements AutoCloseable {
     rows.drainReranked(
         rank -> isAborted(rank >> 1) ? -1 : places.applyAsLong(rank >> 1) << 1 | (rank & 1),
         (quad, rank, deletedEverywhere) -> {
-          if (rank >= deletedEverywhere && ((rank & 1) != 0) == deletions) {
+          // A deletion with no graph may not reach the graph that an earlier row names.
+          if (((rank & 1) != 0 || rank < deletedEverywhere) == deletions) {
             encoded.pass(quad, sink);
           }
         });

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The order in which a request's patches apply. It is that of their arrival, but an archive's go by
- * their names, and a patch always follows the one that its {@code H prev} names.
+ * their numbers, and a patch always follows the one that its {@code H prev} names.
  */
 final class PatchFiles {
   private static final class File {
@@ -67,11 +68,19 @@ final class PatchFiles {
     return links;
   }
 
-  /** Notes that the last so many files were an archive's. */
-  void sortLast(int count) {
-    files
-        .subList(files.size() - count, files.size())
-        .sort(Comparator.comparing(file -> file.name, NameOrder.BY_NUMBERS));
+  /**
+   * Sorts the last so many files, which were an archive's, if they are numbered. Says false if
+   * their order is unclear.
+   */
+  boolean sortLast(int count) {
+    List<File> archived = files.subList(files.size() - count, files.size());
+    List<String> names = archived.stream().map(file -> file.name).toList();
+    if (!names.stream().allMatch(name -> name.matches("(?s)[^/]*/.*\\d.*"))) {
+      return true;
+    }
+    Optional<Comparator<String>> order = NameOrder.of(names);
+    order.ifPresent(byName -> archived.sort(Comparator.comparing(file -> file.name, byName)));
+    return order.isPresent();
   }
 
   /** From a row's number to its place in the order. */

@@ -192,8 +192,8 @@ public record RdfReader(
         }
       }
     }
-    if (patchFiles > 0) {
-      patches.apply(document).endArchive(patchFiles);
+    if (patchFiles > 0 && !patches.apply(document).endArchive(patchFiles)) {
+      throw document.failure(ErrorCode.BAD_DATA, 0, 0, NameOrder.UNCLEAR);
     }
     if (!found) {
       throw document.failure(

@@ -65,6 +65,7 @@ class PatchTest {
             "A <urn:s> \"4\" <urn:usual>",
             "D <urn:s> \"1\" <urn:g>",
             "D <urn:s> \"3\" *",
+            "D <urn:s> \"3\" <urn:g>",
             "D <urn:s> \"4\" *"),
         effectOf(
             """
@@ -179,5 +180,19 @@ class PatchTest {
     }
     assertEquals(expected, found);
     assertEquals(List.of(), Folders.list(scratch));
+  }
+
+  @Test
+  void rowsCanBeAddedAfterADrain() {
+    try (LastRows rows = new LastRows(scratch)) {
+      for (int round = 1; round <= 3; round++) {
+        for (int i = 0; i < 20_000; i++) {
+          rows.add(new Slice().set(Term.string("x".repeat(500) + round + " " + i)), round);
+        }
+        int[] count = {0};
+        rows.drain(_ -> true, (_, _) -> count[0]++);
+        assertEquals(20_000 * round, count[0]);
+      }
+    }
   }
 }

@@ -2,6 +2,7 @@ package dev.hindsight.text;
 
 import java.text.Normalizer;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ public final class Folding {
 
   private static final String TRADE_SIGNS = "™℠®©℗";
   private static final int ZERO_WIDTH_SPACE = 0x200B;
+  private static final Pattern SUPERSCRIPT = Pattern.compile("[⁰¹²³⁴-⁹]");
   private static final int TATWEEL = 0x640;
 
   private Folding() {}
@@ -35,6 +37,20 @@ public final class Folding {
       at += Character.charCount(next);
     }
     return folded.toString();
+  }
+
+  /**
+   * The text with its superscript digits on the line. One may be a footnote's or part of its word,
+   * as in Ca²⁺, so a text has the words of both readings. A search has those of this one.
+   */
+  static String levelled(String text) {
+    return SUPERSCRIPT.matcher(text).replaceAll(digit -> simplified(digit.group()));
+  }
+
+  /** The folded text, and then its {@link #levelled} reading if that differs. */
+  public static String foldBothReadings(String text) {
+    String other = levelled(text);
+    return fold(other.equals(text) ? text : text + " " + other);
   }
 
   static String fold(int codePoint) {

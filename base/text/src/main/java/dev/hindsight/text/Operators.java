@@ -5,9 +5,9 @@ import java.util.List;
 import org.apache.lucene.search.BooleanClause.Occur;
 
 /**
- * Joins the clauses within one pair of brackets. AND binds tighter than OR and than a space, and an
- * exclusion applies to all that is on its left. Lucene's own reading has no such order, and drops
- * the last word of {@code a AND b OR c}.
+ * Joins the clauses within one pair of brackets. AND binds tighter than OR and than a space, and a
+ * sign applies to them all, unless it is an exclusion beside an OR. Lucene's own reading has no
+ * such order, and drops the last word of {@code a AND b OR c}.
  */
 final class Operators {
   /** What stands before a clause. */
@@ -32,7 +32,7 @@ final class Operators {
     if (conjunction != Conjunction.AND) {
       endChain();
       afterOr = conjunction == Conjunction.OR;
-      if (afterOr && earlier.stream().anyMatch(item -> item.occur != Occur.SHOULD)) {
+      if (afterOr && !earlier.isEmpty() && earlier.getLast().occur == Occur.MUST_NOT) {
         earlier.add(taken(earlier));
       }
     } else if (!afterOr && chain.size() == 1 && chain.getFirst().occur != Occur.SHOULD) {
@@ -48,7 +48,7 @@ final class Operators {
   }
 
   private void endChain() {
-    if (chain.size() == 1 && (!afterOr || chain.getFirst().occur == Occur.SHOULD)) {
+    if (chain.size() == 1 && (!afterOr || chain.getFirst().occur != Occur.MUST_NOT)) {
       earlier.add(chain.removeFirst());
     } else if (!chain.isEmpty()) {
       chain.replaceAll(

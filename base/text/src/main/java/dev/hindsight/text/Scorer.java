@@ -59,12 +59,21 @@ public final class Scorer {
       return 0;
     }
     int length = length(term);
-    text = term.text();
+    String written = term.text();
+    String levelled = Folding.levelled(written);
     Arrays.fill(weights, 0);
+    weighAll(written);
+    if (!levelled.equals(written)) {
+      weighAll(levelled);
+    }
+    return (float) total.getAsDouble() / length;
+  }
+
+  private void weighAll(String reading) {
+    text = reading;
     atStart = true;
     Words.split(text, pause, this::weigh);
     text = "";
-    return (float) total.getAsDouble() / length;
   }
 
   private boolean isInLanguage(Slice term) {

@@ -24,6 +24,8 @@ final class SearchParser extends QueryParser {
   private static final int MOST_WORDS = Long.SIZE;
   private static final int MOST_BRACKETS = 64;
 
+  private static final Clause NO_WORDS = Clause.anyOf(List.of());
+
   /** By Lucene's numbers. */
   private static final List<Conjunction> CONJUNCTIONS =
       List.of(Conjunction.NONE, Conjunction.AND, Conjunction.OR);
@@ -85,7 +87,7 @@ final class SearchParser extends QueryParser {
 
   private Clause read() {
     try {
-      return clause(parse(search));
+      return clause(parse(Folding.levelled(search)));
     } catch (ParseException malformed) {
       Token next = token.next;
       if (next == null || malformed.getCause() instanceof TokenMgrError) {
@@ -106,28 +108,38 @@ final class SearchParser extends QueryParser {
     if (query instanceof BoostQuery) {
       throw refusal(search.indexOf('^'), "boosts are not supported");
     }
-    return query instanceof Parsed parsed ? parsed.clause : Clause.anyOf(List.of());
+    return query instanceof Parsed parsed ? parsed.clause : NO_WORDS;
   }
 
   /** Lucene sees one clause at a time, so that it reads only the clause's own sign. */
   @Override
   protected void addClause(
       List<BooleanClause> clauses, int conjunction, int sign, @Nullable Query query) {
-    if (query != null) {
-      List<BooleanClause> alone = new ArrayList<>();
-      super.addClause(alone, 0, sign, new Parsed(CONJUNCTIONS.get(conjunction), clause(query)));
-      clauses.addAll(alone);
-    }
+    List<BooleanClause> alone = new ArrayList<>();
+    super.addClause(
+        alone,
+        0,
+        sign,
+        new Parsed(CONJUNCTIONS.get(conjunction), query == null ? NO_WORDS : clause(query)));
+    clauses.addAll(alone);
   }
 
   @Override
   protected @Nullable Query getBooleanQuery(List<BooleanClause> clauses) {
     Operators operators = new Operators();
+    boolean hasWords = false;
+    // A term with no words, such as a dash, passes on the operator before it.
+    Conjunction waiting = Conjunction.NONE;
     for (BooleanClause each : clauses) {
       Parsed parsed = (Parsed) each.query();
-      operators.add(parsed.conjunction, each.occur(), parsed.clause);
+      waiting = parsed.conjunction == Conjunction.NONE ? waiting : parsed.conjunction;
+      if (!parsed.clause.equals(NO_WORDS)) {
+        operators.add(waiting, each.occur(), parsed.clause);
+        hasWords = true;
+        waiting = Conjunction.NONE;
+      }
     }
-    return clauses.isEmpty() ? null : new Parsed(operators.finish());
+    return hasWords ? new Parsed(operators.finish()) : null;
   }
 
   @Override

@@ -94,6 +94,12 @@ class SearchTest {
           a OR b NOT c          | a                   | a c
           a NOT b AND c         | a c                 | c
           a AND NOT b           | a                   | a b
+          +a b OR c             | a                   | c
+          -a b OR c             | c                   | a c
+          a AND \\- b           | a b                 | b
+          99mtc                 | ⁹⁹ᵐTc               | Tc
+          Mg²⁺                  | Mg2+                | Mg³⁺
+          m2                    | mg/m²               | mg/m³
           """)
   void findsOneAndNotTheOther(String words, String found, String other) {
     assertTrue(score(words, found) > 0);

@@ -301,8 +301,15 @@ public final class Gateway implements AutoCloseable {
           @Override
           public void changed(dev.hindsight.catalog.Change change, Catalog after) {
             filters.changed(change, after);
-            results.changed(change, after);
-            views.changed(change, after);
+            if (change instanceof dev.hindsight.catalog.Change.RaiseLevel) {
+              // Replicas of the last release may have answered by other rules.
+              results.jumped(after);
+              views.jumped(after);
+            } else {
+              results.changed(change, after);
+              views.changed(change, after);
+            }
+
             if (change instanceof CommitRecord record) {
               writes.heard(record, System.nanoTime());
             }

@@ -115,7 +115,7 @@ final class SegmentWriter {
               for (int rank = from; rank < to; rank++) {
                 terms.read(order.get(rank), term);
                 boolean isRead = term.length() <= MOST_BYTES_READ;
-                String folded = isRead ? Folding.fold(term.text()) : "";
+                String folded = isRead ? Folding.foldBothReadings(term.text()) : "";
                 text.setStringValue(folded);
                 id.setLongValue(order.get(rank));
                 String mark =

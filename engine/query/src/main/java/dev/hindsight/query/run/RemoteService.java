@@ -56,6 +56,12 @@ final class RemoteService {
   /** A body has spaces between its tokens, and one form of string. */
   private static final Pattern STRING = Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"");
 
+  /** The choices that pick rows, and not only values. */
+  private static final Pattern PICKS = Pattern.compile("(?i) (RAND|LIMIT|OFFSET|REDUCED) ");
+
+  /** An answer is not held up for longer by the count before it. */
+  private static final long COUNT_MILLIS = 5000;
+
   /** An inner group, an assignment, or a label that may not be written twice. */
   private static final Pattern NOT_PLAIN = Pattern.compile("(?i) (\\{|BIND |_:)");
 
@@ -132,7 +138,10 @@ final class RemoteService {
   private final Set<Trial> tried = new HashSet<>();
 
   /** Whether strings are sent in both {@link StringSpellings}. */
-  private boolean spellsTwice;
+  private boolean spellsTwice = true;
+
+  /** Whether the endpoint says that they are two terms. Null until it is asked. */
+  private @Nullable Boolean tellsSpellings;
 
   /** Whether an answer may have been shorter than the next, which then had a limit of its own. */
   private boolean hasGrown;
@@ -143,13 +152,18 @@ final class RemoteService {
     this.names = names;
     prologue = query.substring(query.indexOf('\n') + 1, query.indexOf(SELECT));
     body = query.substring(query.indexOf(SELECT) + SELECT.length());
-    spellsTwice = !chooses();
+
     hasGrown = run.isRetry();
   }
 
   /** Whether the endpoint, asked twice, might give other solutions though its data is the same. */
   boolean chooses() {
     return RemoteChoices.areIn(withoutStrings());
+  }
+
+  /** Whether even the number of its solutions may be a matter of chance. */
+  private boolean isRandom() {
+    return chooses() && hasWord(PICKS);
   }
 
   private boolean hasWord(Pattern words) {
@@ -166,6 +180,21 @@ final class RemoteService {
 
   /** Passes on the solutions for some keys, with a column for each of the body's variables. */
   End read(Keys asked, long limit, Deadline deadline, Sink sink) {
+    return read(asked, limit, hasGrown, deadline, sink);
+  }
+
+  /** The same for all solutions, to a sink that cannot give them back. */
+  End stream(long limit, Deadline deadline, Sink sink) {
+    return read(Keys.NONE, limit, true, deadline, sink);
+  }
+
+  private End read(Keys asked, long limit, boolean countsFirst, Deadline deadline, Sink sink) {
+    if (tellsSpellings == null
+        && asked.rows.stream().anyMatch(key -> spellingsOf(key).size() > 1)) {
+      tellsSpellings =
+          ask(SELECT + StringSpellings.ARE_ONE, deadline, page -> page.size() == 1) == 0;
+      spellsTwice = tellsSpellings || !chooses();
+    }
     Keys keys = asked.without(echoed);
     String pattern =
         keys.equals(asked)
@@ -173,9 +202,11 @@ final class RemoteService {
             : "{ " + lookUp(asked) + pattern(keys) + filters(asked) + " }";
     Map<Trial, Map<String, Term>> samples = new HashMap<>();
     StringSpellings spellings = new StringSpellings();
-    boolean mayRepeat = keys.rows.stream().anyMatch(key -> spellingsOf(key).size() > 1);
+    boolean mayRepeat =
+        !Boolean.TRUE.equals(tellsSpellings)
+            && keys.rows.stream().anyMatch(key -> spellingsOf(key).size() > 1);
     // Data that grows gives at least what was counted before, and an endpoint's own limit does not.
-    long counted = hasGrown && !chooses() ? count(pattern, deadline) : Long.MAX_VALUE;
+    long counted = countsFirst && !isRandom() ? count(pattern, limit, deadline) : Long.MAX_VALUE;
     long stated = hasGrown ? Math.min(limit, MOST_ROWS) : limit;
     long rows =
         ask(
@@ -193,8 +224,13 @@ final class RemoteService {
                                       Math.floorMod(numberOf(solution), StringSpellings.MOST)))
                       .toList();
               own.forEach(solution -> sample(keys, solution, samples));
-              return own.isEmpty() || sink.accept(batchOf(own));
+              return !spellings.mayMissRepeats() && (own.isEmpty() || sink.accept(batchOf(own)));
             });
+    if (spellings.mayMissRepeats()) {
+      spellsTwice = false;
+      return End.AGAIN;
+    }
+
     if (rows < 0) {
       return End.UNWANTED;
     }
@@ -308,7 +344,7 @@ final class RemoteService {
     for (int left = chooses() ? ROUNDS_AGAINST_CHANCE : 1;
         hasMore(pattern, rows, deadline);
         left--) {
-      if (left == 0 || (hasGrown && !chooses())) {
+      if (left == 0 || (hasGrown && !isRandom())) {
         return End.CUT_SHORT;
       }
       if (ask(SELECT + pattern + " LIMIT " + (rows + 1), deadline, _ -> true) > rows) {
@@ -321,19 +357,31 @@ final class RemoteService {
   }
 
   /** The most that there can be, if the endpoint does not say. */
-  private long count(String pattern, Deadline deadline) {
+  private long count(String pattern, long limit, Deadline deadline) {
     long[] count = {Long.MAX_VALUE};
-    ask(
-        "SELECT (COUNT(*) AS ?%s) WHERE %s".formatted(COUNT, pattern),
-        deadline,
-        page -> {
-          Term number = page.getFirst().get(COUNT);
-          if (number != null && number.text().matches("\\d{1,18}")) {
-            count[0] = Long.parseLong(number.text());
-          }
-          return false;
-        });
+    try {
+      ask(
+          counting(pattern, Math.min(limit, MOST_ROWS)),
+          Deadline.afterMillis(Math.min(COUNT_MILLIS, deadline.remainingMillis() / 4)),
+          page -> {
+            Term number = page.getFirst().get(COUNT);
+            if (number != null && number.text().matches("\\d{1,18}")) {
+              count[0] = Long.parseLong(number.text());
+            }
+            return page.size() == 1;
+          });
+    } catch (HindsightException failure) {
+      if (failure.code() != ErrorCode.SERVICE_FAILED && failure.code() != ErrorCode.DEADLINE) {
+        throw failure;
+      }
+      return Long.MAX_VALUE;
+    }
     return count[0];
+  }
+
+  private static String counting(String pattern, long most) {
+    return "SELECT (COUNT(*) AS ?%s) WHERE { %s%s LIMIT %s }"
+        .formatted(COUNT, SELECT, pattern, most);
   }
 
   boolean hasMoreThan(long rows, Deadline deadline) {
@@ -343,8 +391,7 @@ final class RemoteService {
   private boolean hasMore(String pattern, long rows, Deadline deadline) {
     try {
       return ask(
-              "SELECT (COUNT(*) AS ?%s) WHERE { %s%s LIMIT %s }"
-                  .formatted(COUNT, SELECT, pattern, rows + 1),
+              counting(pattern, rows + 1),
               deadline,
               page ->
                   page.stream()
@@ -366,7 +413,9 @@ final class RemoteService {
     try (Endpoints.Solutions answer =
         run.federation().endpoints().select(address, prologue + query, deadline, run.account())) {
       for (var page = next(answer); !page.isEmpty(); page = next(answer)) {
+        deadline.check();
         rows += page.size();
+
         if (!reader.test(page)) {
           return -1;
         }

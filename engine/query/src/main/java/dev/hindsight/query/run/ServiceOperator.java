@@ -91,8 +91,7 @@ final class ServiceOperator implements Operator {
 
   private boolean stream(QueryRun run, RemoteService remote, Batch unit, Sink sink) {
     RemoteService.End end =
-        remote.read(
-            RemoteService.Keys.NONE,
+        remote.stream(
             use.limit(),
             run.query().deadline(),
             page -> {

@@ -19,6 +19,15 @@ final class StringSpellings {
 
   static final int MOST = 1 << MOST_STRINGS;
 
+  /**
+   * A pattern with one solution, if the endpoint takes them for one term. Its index may still not.
+   */
+  static final String ARE_ONE =
+      "{ BIND(\"a\" AS ?a) FILTER(sameTerm(?a, \"a\"^^<" + TermKind.XSD + "string>)) }";
+
+  /** An endpoint repeats all solutions or none, so the first ones show what it does. */
+  private static final int MOST_SOLUTIONS = 2000;
+
   /** How often each spelling has given a solution. */
   private final Map<List<Integer>, int[]> counts = new HashMap<>();
 
@@ -45,11 +54,19 @@ final class StringSpellings {
 
   /** Whether no other spelling has given a solution as often as this one now has. */
   boolean isNew(List<Integer> solution, int spelling) {
+    if (counts.size() == MOST_SOLUTIONS && !counts.containsKey(solution)) {
+      return true;
+    }
     int[] known = counts.computeIfAbsent(solution, _ -> new int[MOST]);
     boolean isNew = known[spelling] == Arrays.stream(known).max().orElseThrow();
     known[spelling]++;
     sawRepeat |= !isNew;
     return isNew;
+  }
+
+  /** Whether the endpoint repeats itself, in an answer too long to remember. */
+  boolean mayMissRepeats() {
+    return sawRepeat && counts.size() == MOST_SOLUTIONS;
   }
 
   boolean sawRepeat() {

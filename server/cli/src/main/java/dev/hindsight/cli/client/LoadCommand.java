@@ -129,7 +129,7 @@ public final class LoadCommand implements Callable<Integer> {
   }
 
   private boolean isPatch(Path file) {
-    return (format == null ? Syntax.ofFile(file.toString()) : Syntax.named(format)) == Syntax.PATCH;
+    return format == null ? LoadPlan.isPatch(file) : Syntax.named(format) == Syntax.PATCH;
   }
 
   private long loadAll(GatewayClient client, Map<String, List<Path>> plan) {

@@ -16,11 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 
 /** Works out which files go to which store, and refuses a bad request before any is sent. */
 final class LoadPlan {
-  private static final Comparator<Path> BY_NUMBERS =
-      Comparator.comparing(Path::toString, NameOrder.BY_NUMBERS);
 
   private LoadPlan() {}
 
@@ -35,8 +35,11 @@ final class LoadPlan {
     }
     List<Path> files = new ArrayList<>();
     try (Stream<Path> entries = Files.list(path)) {
-      for (Path entry : entries.sorted(BY_NUMBERS).toList()) {
-        if (!Files.isDirectory(entry) && !nameOf(entry).startsWith(".") && isRdf(entry)) {
+      for (Path entry : entries.sorted().toList()) {
+        if (!Files.isDirectory(entry)
+            && !nameOf(entry).startsWith(".")
+            && isRdf(entry)
+            && !isNeedlessArchive(entry)) {
           // Such as a link to nothing. The others must not pass for the whole folder.
           Usage.require(
               Files.isRegularFile(entry) && Files.isReadable(entry), "cannot read " + entry);
@@ -46,12 +49,53 @@ final class LoadPlan {
               "Skipping %s: %s."
                   .formatted(
                       TextTable.printable(entry.toString()),
-                      foreignProblem(entry).orElse("not an RDF file")));
+                      foreignProblem(entry)
+                          .orElse(
+                              isNeedlessArchive(entry)
+                                  ? "it has no RDF file that is not unpacked beside it"
+                                  : "not an RDF file")));
         }
       }
     }
     Usage.require(!files.isEmpty(), path + " has no RDF files, such as NAME.nt.gz or NAME.ttl");
+    if (files.stream().allMatch(LoadPlan::isPatch)) {
+      Comparator<String> byName =
+          NameOrder.of(files.stream().map(LoadPlan::nameOf).toList())
+              .orElseThrow(() -> Usage.error(path + ": " + NameOrder.UNCLEAR));
+      files.sort(Comparator.comparing(LoadPlan::nameOf, byName));
+    }
     return files;
+  }
+
+  /** Whether a file is named as a patch, or is an archive of those. */
+  static boolean isPatch(Path file) {
+    return archived(file).orElse(List.of(nameOf(file))).stream()
+        .anyMatch(name -> Syntax.ofFile(name) == Syntax.PATCH);
+  }
+
+  private static boolean isNeedlessArchive(Path file) {
+    return archived(file)
+        .filter(
+            names ->
+                names.stream()
+                    .allMatch(
+                        name -> !name.contains("/") && Files.exists(file.resolveSibling(name))))
+        .isPresent();
+  }
+
+  /**
+   * The RDF files in an archive. Empty for other files, and for one that the gateway must judge.
+   */
+  private static Optional<List<String>> archived(Path file) {
+    if (!Syntax.isArchive(nameOf(file)) || !Files.isRegularFile(file)) {
+      return Optional.empty();
+    }
+    try (ZipFile zip = new ZipFile(file.toFile())) {
+      return Optional.of(
+          zip.stream().map(ZipEntry::getName).filter(name -> Syntax.ofFile(name) != null).toList());
+    } catch (IOException unreadable) {
+      return Optional.empty();
+    }
   }
 
   /** What a file is and what to do, if its name is that of a format that cannot be loaded. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 
 /**
@@ -50,11 +51,14 @@ final class PatchOrder {
                 Collectors.toList()))
         .values()
         .stream()
-        .flatMap(
-            series ->
-                series.stream()
-                    .sorted(Comparator.comparing(PatchOrder::lowerCase, NameOrder.BY_NUMBERS)))
+        .flatMap(PatchOrder::sorted)
         .toList();
+  }
+
+  private static Stream<Path> sorted(List<Path> series) {
+    return NameOrder.of(series.stream().map(PatchOrder::lowerCase).toList())
+        .map(byName -> series.stream().sorted(Comparator.comparing(PatchOrder::lowerCase, byName)))
+        .orElseGet(series::stream);
   }
 
   private static String lowerCase(Path path) {

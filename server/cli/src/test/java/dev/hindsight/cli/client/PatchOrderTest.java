@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +36,8 @@ class PatchOrderTest {
     "p-10 p-1 p-2, p-1 p-2 p-10",
     "d1/x d10/x d2/x, d1/x d2/x d10/x",
     "b a, b a",
+    "0009 000a 0010, 0009 000a 0010",
+    "7.125 7.25 7.5, 7.125 7.25 7.5",
     "a B, a B",
     "3 2 1, 3 2 1",
     "11 10 9, 11 10 9"
@@ -48,11 +52,22 @@ class PatchOrderTest {
   }
 
   @Test
-  void aFoldersArchivesAreLoadedToo(@TempDir Path folder) throws IOException {
-    List<Path> files =
-        List.of(
-            Files.createFile(folder.resolve("a.1.nt")),
-            Files.createFile(folder.resolve("a.2.zip")));
-    assertEquals(files, LoadPlan.expand(folder));
+  void aFoldersArchivesAreLoadedIfTheyHaveDataThatIsNotUnpackedBesideThem(@TempDir Path folder)
+      throws IOException {
+    for (String entry : List.of("new.nt", "unpacked.nt", "paper.pdf")) {
+      try (var zip =
+          new ZipOutputStream(Files.newOutputStream(folder.resolve(entry.charAt(0) + ".zip")))) {
+        zip.putNextEntry(new ZipEntry(entry));
+      }
+    }
+    Path unpacked = Files.createFile(folder.resolve("unpacked.nt"));
+    assertEquals(List.of(folder.resolve("n.zip"), unpacked), LoadPlan.expand(folder));
+  }
+
+  @Test
+  void aFolderWhoseNamesHaveTwoOrdersIsRefused(@TempDir Path folder) throws IOException {
+    Files.createFile(folder.resolve("1.9.rdfp"));
+    Files.createFile(folder.resolve("1.10.rdfp"));
+    assertThrows(RuntimeException.class, () -> LoadPlan.expand(folder));
   }
 }

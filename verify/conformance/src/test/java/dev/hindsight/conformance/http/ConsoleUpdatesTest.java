@@ -202,9 +202,16 @@ class ConsoleUpdatesTest extends InBrowser {
     browser.open(root.url());
     signIn(tokenOf(root, "ann", "write"));
     runInOutage(UPDATE, false);
+    // As a pause does, this makes the typing a step of its own to undo.
+    browser.script("document.querySelector('.CodeMirror').CodeMirror.changeGeneration(true)");
     for (String other : List.of(tokenOf(root, "bob", "write"), "")) {
       signIn(other);
       browser.awaitText("#notices", "another token");
+      for (int undone = 0; undone < 3; undone++) {
+        browser.script("document.querySelector('.CodeMirror').CodeMirror.undo()");
+        assertFalse(written().contains("rdfs:label"));
+      }
+
       assertFalse(browser.texts("main").toString().contains("rdfs:label"));
       assertEquals(List.of(), browser.texts("#notices button"));
     }

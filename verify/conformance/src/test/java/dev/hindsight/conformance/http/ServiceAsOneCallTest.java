@@ -407,6 +407,10 @@ class ServiceAsOneCallTest extends OnSmallCluster {
           return evaluate(text);
         };
     assertEquals("502 SERVICE_FAILED", problem("SELECT * { SERVICE <E> { ?s :p ?o } }"));
+    assertEquals(
+        "502 SERVICE_FAILED",
+        problem(
+            "SELECT * { SERVICE <E> { SELECT ?s (SAMPLE(?o) AS ?x) { ?s :p ?o } GROUP BY ?s } }"));
   }
 
   @ParameterizedTest
@@ -422,6 +426,9 @@ class ServiceAsOneCallTest extends OnSmallCluster {
     assertEquals(
         List.of("urn:a", "urn:b", "urn:c"),
         rows("SELECT ?s { VALUES ?o { 'x' 'y' } SERVICE <E> { ?s :p ?o } }"));
+    assertEquals(
+        List.of("x", "x", "y"),
+        rows("SELECT ?o { VALUES ?o { 'x' 'y' } SERVICE <E> { [] :p ?o } }"));
   }
 
   @Test
@@ -439,5 +446,32 @@ class ServiceAsOneCallTest extends OnSmallCluster {
             withAddress("INSERT { ?s :q ?o } WHERE { ?s :read ?n SERVICE <E> { :a :p ?o } }"));
     assertEquals("409 CONFLICT", reply.problem());
     assertEquals("WRITE_NOT_APPLIED", reply.json().path("outcome").asText());
+  }
+
+  @Test
+  void anUpdateCopiesFromAnEndpointThatIsBeingWritten() {
+    AtomicInteger size = new AtomicInteger(100);
+    answers =
+        query -> {
+          hold(each(size.getAndIncrement(), ":s# :p 1 ."));
+          return evaluate(query);
+        };
+    allowing.update(withAddress("INSERT { ?s :p ?o } WHERE { SERVICE <E> { ?s :p ?o } }")).ok();
+    assertEquals(101, client.quads().size());
+  }
+
+  @Test
+  void aLongAnswerToAStringKeyIsNotRememberedForItsRepeats() {
+    hold(each(5000, ":s# :p 'x' ."));
+    List<String> asked = new CopyOnWriteArrayList<>();
+    answers =
+        query -> {
+          asked.add(query);
+          return evaluate(query);
+        };
+    assertEquals(
+        List.of("5000"),
+        rows("SELECT (COUNT(*) AS ?n) { VALUES ?o { 'x' } SERVICE <E> { ?s :p ?o } }"));
+    assertFalse(asked.getLast().contains("#string"));
   }
 }
