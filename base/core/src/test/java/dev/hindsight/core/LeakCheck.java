@@ -12,7 +12,14 @@ import java.util.function.LongSupplier;
  * clusters share one account, so the last to close does the check.
  */
 public final class LeakCheck implements AutoCloseable {
-  /** Longer than old versions and idle cursors last. Only a failure waits so long. */
+  /**
+   * A part of the account that is not checked. A replica keeps a cursor for five minutes if its
+   * gateway was cut off, and for good if a test stops its event loops.
+   */
+  public static final MemoryAccount EXPIRING =
+      MemoryAccount.PROCESS.share(MemoryAccount.PROCESS.limitBytes());
+
+  /** Longer than old versions last. Only a failure waits so long. */
   private static final Duration LIMIT = Duration.ofSeconds(100);
 
   private static int open;
@@ -26,8 +33,12 @@ public final class LeakCheck implements AutoCloseable {
 
   private static synchronized void enter() {
     if (open++ == 0) {
-      bytesAtStart = MemoryAccount.PROCESS.heldBytes();
+      bytesAtStart = checkedBytes();
     }
+  }
+
+  private static long checkedBytes() {
+    return MemoryAccount.PROCESS.heldBytes() - EXPIRING.heldBytes();
   }
 
   /** Waits until a node holds no more than so much. */
@@ -47,7 +58,7 @@ public final class LeakCheck implements AutoCloseable {
       if (!closed) {
         closed = true;
         if (--open == 0) {
-          awaitAtMost(bytesAtStart, MemoryAccount.PROCESS::heldBytes);
+          awaitAtMost(bytesAtStart, LeakCheck::checkedBytes);
         }
       }
     }

@@ -117,7 +117,7 @@ final class SmallCluster implements AutoCloseable {
             ReplicaServer.start(
                 folder.resolve(node), network, keep(RemoteLedger.connect(network, HUB)), HUB));
     replicas.put(node, replica);
-    FragmentService.start(network, replica);
+    FragmentService.start(network, replica, LeakCheck.EXPIRING);
     KeyFilterService.start(network, replica);
     keep(SegmentService.start(network, replica, folder.resolve(node + "-extracts")));
   }
@@ -338,7 +338,9 @@ final class SmallCluster implements AutoCloseable {
     for (AutoCloseable part : parts) {
       part.close();
     }
-    networks.close();
-    leaks.close();
+    // While the event loops still run, since work that they had begun ends on them.
+    try (networks) {
+      leaks.close();
+    }
   }
 }
