@@ -32,7 +32,7 @@ public record Standby(boolean following, long era, long version, long keysThroug
   public static final Standby RETIRED = new Standby(true, -1, NOTHING, NOTHING, 0);
 
   public static final String RETIREMENT =
-      "this cluster was retired when its standby was promoted, and takes no writes";
+      "this cluster was retired by 'hindsight promote' on its standby, and takes no writes";
 
   /**
    * Marks a write as the follower's. It commits only in the state that it expects, so at most once,

@@ -41,13 +41,21 @@ final class OldPrimary {
   }
 
   /** Makes its ledger refuse all later writes. One that is a standby itself refuses them anyway. */
-  void retire() throws IOException {
+  void retire(StandbyClient standby) throws IOException {
+    if (standby.status().required().following()) {
+      Restore.requireAll(
+          Backup.stores(client, null).keySet(), Backup.stores(standby.client(), null).keySet());
+      Origin.of(client).giveGraphBases(standby.client());
+    }
     StandbyClient own = new StandbyClient(client);
     Standby state = own.status().state();
     if (state == null || !state.following()) {
       own.move(state, Standby.RETIRED);
     }
-    System.err.println("The old primary at " + client.url() + " takes no more writes.");
+    System.err.println(
+        "The old primary at "
+            + client.url()
+            + " takes no more writes. 'hindsight promote --force' there undoes that.");
   }
 
   /** Gives the standby all that it lacks of the retired primary. */

@@ -159,7 +159,7 @@ public final class PromoteCommand implements Callable<Integer> {
       Transfers.withRetries(
           "Trying again",
           () -> {
-            primary.retire();
+            primary.retire(standby);
             primary.handOver(standby);
             return true;
           });

@@ -68,7 +68,7 @@ public final class RestoreCommand implements Callable<Integer> {
         try (SavedVersion saved = chosen(folder);
             Progress progress = new Progress()) {
           requireStoreIn(saved.manifest(), folder);
-          restore(new Restore(client, store, progress), saved, folder.origin());
+          restore(new Restore(rewinding(client, saved), store, progress), saved, folder.origin());
         }
       }
     }
@@ -136,12 +136,11 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     try (Spool spool = new Spool("nq")) {
       long quads =
-          rewinding(restore, saved)
-              .load(
-                  restore.prepare(saved, spool),
-                  store == null
-                      ? List.of("restore", true)
-                      : List.of("restore", true, "store", store, "replace", true));
+          restore.load(
+              restore.prepare(saved, spool),
+              store == null
+                  ? List.of("restore", true)
+                  : List.of("restore", true, "store", store, "replace", true));
       restore.graphBases(origin);
       restore.keys(backup);
       restore.progress().close();
@@ -152,12 +151,10 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  /** One whose load says which of the cluster's own writes it undoes. */
-  private Restore rewinding(Restore restore, SavedVersion saved) throws IOException {
-    long shared = saved.lastVersionSharedWith(Backup.eras(BaseBackup.listing(restore.client())));
-    return new Restore(
-        restore.client().with(Map.of(Rewinds.RESTORES.toString(), Long.toString(shared))),
-        store,
-        restore.progress());
+  /** A client whose requests say which version of the cluster's own they bring back. */
+  private static GatewayClient rewinding(GatewayClient client, SavedVersion saved)
+      throws IOException {
+    long shared = saved.lastVersionSharedWith(Backup.eras(BaseBackup.listing(client)));
+    return client.with(Map.of(Rewinds.RESTORES.toString(), Long.toString(shared)));
   }
 }

@@ -30,12 +30,16 @@ final class Saver implements AutoCloseable {
 
   private static final Duration FIRST_WAIT_FOR_BASE = Duration.ofSeconds(2);
 
+  /** Asking for it lists all graphs, so it is not done in every round. */
+  private static final int ROUNDS_AN_ORIGIN = 30;
+
   private final GatewayClient client;
   private final BackupFolder folder;
   private final @Nullable String store;
   private final List<Long> basesNanos = new ArrayList<>();
   private @Nullable ChainWriter writer;
   private @Nullable Scrubber scrubber;
+  private int roundsSinceOrigin;
 
   /** Of one store, or for null of all. */
   Saver(GatewayClient client, BackupFolder folder, @Nullable String store) {
@@ -51,11 +55,18 @@ final class Saver implements AutoCloseable {
 
   /** One of many rounds, which leave the verifying to the background. */
   void saveRound() throws IOException {
+    // After a failure, the cluster may have been upgraded or given other settings.
+    int rounds = roundsSinceOrigin;
+    roundsSinceOrigin = ROUNDS_AN_ORIGIN;
     save(
         chain -> {
           scrubber = scrubber == null ? new Scrubber(chain) : scrubber;
           scrubber.requireNoDamage();
         });
+    if (rounds == ROUNDS_AN_ORIGIN) {
+      folder.note(Origin.of(client));
+    }
+    roundsSinceOrigin = rounds % ROUNDS_AN_ORIGIN + 1;
   }
 
   private boolean save(IOConsumer<Chain> check) throws IOException {

@@ -7,7 +7,9 @@ import dev.hindsight.node.config.Usage;
 import dev.hindsight.rdf.LastRows;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * that the bad write had deleted. They must not come back.
  */
 final class RepairPatch {
-  private static final int DELETED = 0;
-  private static final int OVERRIDDEN = 1;
+  /** The rank of a quad that stays away. Any other has the place of its store. */
+  private static final int OVERRIDDEN = Integer.MAX_VALUE;
 
   private final GatewayClient client;
   private final @Nullable String store;
@@ -57,29 +59,46 @@ final class RepairPatch {
               add(rows, line, OVERRIDDEN);
             }
           });
-      read(
-          store,
-          bad - 1,
-          bad,
-          line -> {
-            switch (line.kind()) {
-              case DELETE -> add(rows, line, DELETED);
-              // A graph that has lost its home goes back to its store by these.
-              case STORE, RELEASED -> out.accept(line.text());
-              default -> {}
-            }
-          });
       readCleared(line -> add(rows, line, OVERRIDDEN));
-      out.accept("TX .");
-      rows.drain(
-          _ -> true,
-          (row, rank) -> {
-            if (rank == DELETED) {
-              out.accept("A" + new String(row.array(), row.offset(), row.length(), UTF_8));
-            }
-          });
-      out.accept("TC .");
+      List<List<ChangeLine>> stores = headersByStore();
+      for (int place = 0; place < stores.size(); place++) {
+        int own = place;
+        readDeleted(stores.get(own).getFirst().value(), line -> add(rows, line, own));
+      }
+      for (int place = 0; place < stores.size(); place++) {
+        stores.get(place).forEach(header -> out.accept(header.text()));
+        printAdditions(rows, place);
+      }
     }
+  }
+
+  /** Those of the bad write by which a graph that has lost its home goes back to its store. */
+  private List<List<ChangeLine>> headersByStore() throws IOException {
+    List<List<ChangeLine>> stores = new ArrayList<>();
+    read(
+        store,
+        bad - 1,
+        bad,
+        line -> {
+          switch (line.kind()) {
+            case STORE -> stores.add(new ArrayList<>(List.of(line)));
+            case RELEASED -> stores.getLast().add(line);
+            default -> {}
+          }
+        });
+    return stores;
+  }
+
+  private void printAdditions(LastRows rows, int wanted) {
+    out.accept("TX .");
+    rows.drain(
+        _ -> true,
+        (row, rank) -> {
+          if (rank == wanted) {
+            out.accept("A" + new String(row.array(), row.offset(), row.length(), UTF_8));
+          }
+        });
+    out.accept("TC .");
   }
 
   /** Without the letter that says whether it adds or deletes. */
@@ -147,7 +166,17 @@ final class RepairPatch {
       throws IOException {
     try (ChangesAnswer stream =
         new ChangesAnswer(
-            client, "since", since, "era", era, "until", until, "store", only, "clears", true)) {
+            client,
+            "since",
+            since,
+            "era",
+            era,
+            "until",
+            until,
+            "store",
+            only,
+            "clears",
+            since == bad)) {
       era = stream.era();
       for (ChangeLine line = stream.nextLine(); line != null; line = stream.nextLine()) {
         lines.accept(line);

@@ -26,7 +26,9 @@ public final class Inheritance {
    * Tokens and plans do not travel, so a change of them elsewhere has not been made here.
    */
   public static void separateKeys(Call call) {
-    if (keyScope(call.catalog()).isEmpty()) {
+    String restored = call.exchange().header(Rewinds.RESTORES);
+    boolean ownBackup = restored != null && !restored.equals("0");
+    if (!ownBackup && keyScope(call.catalog()).isEmpty()) {
       set(call, KEY_SCOPE, call.catalog().history().era() + ":");
     }
   }

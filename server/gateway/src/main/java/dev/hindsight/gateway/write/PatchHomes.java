@@ -4,6 +4,8 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
@@ -29,6 +31,7 @@ final class PatchHomes implements Patch.Listener, AutoCloseable {
   private int store = GraphHomes.NONE;
 
   private int stores;
+  private boolean releases;
 
   PatchHomes(Catalog catalog, Rights rights) {
     this.catalog = catalog;
@@ -53,6 +56,7 @@ final class PatchHomes implements Patch.Listener, AutoCloseable {
     } else if (store != GraphHomes.NONE && (name.equals("prefix") || name.equals("released"))) {
       // A write that releases a prefix deletes the graphs under it, which its undoing adds.
       memory.add(ENTRY_BYTES + 3L * value.length());
+      releases |= name.equals("released");
       prefixes = prefixes.seizing(new GraphHomes.Claim(GraphPrefix.parse(value), store));
     }
   }
@@ -60,7 +64,18 @@ final class PatchHomes implements Patch.Listener, AutoCloseable {
   @Override
   public void adds(Slice graph) {
     if (stores == 1 && store != GraphHomes.NONE) {
-      list(graph.toTerm());
+      Term name = graph.toTerm();
+      int present = catalog.home(name);
+      if (releases && present != GraphHomes.NONE && present != store && rights.canRead(present)) {
+        throw new HindsightException(
+            ErrorCode.CONFLICT,
+            "the patch adds to the graph %s of store %s, but that name has since gone to store %s"
+                .formatted(
+                    name,
+                    catalog.layout().store(store).name(),
+                    catalog.layout().store(present).name()));
+      }
+      list(name);
     }
   }
 
@@ -76,6 +91,7 @@ final class PatchHomes implements Patch.Listener, AutoCloseable {
   public void endWrite() {
     store = GraphHomes.NONE;
     stores = 0;
+    releases = false;
   }
 
   @Override

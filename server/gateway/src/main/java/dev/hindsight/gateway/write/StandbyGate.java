@@ -107,6 +107,9 @@ public final class StandbyGate {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST, "use 'hindsight restore --follow' or 'hindsight promote'");
     }
+    if (step.from() == null && !step.to().equals(Standby.RETIRED)) {
+      Inheritance.separateKeys(call);
+    }
     exchange.notes().put("standby", Standby.text(step.to()));
     exchange.outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
     Fiber.await(call.backend().writer().write(Write.EMPTY.asStep(step)));

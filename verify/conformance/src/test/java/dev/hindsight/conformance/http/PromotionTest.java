@@ -3,6 +3,7 @@ package dev.hindsight.conformance.http;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import dev.hindsight.catalog.LayoutChange;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -132,5 +133,23 @@ class PromotionTest extends OnTwoClusters {
       cluster.send("PUT", "/data/drugs/1", "text/turtle", "<urn:s> <urn:dose> 2 .").ok();
     }
     assertEquals(export(primary), export(other));
+  }
+
+  @Test
+  void aPrimaryIsNotRetiredForAStandbyThatLacksOneOfItsStores() throws Exception {
+    attach();
+    first.ledger().amend(new LayoutChange.AddStore("c", List.of(List.of("b")))).join();
+    SmallCluster.await(() -> insert(primary, "c", "urn:g").status() == 200);
+    assertEquals(1, run(other, "promote"));
+    write(primary, 1).ok();
+  }
+
+  @Test
+  void aGraphBaseThatTheBackupHasNotHeardOfIsHandedOver() throws Exception {
+    attach();
+    primary.send("POST", "/claim/base", "text/plain", "http://earlier.example").ok();
+    insert(primary, "a", "http://earlier.example/data/1").ok();
+    assertEquals(0, run(other, "promote"));
+    other.get("/data/1").ok();
   }
 }

@@ -3,6 +3,7 @@ package dev.hindsight.conformance.http;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,5 +87,28 @@ class RestoredKeysTest extends OnTwoClusters {
       write(other, 1).ok();
     }
     assertEquals(export(primary), export(other));
+  }
+
+  @Test
+  void aRestoreFromTheClustersOwnBackupKeepsTheKeysOfItsRevocations() {
+    Client gateway = first.gateway("root", List.of(), List.of());
+    Client root = gateway.token("root");
+    Supplier<String> create =
+        () ->
+            root.send(
+                    "POST", "/tokens", "application/json", "{\"name\": \"ann\", \"read\": [\"*\"]}")
+                .json()
+                .get("token")
+                .asText();
+    Runnable revoke = () -> root.with("Idempotency-Key", "once").send("DELETE", "/tokens/ann").ok();
+    String earlier = create.get();
+    revoke.run();
+    String later = create.get();
+    keyed(primary, 1).ok();
+    save();
+    assertEquals(0, run(primary, "restore", "--store=b", saved));
+    revoke.run();
+    assertEquals(401, gateway.token(earlier).query("ASK {}").status());
+    gateway.token(later).query("ASK {}").ok();
   }
 }

@@ -150,4 +150,19 @@ class UndoRunbookTest extends OnTwoClusters {
         "[\"urn:new\",\"urn:store:a\"]",
         other.get("/stores").json().findValue("graphs").toString());
   }
+
+  @Test
+  void aGraphThatHasGoneToAnotherStoreIsNotRefilledThere() {
+    primary.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
+    insert(primary, "b", "urn:doc:1").ok();
+    write(primary, 1).ok();
+    long bad = version(primary.update("DROP ALL"));
+    insert(primary, "a", "urn:doc:1").ok();
+    String patch = Shell.run("changes", "--undelete", bad, "--url", primary.url()).out();
+    assertEquals("409 CONFLICT", primary.send("POST", "/load", PATCH, patch).problem());
+    primary.update("MOVE <urn:doc:1> TO <urn:aside>").ok();
+    primary.send("POST", "/claim?store=b&take=true", "text/plain", "urn:doc:1").ok();
+    primary.send("POST", "/load", PATCH, patch).ok();
+    assertEquals(4, export(primary).size());
+  }
 }
