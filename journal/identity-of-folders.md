@@ -2,7 +2,7 @@
 
 Versions, the history's name and the id in `cluster.json` are all the same after a cluster is wiped and filled again. So a folder from before the wipe passed for an old one.
 
-The identity is the number of the cluster's **first era**. It has 32 random bits, an unforced first era begins only once every node has been found empty, and every log already lists it. So logs of 0.4.0 have it with no conversion. At level 2 the leader sends it to every replica node, which notes it beside its promise and in each shard's folder.
+The identity is the number of the cluster's **first era**. It has 32 random bits, an unforced first era begins only once every node has been found empty, and every log already lists it. So logs of 0.4.0 have it with no conversion. At level 2 the leader sends it to every replica node, which notes it beside its promise and in each shard's folder, data and log.
 
 - A running cluster: the node moves foreign files to `foreign/` and goes on as an empty one. It does so only once a majority of members have named the sender's era.
 - A cold start: the cluster with most keepers' logs is chosen, and all other folders count as empty. The usual quorum then needs a sound majority, so a wrong choice can only wait. With a tie, or with most members and some keeper against most keepers, an operator chooses: two foreign keepers beside a sound ledger look just like one foreign keeper beside a foreign ledger.

@@ -55,6 +55,8 @@ final class HostedShard {
   /** If it then gets another incarnation, an operator has chosen to go on without its commits. */
   private boolean hasFenced;
 
+  private long eraOfLastLife;
+
   HostedShard(
       Surroundings world,
       ShardFolders folders,
@@ -202,9 +204,6 @@ final class HostedShard {
     if (!wanted.equals(found)) {
       folders.of(shard).note(wanted);
     }
-    if (folders.lastCommit(shard) <= granted.lastCommit()) {
-      tidy(() -> label(history.firstEra()));
-    }
   }
 
   /**
@@ -217,14 +216,17 @@ final class HostedShard {
     boolean isOwn = firstEra != FirstEra.UNKNOWN && firstEra == history.firstEra();
     boolean diverged = hasDiverged(placed, history, isOwn);
     boolean ahead = folders.lastCommit(shard) > granted.lastCommit();
-    boolean fences = (diverged || ahead) && isOwn && !hasFenced && !placed.isDropped();
+    // Only a cold start can lose a commit. Without one, some file is not this folder's own.
+    boolean mayHaveLost = history.eras().size() > 1;
+    boolean fences =
+        (diverged || ahead) && isOwn && mayHaveLost && !hasFenced && !placed.isDropped();
     if (fences
         && unlessStopped(
                 world.ledger().submit(new Command.Fence(placed.store(), Position.NONE, false)))
             instanceof Outcome.Refused refused) {
       throw new HindsightException(ErrorCode.NOT_READY, refused.message());
     }
-    if (diverged || (ahead && hasFenced)) {
+    if (diverged || (ahead && isOwn && (hasFenced || !mayHaveLost))) {
       folders.setAside(shard);
     }
     hasFenced = fences;
@@ -247,9 +249,13 @@ final class HostedShard {
     if (last > forgotten) {
       ShardCommits known =
           unlessStopped(world.ledger().commits(shard, forgotten, Long.MAX_VALUE, 0));
-      return known.history() == history.name() && commits.differFrom(known);
+      if (known.history() == history.name() && commits.differFrom(known)) {
+        return true;
+      }
     }
-    return (last < forgotten || !isOwn) && commits.differFrom(new PeerFiles(world.network()));
+    boolean ranThroughAColdStart = eraOfLastLife != 0 && eraOfLastLife != history.era();
+    return (last < forgotten || !isOwn || ranThroughAColdStart)
+        && commits.differFrom(new PeerFiles(world.network()));
   }
 
   private void label(long firstEra) throws IOException {
@@ -285,18 +291,26 @@ final class HostedShard {
     trouble = "opening";
     Layout known = layout();
     claimFolder(known, granted);
+    eraOfLastLife = granted.history().era();
     try (LocalShard disk =
         new LocalShard(
             folders.of(shard).path(),
             known.shard(shard),
             granted.history().name(),
             world.network())) {
+      if (disk.applied() <= granted.lastCommit()) {
+        tidy(() -> label(granted.history().firstEra()));
+      }
       Replica replica = begin(new Replica(world, known, shard, disk, granted), disk);
       try {
+        ColdStartWatch watch =
+            new ColdStartWatch(
+                world, shard, folders.of(shard), new Life(replica, disk), granted.history().era());
         // Replicas that start together would otherwise all call on the ledger at once.
         long wait = ThreadLocalRandom.current().nextLong(ROUND_MILLIS);
         for (; !completes(replica.ended(), wait); wait = ROUND_MILLIS) {
           replica.tick();
+          watch.tick();
           maintain(disk, replica);
           tidy(() -> label(granted.history().firstEra()));
         }

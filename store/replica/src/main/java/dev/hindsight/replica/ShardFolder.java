@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,15 +28,16 @@ record ShardFolder(Path path) {
   private static final String PROVENANCE_NAME = "provenance";
   private static final SealedFile FIRST_ERA = new SealedFile("hindsight-first-era", 1);
   private static final String FIRST_ERA_NAME = "first-era";
+  private static final long MIXED = -1;
 
   /** Null if it has no intact note. */
   @Nullable Provenance provenance() {
-    return read(PROVENANCE, PROVENANCE_NAME).map(Provenance::decode).orElse(null);
+    return read(PROVENANCE, path.resolve(PROVENANCE_NAME)).map(Provenance::decode).orElse(null);
   }
 
-  private Optional<Decoder> read(SealedFile kind, String name) {
+  private static Optional<Decoder> read(SealedFile kind, Path file) {
     try {
-      return kind.readIfIntact(path.resolve(name));
+      return kind.readIfIntact(file);
     } catch (IOException refused) {
       throw new HindsightException(
           ErrorCode.NOT_READY, "cannot read " + refused.getMessage(), refused);
@@ -46,15 +48,37 @@ record ShardFolder(Path path) {
     PROVENANCE.write(Folders.create(path).resolve(PROVENANCE_NAME), provenance::encode);
   }
 
-  /** The {@link FirstEra} of its cluster. It is unknown if the folder has no intact note of it. */
+  /**
+   * The {@link FirstEra} of its cluster. It is unknown if the folder has no intact note of it, and
+   * of no cluster at all if its parts name different ones.
+   */
   long firstEra() {
-    return read(FIRST_ERA, FIRST_ERA_NAME).map(Decoder::number).orElse(FirstEra.UNKNOWN);
+    List<Long> named =
+        labels().stream()
+            .flatMap(label -> read(FIRST_ERA, label).stream())
+            .map(Decoder::number)
+            .distinct()
+            .toList();
+    return named.isEmpty() ? FirstEra.UNKNOWN : named.size() == 1 ? named.getFirst() : MIXED;
   }
 
-  /** It leaves a folder that already names a cluster as it is. */
+  /** Its data and its log have their own, since either can be swapped alone. */
+  private List<Path> labels() {
+    return Stream.concat(
+            Stream.of(path, path.resolve(StagingLog.FOLDER)), DataFolders.storesIn(path))
+        .filter(Files::isDirectory)
+        .map(part -> part.resolve(FIRST_ERA_NAME))
+        .toList();
+  }
+
+  /** It leaves a folder that names another cluster as it is. */
   void noteFirstEra(long era) throws IOException {
-    if (era != FirstEra.UNKNOWN && firstEra() == FirstEra.UNKNOWN) {
-      FIRST_ERA.write(Folders.create(path).resolve(FIRST_ERA_NAME), out -> out.number(era));
+    if (era != FirstEra.UNKNOWN && !FirstEra.differ(firstEra(), era)) {
+      for (Path label : labels()) {
+        if (read(FIRST_ERA, label).isEmpty()) {
+          FIRST_ERA.write(label, out -> out.number(era));
+        }
+      }
     }
   }
 

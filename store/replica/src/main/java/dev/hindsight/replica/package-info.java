@@ -46,8 +46,8 @@
  *   <li>{@code loads/ID/NUMBER}: Segments of running and recent loads.
  *   <li>{@code incoming/}: Files that are being copied from a peer.
  *   <li>{@code provenance}: The shard and the history that it is of.
- *   <li>{@code first-era}: The identity of its cluster. Folders of another go to {@code
- *       ../foreign/}.
+ *   <li>{@code first-era}: The identity of its cluster, also in {@code data-N/} and {@code log/}.
+ *       Folders of another go to {@code ../foreign/}.
  *   <li>{@code ../aside/}: Folders that were set aside. Only an operator deletes them.
  * </ul>
  *

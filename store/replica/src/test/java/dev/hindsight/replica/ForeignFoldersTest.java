@@ -102,6 +102,12 @@ class ForeignFoldersTest {
   }
 
   @Test
+  void soIsAShardsLogAlone() throws IOException {
+    startWithEarlier("f", "shard-1/log");
+    assertKept("f/foreign/shard-1.1/log");
+  }
+
+  @Test
   void aKeeperNeitherFencesItsStoreNorEndsTheEra() throws IOException {
     long era = cluster.catalog().history().era();
     startWithEarlier("a", "");
@@ -111,7 +117,9 @@ class ForeignFoldersTest {
 
   @Test
   void aShardThatNamesNoClusterGoesWithItsKeepersLog() throws IOException {
-    Files.deleteIfExists(earlier.resolve("b/shard-0/first-era"));
+    for (String part : List.of("", "log", "data-0")) {
+      Files.deleteIfExists(earlier.resolve("b/shard-0").resolve(part).resolve("first-era"));
+    }
     startWithEarlier("b", "");
     assertKept("b/foreign/shard-0.1/log");
   }

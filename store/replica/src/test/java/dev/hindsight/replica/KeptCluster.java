@@ -44,8 +44,8 @@ final class KeptCluster implements AutoCloseable {
   private static final List<String> MEMBERS = List.of(LEDGER);
 
   final LocalNetworks networks = new LocalNetworks();
-  final LedgerClient ledger;
-  final Writer writer;
+  LedgerClient ledger;
+  Writer writer;
 
   /** These nodes keep the log, and their shards hear of no commit. */
   final Set<String> deaf = ConcurrentHashMap.newKeySet();
@@ -71,9 +71,20 @@ final class KeptCluster implements AutoCloseable {
             first.shards().stream().flatMap(shard -> shard.nodes().stream()).distinct().toList());
     start(LEDGER);
     nodes.forEach(this::start);
+    connect();
+    awaitReady();
+  }
+
+  private void connect() {
     ledger = RemoteLedger.connect(client, MEMBERS);
     writer = new Writer(client, ledger, _ -> true, folder.resolve("client"));
-    awaitReady();
+  }
+
+  /** A client refuses a ledger that lacks what it has seen. */
+  void restartClient() {
+    writer.close();
+    ledger.close();
+    connect();
   }
 
   void start(String... names) {

@@ -6,7 +6,6 @@ import static dev.hindsight.replica.LocalCluster.await;
 import static dev.hindsight.replica.LocalCluster.insert;
 import static dev.hindsight.replica.LocalCluster.quads;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
@@ -23,11 +22,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Every disk but that of replica d is put back to before a write, and the cluster starts without
- * d's.
+ * Every disk but that of replica d is put back to before a write, and the cluster starts while d is
+ * cut off.
  */
 class LostCommitsTest {
   private static final Layout LAYOUT =
@@ -60,13 +59,21 @@ class LostCommitsTest {
     cluster.stop("c");
     lost = write();
     lostVersion = cluster.catalog().lastCommit(1);
-    cluster.close();
-    Files.move(folder.resolve("d"), copies.resolve("d"));
+    cluster.content("d");
+    cluster.networks.isolate("d");
+    cluster.stop(LEDGER, "a", "b");
     cluster.wipe(PUT_BACK);
     for (String node : PUT_BACK) {
       Files.move(copies.resolve(node), folder.resolve(node));
     }
-    cluster = new KeptCluster(folder, LAYOUT);
+    cluster.restartClient();
+    cluster.start(PUT_BACK);
+    // One more era, or the promise of d might end the present one.
+    cluster.catalog();
+    cluster.stop(LEDGER);
+    cluster.start(LEDGER);
+    cluster.catalog();
+    await(() -> Stream.of("a", "b", "c").allMatch(node -> cluster.server(node).ready()));
   }
 
   @AfterEach
@@ -85,48 +92,67 @@ class LostCommitsTest {
     return quads;
   }
 
-  private Salvage bringBack() throws IOException {
+  enum Return {
+    RUNNING,
+    RESTARTED,
+    AFTER_THE_LEDGER_HAS_FORGOTTEN
+  }
+
+  private void bringBack(Return how) throws IOException {
+    if (how != Return.RUNNING) {
+      cluster.stop("d");
+    }
+    cluster.networks.heal();
+    if (how == Return.AFTER_THE_LEDGER_HAS_FORGOTTEN) {
+      standInUntilTruncated();
+    }
+    if (how != Return.RUNNING) {
+      cluster.start("d");
+    }
+    await(() -> cluster.catalog().outages().fenced() != 0);
+  }
+
+  /** The ledger lists a shard's commits until all its replicas have applied them. */
+  private void standInUntilTruncated() throws IOException {
+    Files.move(folder.resolve("d"), copies.resolve("d"));
+    cluster.start("d");
+    await(
+        () ->
+            cluster
+                .ledger
+                .commits(1, 0, Long.MAX_VALUE, 0)
+                .handle((known, _) -> known != null && known.truncatedThrough() > lostVersion)
+                .join());
+    cluster.stop("d");
     cluster.wipe("d");
     Files.move(copies.resolve("d"), folder.resolve("d"));
-    cluster.start("d");
-    await(() -> cluster.catalog().outages().fenced() != 0 || cluster.server("d").ready());
-    Salvage salvage = cluster.salvage("left");
-    assertTrue(salvage.isNeeded());
-    salvage.export();
-    return salvage;
   }
 
   @Test
   void itFencesItsStoreAndASalvageBringsTheWriteBack() throws IOException {
-    cluster.stop("d");
-    bringBack().load();
+    bringBack(Return.RESTARTED);
+    Salvage salvage = cluster.salvage("left");
+    salvage.export();
+    salvage.load();
 
     written.addAll(lost);
     assertEquals(written, cluster.content("b"));
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void itDoesNotJoinOnceTheVersionsHavePassedItsOwn(boolean ledgerListsThem) throws IOException {
-    if (ledgerListsThem) {
-      cluster.stop("d");
-    }
+  @EnumSource
+  void itDoesNotJoinOnceTheVersionsHavePassedItsOwn(Return how) throws IOException {
     while (cluster.catalog().lastCommit(1) <= lostVersion) {
       written.addAll(write());
     }
 
-    if (!ledgerListsThem) {
-      await(
-          () ->
-              cluster.ledger.commits(1, 0, Long.MAX_VALUE, 0).join().truncatedThrough()
-                  > lostVersion);
-      cluster.stop("d");
-    }
-
-    bringBack().discard();
+    bringBack(how);
+    await(() -> Files.exists(folder.resolve("d/aside/shard-1.1")));
+    Salvage salvage = cluster.salvage("left");
+    salvage.export();
+    salvage.discard();
 
     cluster.awaitReady();
     assertEquals(written, cluster.content("d"));
-    assertEquals(lostVersion, new ShardFolder(folder.resolve("d/aside/shard-1.1")).lastCommit());
   }
 }

@@ -89,12 +89,13 @@ record NextRelease(Path classes) {
           private long number;
           dev.hindsight.wire.Network wire;
           static final SealedFile NEXT = new SealedFile("hindsight-keeper", 2);
-          static dev.hindsight.core.Decoder either(Path file) throws IOException {
-            try { return NEXT.read(file); } catch (IOException earlier) { return NOTES.read(file); }
+          static Optional<Decoder> either(Path file) throws IOException {
+            Optional<Decoder> next = NEXT.readIfIntact(file);
+            return next.isPresent() ? next : NOTES.readIfIntact(file);
           }
           """,
-                  "NOTES.read(folder",
-                  "either(folder",
+                  "NOTES.readIfIntact(notesFile",
+                  "either(notesFile",
                   "NOTES.write(",
                   "(wire.level() >= 3 ? NEXT : NOTES).write(")));
 

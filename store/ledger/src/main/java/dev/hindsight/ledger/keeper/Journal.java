@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -63,7 +64,7 @@ final class Journal implements AutoCloseable {
     logs = Folders.create(folder.resolve("log"));
     aside = Folders.create(AsideLogs.folderOf(folder));
     if (Files.exists(notesFile)) {
-      Decoder in = NOTES.readIfIntact(notesFile).orElse(null);
+      Decoder in = readNotes().orElse(null);
       if (in == null) {
         LOG.warn("{} is damaged, so the keeper counts as empty until it has caught up", notesFile);
       } else {
@@ -179,11 +180,14 @@ final class Journal implements AutoCloseable {
     }
   }
 
+  private Optional<Decoder> readNotes() throws IOException {
+    return NOTES.readIfIntact(notesFile);
+  }
+
   private boolean areNotesOnDisk() throws IOException {
     // A log has its own ancestry, which overrules the noted one.
     return Files.exists(notesFile)
-        && NOTES
-            .readIfIntact(notesFile)
+        && readNotes()
             .filter(in -> Notes.decode(in).with(notes.ancestry()).equals(stored(notes)))
             .isPresent();
   }
