@@ -22,6 +22,8 @@ public final class Catalog {
   /** With a store's id, the setting that has its {@link #narrowedVersion}. */
   private static final String NARROWED = "narrowed/";
 
+  private static final String BELOW_LEVEL = "below-level/v1/";
+
   private final int level;
   private final long version;
   private final Layout layout;
@@ -119,6 +121,26 @@ public final class Catalog {
   /** This version at that level, unless it is past it. */
   public Catalog atLevel(int least) {
     return edited(draft -> draft.level = Math.max(level, least));
+  }
+
+  /** The writes up to this version may have been made by releases that lack a level. */
+  public long lastVersionBelow(int wanted) {
+    return level < wanted
+        ? version
+        : Long.parseLong(settings.getOrDefault(BELOW_LEVEL + wanted, "0"));
+  }
+
+  private Catalog raisedTo(int least) {
+    return atLevel(least)
+        .edited(
+            draft -> {
+              draft.version++;
+              boolean written =
+                  layout.shards().stream().anyMatch(shard -> lastCommit(shard.id()) > 0);
+              for (int next = level + 1; written && next <= least; next++) {
+                draft.settings = draft.settings.plus(BELOW_LEVEL + next, Long.toString(version));
+              }
+            });
   }
 
   public Layout layout() {
@@ -306,7 +328,7 @@ public final class Catalog {
   public Catalog apply(Change change) {
     return switch (change) {
       case CommitRecord record -> edited(draft -> write(record, draft));
-      case Change.RaiseLevel(int least) -> atLevel(least).skippedTo(version + 1, Map.of());
+      case Change.RaiseLevel(int least) -> raisedTo(least);
       case LayoutChange step ->
           relaid(
                   version + 1,

@@ -60,7 +60,8 @@ final class Merger {
         stores |= 1L << parts.getLast().shard().store();
       }
       headers.write(version, stores, answer);
-      if (namesClears) {
+      if (namesClears && !parts.isEmpty()) {
+        range.requireNamedClears(version);
         writeClears(parts);
       }
       writeQuads(parts);

@@ -6,6 +6,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.OutageGate;
+import dev.hindsight.writer.protocol.LoggedChange;
 import java.util.List;
 
 /**
@@ -60,6 +61,16 @@ record Range(Catalog catalog, long since, long through, long stores, boolean rea
     }
     OutageGate.requireInService(catalog, stores);
     return this;
+  }
+
+  /** Fails for a write that release 0.4.0 may have kept, without the names of what it cleared. */
+  void requireNamedClears(long version) {
+    if (version <= catalog.lastVersionBelow(LoggedChange.NAMED_CLEARS_LEVEL)) {
+      throw new HindsightException(
+          ErrorCode.VERSION_GONE,
+          "version %d is from before the upgrade to 0.5.0, so it is not known which graphs it cleared; take the writes with 'changes --since', and drop or replace such graphs again yourself"
+              .formatted(version));
+    }
   }
 
   private HindsightException gone(String why) {

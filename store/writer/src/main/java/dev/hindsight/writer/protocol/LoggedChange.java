@@ -19,6 +19,9 @@ import java.util.List;
 public record LoggedChange(long version, long previous, byte[] change, int subtracted, int added) {
   private static final int OVERHEAD_BYTES = 64;
 
+  /** From this level on, every replica keeps the {@link #clearedGraphs}. */
+  public static final int NAMED_CLEARS_LEVEL = 2;
+
   /** The place among its sources of the quads that it clears. Its segments follow, from 0. */
   public static final int CLEARED = -1;
 
