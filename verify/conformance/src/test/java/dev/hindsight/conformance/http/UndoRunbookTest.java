@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the commands of docs/runbooks/undo-delete.md as they are printed. */
 class UndoRunbookTest extends OnTwoClusters {
@@ -164,5 +165,13 @@ class UndoRunbookTest extends OnTwoClusters {
     primary.send("POST", "/claim?store=b&take=true", "text/plain", "urn:doc:1").ok();
     primary.send("POST", "/load", PATCH, patch).ok();
     assertEquals(4, export(primary).size());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aTripleThatALaterWriteDeletedFromEveryGraphStaysAway() throws IOException {
+    assertUndone(
+        "Roll the store back",
+        client -> client.update("DELETE DATA { <urn:drug:1> <urn:dose> 'old' }").ok());
   }
 }
