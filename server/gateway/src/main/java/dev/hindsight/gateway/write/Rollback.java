@@ -51,7 +51,6 @@ public final class Rollback {
     call.exchange().notes().putAll(Map.of("store", store.name(), "to", version));
     BulkLoad load = Fiber.await(call.backend().writer().beginLoad(commits.prepare(Write.EMPTY)));
     try {
-      Rewinds.note(load, store.mask(), version);
       Queue<Shard> shards = new ConcurrentLinkedQueue<>(catalog.layout().shardsOf(store.id()));
       Runnable reader =
           () -> {

@@ -15,6 +15,7 @@ import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.catalog.Standby;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Quad;
@@ -451,5 +452,17 @@ class LedgerStateTest {
             Writes.commit(CommitRecord.builder().empty(1).build(Writes.id(version())), List.of())));
 
     assertRefused(Reason.ABORTED, execute(late));
+  }
+
+  @Test
+  void aStandbyDropsAStoreOnlyFromTheSecondLevel() {
+    Standby.Step step = new Standby.Step(null, new Standby(true, 1, 5, 5, 0));
+    assertCommitted(
+        execute(Writes.commit(CommitRecord.builder().step(step).build(Writes.id(0)), List.of())));
+    LayoutChange drop = new LayoutChange.DropStore("genes");
+    assertEquals(Outcome.Refused.invalid(Standby.REFUSAL), amend(drop));
+    assertCommitted(amend(new Change.RaiseLevel(2)));
+    assertCommitted(amend(drop));
+    assertTrue(Standby.awaitsRefill(state.catalog()));
   }
 }

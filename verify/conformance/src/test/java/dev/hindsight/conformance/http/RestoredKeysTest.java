@@ -35,8 +35,9 @@ class RestoredKeysTest extends OnTwoClusters {
   }
 
   @Test
-  void aWriteThatIsRolledBackIsNotAcknowledgedUntilItIsRestored() throws Exception {
+  void aWriteThatARestoreUndoesIsNotAcknowledgedUntilItIsBack() throws Exception {
     long before = version(keyed(primary, 1));
+    save();
     primary
         .send(
             "POST",
@@ -49,6 +50,8 @@ class RestoredKeysTest extends OnTwoClusters {
     List<String> all = export(primary);
     attach();
     primary.send("POST", "/rollback?store=b&to=" + before).ok();
+    assertEquals(last, version(write(primary, 3)), "a rollback is only a later write");
+    assertEquals(0, run(primary, "restore", "--store=b", saved, "--to", before));
     assertUndone(primary);
 
     save();
@@ -58,11 +61,12 @@ class RestoredKeysTest extends OnTwoClusters {
     assertUndone(primary);
 
     long without = newest();
+    save();
     assertEquals(0, run(primary, "restore", "--store=b", saved, "--to", last));
     keyed(primary, 2).ok();
     write(primary, 3).ok();
     assertEquals(all, export(primary));
-    primary.send("POST", "/rollback?store=b&to=" + without).ok();
+    assertEquals(0, run(primary, "restore", "--store=b", saved, "--to", without));
     assertUndone(primary);
   }
 
