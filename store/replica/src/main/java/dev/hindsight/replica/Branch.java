@@ -182,6 +182,13 @@ final class Branch implements KeptLog.Observer {
     return version <= catalog().version() && !catalog().history().skipped(version);
   }
 
+  /** Whether a history is its present one, or an earlier one that began after a version. */
+  boolean hasRunAs(long history, long after) {
+    return catalog().history().name() == history
+        || catalog().history().eras().stream()
+            .anyMatch(era -> era.number() == history && era.first() > after);
+  }
+
   /** The last version that it shares with another. */
   long partsFrom(Branch other) {
     Map<Long, Long> theirs = other.endsOfEras();

@@ -120,7 +120,7 @@ record Remains(Notes notes, List<Listing> logs, List<FoundReplica> shards) {
       return branch.includes(version)
           && (version <= lastShared
               || provenance == null
-              || provenance.history() == branch.catalog().history().name());
+              || branch.hasRunAs(provenance.history(), lastShared));
     }
 
     void encode(Encoder out) {
