@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -123,7 +124,10 @@ class RollingUpgradeTest {
   /** Only one node's note is left to say that the level has risen. */
   private void forceAStartFromLogsThatLackTheRise() throws IOException {
     NODES.forEach(node -> cluster.local().process(node).kill());
-    Files.copy(folderOf("node-3").resolve("level"), copies.resolve("node-3/level"));
+    Files.copy(
+        folderOf("node-3").resolve("level"),
+        copies.resolve("node-3/level"),
+        StandardCopyOption.REPLACE_EXISTING);
     for (String node : List.of("node-2", "node-3")) {
       Folders.delete(folderOf(node));
       TestFolders.copy(copies.resolve(node), folderOf(node));
