@@ -6,6 +6,8 @@ import { show } from "./redraw.js";
 
 const seconds = (value) => millis(value * 1000);
 
+const limit = (cores) => (cores ? `${cores} ${cores === 1 ? "core" : "cores"} a gateway` : "");
+
 /** Only administrators may see what others use. */
 const useOrNothing = () =>
   json("queries/clients").catch((failure) => {
@@ -16,8 +18,15 @@ const useCard = ({ clients }) =>
   card(
     bar("Use by client"),
     table(
-      ["Client", "CPU", "Requests", "Refused"],
-      clients.map((use) => [use.client, seconds(use.cpuSeconds), count(use.requests), count(use.refusals)]),
+      ["Client", "CPU", "Limit", "Requests", "Refused", "Last refusal"],
+      clients.map((use) => [
+        use.client,
+        seconds(use.cpuSeconds),
+        limit(use.maxCores),
+        count(use.requests),
+        count(use.refusals),
+        use.lastRefusal ?? "",
+      ]),
       clients.map((use) => use.client),
     ),
     note("Since each gateway started."),

@@ -8,9 +8,10 @@ const STATES = { serving: "good", building: "pinned", outdated: "pinned", silent
 
 const groupLink = (number) => (number > 0 ? html("a", { href: `#copies/${number}` }, `group ${number}`) : "none");
 
-function content(number, { holders, predicates }) {
+function content(number, { holders, predicates }, gateways) {
+  const isSilent = (name) => gateways.some(({ gateway, state }) => gateway === name && state === "silent");
   return card(
-    bar(`Group ${number}`, holders.map((name) => chip(name))),
+    bar(`Group ${number}`, holders.map((name) => (isSilent(name) ? chip(`${name}: silent`, STATES.silent) : chip(name)))),
     table(
       ["Predicate", "Triples", "From"],
       predicates.map(({ predicate, triples, stores }) => [
@@ -51,7 +52,7 @@ export async function copiesPage(_, number) {
         note(`Why these copies: ${why}.`, neverCopied.length > 0 && ` Never copied: ${neverCopied.join(", ")}.`),
         groups.length > 0 && table(["Group", "Covers queries", "Predicates", "Size", "Holders"], groupRows),
       ),
-      ...(chosen ? [content(number, chosen)] : []),
+      ...(chosen ? [content(number, chosen, gateways)] : []),
       card(bar("Gateways"), table(["Gateway", "Group", "State", "Memory", "No store", "Why"], gatewayRows)),
     );
 }

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An expected failure. It has no stack trace, so refusing under load is cheap. */
 public class HindsightException extends RuntimeException {
+  private static final String NOT_APPLIED = "the write was not applied: ";
+
   private final ErrorCode code;
 
   public HindsightException(ErrorCode code, String message) {
@@ -27,6 +29,18 @@ public class HindsightException extends RuntimeException {
     return failure instanceof HindsightException known
         ? known
         : new HindsightException(ErrorCode.INTERNAL, failure.toString(), failure);
+  }
+
+  /** The failure of a try that has certainly written nothing. */
+  public static HindsightException notApplied(@Nullable String why, @Nullable Throwable cause) {
+    return new HindsightException(ErrorCode.WRITE_NOT_APPLIED, NOT_APPLIED + why, cause);
+  }
+
+  /** Without the words of {@link #notApplied}, for a write that another try may have applied. */
+  public HindsightException withoutVerdict() {
+    return getMessage().contains(NOT_APPLIED)
+        ? new HindsightException(code, getMessage().replace(NOT_APPLIED, ""), getCause())
+        : this;
   }
 
   public ErrorCode code() {

@@ -20,7 +20,8 @@ public enum Service {
   RUNNING,
   HEALTH,
   DISK,
-  SHARDING;
+  SHARDING,
+  SHAPES;
 
   /** Whether its callers go in rounds and bunches, and so expect to wait some milliseconds. */
   boolean isPaced() {

@@ -242,6 +242,11 @@ public final class Learner implements QueryRunner, AutoCloseable {
     return ask(() -> Reports.shapes(shapes.all(), decisions));
   }
 
+  /** Fails with {@code NOT_FOUND} unless this gateway has run the shape. It does not wait. */
+  public void requireKnown(String id) {
+    var _ = known(id);
+  }
+
   /** One shape's traffic, classes, plans, evidence and changes of plan. */
   public Map<String, Object> shape(String id) {
     return ask(() -> Reports.shape(known(id), decisions, System.nanoTime()));

@@ -32,6 +32,7 @@ import dev.hindsight.gateway.http.PassiveBalancers;
 import dev.hindsight.gateway.outbound.AllowedAddresses;
 import dev.hindsight.gateway.outbound.Fetcher;
 import dev.hindsight.gateway.outbound.RemoteEndpoints;
+import dev.hindsight.gateway.routes.ClusterShapes;
 import dev.hindsight.gateway.routes.CopyRoutes;
 import dev.hindsight.gateway.routes.Fleet;
 import dev.hindsight.gateway.routes.Metrics;
@@ -221,6 +222,7 @@ public final class Gateway implements AutoCloseable {
         new Router(
             backend,
             learner,
+            new ClusterShapes(learner, network, network.loops(), gateways),
             forwarder,
             new CopyRoutes(
                 network, gateways, settings.copies(), copies, membership, demands, views),

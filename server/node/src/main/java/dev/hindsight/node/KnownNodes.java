@@ -7,6 +7,7 @@ import dev.hindsight.gateway.routes.ReplicaCensus;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.member.Member;
 import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.wire.Network;
 import java.net.URI;
@@ -68,7 +69,7 @@ record KnownNodes(
         .thenApply(_ -> asked.stream().map(CompletableFuture::join).toList());
   }
 
-  /** Those of the nodes that gateways depend on. */
+  /** All the roles of each node that gateways depend on. */
   static Map<String, Set<Role>> roles(ClusterConfig config, Layout layout) {
     Map<String, Set<Role>> roles = new TreeMap<>();
     for (Role role : List.of(Role.LEDGER, Role.RELAY, Role.PLANNER)) {
@@ -77,6 +78,12 @@ record KnownNodes(
     layout.shards().stream()
         .filter(shard -> !shard.retired())
         .forEach(shard -> add(roles, shard.nodes(), Role.REPLICA));
+    for (NodeConfig node : config.nodes()) {
+      Set<Role> listed = roles.get(node.name());
+      if (listed != null) {
+        listed.addAll(node.roles());
+      }
+    }
     return roles;
   }
 

@@ -111,7 +111,6 @@ public final class Committer {
             : cause;
     return cause.code().httpStatus() < 500 || cause.code() == ErrorCode.WRITE_NOT_APPLIED
         ? cause
-        : new HindsightException(
-            ErrorCode.WRITE_NOT_APPLIED, "the write was not applied: " + told.getMessage(), cause);
+        : HindsightException.notApplied(told.getMessage(), cause);
   }
 }

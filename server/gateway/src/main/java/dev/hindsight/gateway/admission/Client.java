@@ -4,6 +4,7 @@ import dev.hindsight.core.Tries;
 import dev.hindsight.wire.CpuAccount;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** What a gateway knows of one client. For any thread. */
 public final class Client extends CpuAccount {
@@ -12,6 +13,9 @@ public final class Client extends CpuAccount {
 
   final LongAdder requests = new LongAdder();
   final LongAdder refusals = new LongAdder();
+
+  /** What it was told when it was last refused. */
+  volatile @Nullable String lastRefusal;
 
   /** How often it may run a query as a light one, though the shape has lately been slow. */
   final Tries tries = new Tries(1);

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.admission;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Comparator;
@@ -7,20 +8,39 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The clients that any event loop remembers, and what they have used. For any thread. */
 public final class Clients {
   /** Bounds the labels of the metrics. */
   private static final int MOST_SHOWN = 50;
 
-  /** What the clients of one name have used. */
-  public record Use(String client, double cpuSeconds, long requests, long refusals) {
+  /**
+   * What the clients of one name have used.
+   *
+   * @param maxCores their limit on each gateway, if they have one
+   * @param lastRefusal the reason for the latest refusal, from where they had the most
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record Use(
+      String client,
+      double cpuSeconds,
+      long requests,
+      long refusals,
+      @Nullable Double maxCores,
+      @Nullable String lastRefusal) {
     public Use plus(Use other) {
       return new Use(
           client,
           cpuSeconds + other.cpuSeconds,
           requests + other.requests,
-          refusals + other.refusals);
+          refusals + other.refusals,
+          maxCores != null ? maxCores : other.maxCores,
+          refusals >= other.refusals ? lastRefusal : other.lastRefusal);
+    }
+
+    public Use countsOnly() {
+      return new Use(client, cpuSeconds, requests, refusals, null, null);
     }
   }
 
@@ -41,7 +61,9 @@ public final class Clients {
                         each.name,
                         each.usedNanos() / 1e9,
                         each.requests.sum(),
-                        each.refusals.sum()))
+                        each.refusals.sum(),
+                        each.isLimited() ? each.cores() : null,
+                        each.lastRefusal))
             .toList());
   }
 

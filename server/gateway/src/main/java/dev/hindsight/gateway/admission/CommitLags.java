@@ -1,7 +1,6 @@
 package dev.hindsight.gateway.admission;
 
 import dev.hindsight.catalog.Store;
-import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.util.concurrent.TimeUnit;
 
@@ -60,9 +59,7 @@ final class CommitLags {
   HindsightException explain(long stores, HindsightException refusal) {
     return (failing & stores) == 0
         ? refusal
-        : new HindsightException(
-            ErrorCode.WRITE_NOT_APPLIED,
-            "the write was not applied: a store that it needs takes no writes just now");
+        : HindsightException.notApplied("a store that it needs takes no writes just now", null);
   }
 
   /** The longest lag of those stores that have their probes. */

@@ -428,7 +428,8 @@ public abstract class Job implements Congestion, AutoCloseable {
   }
 
   /** Counts it among its client's refusals. */
-  public final void wasRefused() {
+  public final void wasRefused(String why) {
+    seat.client.lastRefusal = why;
     seat.client.refusals.increment();
   }
 

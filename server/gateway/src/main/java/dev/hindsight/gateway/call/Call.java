@@ -32,6 +32,7 @@ import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -504,9 +505,9 @@ public final class Call implements AutoCloseable {
 
   /** Hears of the failure that ends it. */
   public void failed(HindsightException failure) {
-    ErrorCode told = exchange.failure();
-    if ((told != null ? told : failure.code()) == ErrorCode.OVERLOADED) {
-      job.wasRefused();
+    HindsightException told = Objects.requireNonNullElse(exchange.failedWith(), failure);
+    if (told.code() == ErrorCode.OVERLOADED) {
+      job.wasRefused(told.getMessage());
     }
   }
 

@@ -67,7 +67,7 @@ public final class Exchange {
   private @Nullable Deadline deadline;
   private @Nullable String mediaType;
   private @Nullable ErrorCode outcome;
-  private @Nullable ErrorCode failed;
+  private @Nullable HindsightException failed;
   private @Nullable InetAddress forwardedClient;
   private boolean forwardedSecurely;
   private @Nullable String caller;
@@ -468,11 +468,14 @@ public final class Exchange {
       outcome = ErrorCode.WRITE_OUTCOME_UNKNOWN;
       failure = UnseenRepeats.inDoubt(failure);
     }
+    if (outcome == ErrorCode.WRITE_OUTCOME_UNKNOWN) {
+      failure = failure.withoutVerdict();
+    }
     int status = failure.code().httpStatus();
     if (response.hasEnded()) {
       return;
     }
-    failed = failure.code();
+    failed = failure;
     response.discardUnsent();
     if (response.isCommitted() || !connection.channel.isActive()) {
       response.abort();
@@ -495,6 +498,12 @@ public final class Exchange {
 
   /** The code that the request failed with, if it did. */
   public @Nullable ErrorCode failure() {
+    HindsightException told = failed;
+    return told == null ? null : told.code();
+  }
+
+  /** The same with its message. */
+  public @Nullable HindsightException failedWith() {
     return failed;
   }
 

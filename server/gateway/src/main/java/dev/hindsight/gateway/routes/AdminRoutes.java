@@ -9,6 +9,8 @@ import dev.hindsight.gateway.access.TokenOrder;
 import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.routes.ClusterShapes.Action;
+import dev.hindsight.gateway.routes.ClusterShapes.Order;
 import dev.hindsight.gateway.write.Commits;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.wire.Fiber;
@@ -19,14 +21,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
 
 /**
  * Shapes and their plans, predicates and tokens.
  *
  * @param tellGateways returns once they have heard of a revocation
  */
-record AdminRoutes(Learner learner, Runnable tellGateways, ConcealedNames predicateNames) {
+record AdminRoutes(
+    Learner learner, ClusterShapes anywhere, Runnable tellGateways, ConcealedNames predicateNames) {
   private static final long USUAL_SEARCH_MILLIS = 30_000;
   private static final int MAX_PREDICATES = 1000;
 
@@ -46,7 +48,7 @@ record AdminRoutes(Learner learner, Runnable tellGateways, ConcealedNames predic
       long millis = call.parameters().millis("seconds", USUAL_SEARCH_MILLIS);
       answer = learner.regret((int) Math.ceilDiv(millis, 1000));
     } else if (path.size() == 1) {
-      answer = learner.shape(path.getFirst());
+      answer = anywhere.run(new Order(Action.SHOW, path.getFirst()));
     } else {
       answer = steer(call, path.getFirst(), path.getLast());
     }
@@ -55,11 +57,11 @@ record AdminRoutes(Learner learner, Runnable tellGateways, ConcealedNames predic
 
   private Object steer(Call call, String shape, String order) {
     String only = call.parameters().one("class");
-    Supplier<Object> change =
+    Order change =
         switch (order) {
-          case "pin" -> () -> learner.pin(shape, call.parameters().required("plan"), only);
-          case "unpin" -> () -> learner.unpin(shape, only);
-          case "forget" -> () -> learner.forget(shape);
+          case "pin" -> new Order(Action.PIN, shape, call.parameters().required("plan"), only);
+          case "unpin" -> new Order(Action.UNPIN, shape, null, only);
+          case "forget" -> new Order(Action.FORGET, shape);
           default -> throw Route.notFound(call.exchange());
         };
     List<Object> answers = new ArrayList<>();
@@ -72,7 +74,7 @@ record AdminRoutes(Learner learner, Runnable tellGateways, ConcealedNames predic
                     + " "
                     + call.parameters().all("plan")
                     + Objects.toString(only, ""))
-        .once(() -> answers.add(change.get()));
+        .once(() -> answers.add(anywhere.run(change)));
     return answers.isEmpty() ? Map.of("id", shape) : answers.getFirst();
   }
 

@@ -28,6 +28,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -80,7 +81,7 @@ public record CopyRoutes(
         percentWithNoStore(reports.values()),
         "groups",
         IntStream.range(0, groups.all().size())
-            .mapToObj(at -> group(catalog, at + 1, groups.all().get(at)))
+            .mapToObj(at -> group(catalog, at + 1, groups.all().get(at), reports.keySet()))
             .toList(),
         "gateways",
         gateways.stream().map(name -> gateway(name, groups, reports.get(name))).toList());
@@ -92,13 +93,14 @@ public record CopyRoutes(
         : "copies are switched off";
   }
 
-  private Map<String, Object> group(Catalog catalog, int number, Group group) {
+  private Map<String, Object> group(
+      Catalog catalog, int number, Group group, Set<String> answering) {
     return Json.object(
         "group", number,
         "percentOfQueries", percent(group.share()),
         "predicates", predicates(catalog, group.scope()).size(),
         "estimatedBytes", copies.sizes().bytes(catalog, group.scope()),
-        "holders", group.holders().size());
+        "holders", group.holders().stream().filter(answering::contains).count());
   }
 
   private Map<String, Object> content(Catalog catalog, Group group) {

@@ -42,6 +42,7 @@ public final class Router implements Consumer<Exchange> {
   public Router(
       Backend backend,
       Learner learner,
+      ClusterShapes shapes,
       Forwarder forwarder,
       CopyRoutes copies,
       RunningRoutes running,
@@ -67,7 +68,7 @@ public final class Router implements Consumer<Exchange> {
     this.changes = changes;
     sparql = new SparqlRoutes(learner, forwarder, copies);
     graphs = new GraphRoutes(graphBase, readiness);
-    admin = new AdminRoutes(learner, tellGateways, ConcealedNames.ofPredicates());
+    admin = new AdminRoutes(learner, shapes, tellGateways, ConcealedNames.ofPredicates());
   }
 
   @Override

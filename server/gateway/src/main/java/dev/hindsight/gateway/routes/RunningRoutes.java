@@ -3,6 +3,7 @@ package dev.hindsight.gateway.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.Release;
 import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.admission.Clients;
@@ -29,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * their other lists.
  */
 public final class RunningRoutes {
-  private static final long ASK_MILLIS = 1000;
 
   /** Of all gateways' requests, so many of the oldest are listed. */
   private static final int MAX_LISTED = 200;
@@ -167,22 +167,14 @@ public final class RunningRoutes {
 
   /** By name, the answers of the gateways that give one. */
   private Map<String, Found> askAll(Question question) {
-    byte[] request = Json.write(question);
-    Map<String, CompletableFuture<byte[]>> asked = new LinkedHashMap<>();
-    for (String name : gateways) {
-      if (!name.equals(network.self())) {
-        asked.put(name, network.call(name, Service.RUNNING, request, ASK_MILLIS));
-      }
-    }
     Map<String, Found> answers = new LinkedHashMap<>(Map.of(network.self(), answer(question)));
-    asked.forEach(
-        (name, reply) -> {
-          byte[] bytes = Fiber.await(reply.exceptionally(_ -> new byte[0]));
-          if (bytes.length > 0) {
-            answers.put(name, read(bytes, Found.class));
-          }
-          Fiber.breathe();
-        });
+    new OtherGateways(network, gateways)
+        .ask(Service.RUNNING, Json.write(question))
+        .forEach(
+            (name, reply) -> {
+              answers.put(name, read(reply, Found.class));
+              Fiber.breathe();
+            });
     return answers;
   }
 
@@ -191,8 +183,15 @@ public final class RunningRoutes {
       case RUNNING -> answerOfRunning(question);
       case SLOW -> fromHere(running.slow().of(question.owner()));
       case VIEWS -> fromHere(views.describe().stream().limit(MAX_LISTED).toList());
-      case CLIENTS -> new Found(List.of(), 0, clients.busiest());
+      case CLIENTS -> new Found(List.of(), 0, ownClients());
     };
+  }
+
+  /** A gateway of the first level fails on a field that it does not know. */
+  private List<Clients.Use> ownClients() {
+    return network.level() >= Release.SECOND_LEVEL
+        ? clients.busiest()
+        : clients.busiest().stream().map(Clients.Use::countsOnly).toList();
   }
 
   private Found fromHere(List<Map<String, Object>> entries) {

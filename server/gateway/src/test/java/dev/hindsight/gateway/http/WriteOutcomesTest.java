@@ -67,4 +67,27 @@ class WriteOutcomesTest {
       assertEquals("" + status, answer.split(" ", 3)[1], answer);
     }
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Origin, WRITE_NOT_APPLIED, false",
+    "Other, WRITE_OUTCOME_UNKNOWN, false",
+    "Other, WRITE_NOT_APPLIED, true"
+  })
+  void aMessageSaysNotAppliedOnlyIfTheOutcomeDoes(String header, ErrorCode outcome, boolean says)
+      throws IOException {
+    try (TestServer server =
+        new TestServer(
+            exchange -> {
+              exchange.outcomeIfFailed(outcome);
+              throw HindsightException.notApplied("store a is down", null);
+            })) {
+      String answer =
+          server.talk(
+              "POST / HTTP/1.1\r\nConnection: close\r\nIdempotency-Key: k\r\n%s: x\r\n\r\n"
+                  .formatted(header));
+      assertTrue(answer.contains("store a is down"), answer);
+      assertEquals(says, answer.contains("not applied"), answer);
+    }
+  }
 }

@@ -229,6 +229,66 @@ class ConsoleClusterTest extends InBrowser {
   }
 
   @Test
+  void aShapeThatOnlyAnotherGatewayHasRunIsShownAndSteered() {
+    cluster.announceLevel();
+    List<Client> pair = cluster.gateways(List.of("asked", "runner"), null, 0);
+    String shape = pair.getLast().query("ASK { ?s <urn:far> ?o }").header("Hindsight-Shape");
+    Client asked = pair.getFirst();
+    SmallCluster.await(() -> pair.getLast().get("/shapes/" + shape).status() == 200);
+    assertTrue(asked.get("/shapes/" + shape).ok().body().contains("urn:far"));
+    String badPin = "/shapes/" + shape + "/pin?plan=none";
+    assertEquals(
+        pair.getLast().send("POST", badPin).problem(), asked.send("POST", badPin).problem());
+    assertEquals("404 NOT_FOUND", asked.get("/shapes/none").problem());
+
+    browser.open(asked.url() + "/#shapes/" + shape);
+    browser.click("Pin to baseline");
+    browser.awaitText("#shape tbody", "pinned by an operator");
+    assertTrue(pair.getLast().get("/shapes/" + shape).json().get("pinned").asBoolean());
+  }
+
+  @Test
+  void aSilentGatewayIsNotCountedAsAHolder() {
+    load("a", numbered(40));
+    Client heard = cluster.gateways(List.of("heard", "mute"), null, 64 << 20).getFirst();
+    cluster.networks.isolate("mute");
+    try {
+      assertEquals(1, heard.get("/copies").json().at("/groups/0/holders").asInt());
+      browser.open(heard.url() + "/#copies/1");
+      browser.awaitText("#copies .bar .chip", "mute: silent");
+    } finally {
+      cluster.networks.heal();
+    }
+  }
+
+  @Test
+  void aClientIsShownWithItsLimitAndWhyItWasRefused() {
+    cluster.announceLevel();
+    Client guarded = cluster.gateway("root-token", List.of(), List.of());
+    Client root = guarded.token("root-token");
+    String order = "{\"name\": \"capped\", \"read\": [\"*\"], \"maxCores\": 0.01}";
+    Client capped =
+        guarded.token(
+            root.send("POST", "/tokens", "application/json", order)
+                .ok()
+                .json()
+                .get("token")
+                .asText());
+    load("a", numbered(3000));
+    Client.Reply reply;
+    do {
+      reply = capped.get("/sparql?timeout=1&query=" + Client.encode(ENDLESS));
+    } while (reply.status() == 504);
+    assertEquals("429 OVERLOADED", reply.problem());
+    assertEquals(0.01, root.get("/queries/clients").json().findPath("maxCores").asDouble());
+
+    browser.open(guarded.url() + "/#clients");
+    browser.type("#token", "root-token", Keys.ENTER);
+    browser.awaitText("#clients td", "0.01 cores");
+    browser.awaitText("#clients td", reply.json().get("detail").asText());
+  }
+
+  @Test
   void withoutTheLedgerTheStoresPageNamesTheNodesThatAreDown(@TempDir Path folder)
       throws Exception {
     try (SmallCluster broken = new SmallCluster(folder)) {

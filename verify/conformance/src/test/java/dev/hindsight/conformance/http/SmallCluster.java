@@ -10,6 +10,7 @@ import dev.hindsight.copy.CopySettings;
 import dev.hindsight.copy.SegmentService;
 import dev.hindsight.copy.placement.PlacementLoop;
 import dev.hindsight.core.LeakCheck;
+import dev.hindsight.core.Release;
 import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.gateway.access.Policy;
@@ -80,6 +81,7 @@ final class SmallCluster implements AutoCloseable {
   private final Map<String, ReplicaServer> replicas = new HashMap<>();
   private final Path folder;
   private final LedgerServer member;
+  private final NettyNetwork hub;
 
   /** Starts every node, and returns once the ledger serves. */
   SmallCluster(Path folder) {
@@ -94,7 +96,7 @@ final class SmallCluster implements AutoCloseable {
 
   SmallCluster(Path folder, List<String> running, Layout layout) {
     this.folder = folder;
-    NettyNetwork hub = networks.start("hub");
+    hub = networks.start("hub");
     member =
         keep(
             LedgerServer.start(
@@ -139,6 +141,11 @@ final class SmallCluster implements AutoCloseable {
               ledger.submit(barrier).completeOnTimeout(null, 1, TimeUnit.SECONDS).join()
                   instanceof Outcome.Refused);
     }
+  }
+
+  /** Lets the nodes send the latest level's messages. Until then they send the first level's. */
+  void announceLevel() {
+    hub.learnLevel(Release.OWN.highestLevel());
   }
 
   void awaitLedger() {
