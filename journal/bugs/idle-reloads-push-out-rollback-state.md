@@ -8,12 +8,10 @@ Found by a tester of rollbacks. After a bad `load --replace`, five loads of the 
 
 **Fix.** A replica still keeps a state before each marked write. It then compares the shard before and after, in the background, until it has found 2,000 changed quads, or one for a replacement. Only such writes count towards the five.
 
-A shard cannot add up its store's changes, and a rollback needs the state on every shard. So the other states stay too: up to 20 of writes that may be bulk together with other shards, and 20 of lesser ones, which give way first on a full disk.
+The shards of a store [add up their counts](uneven-bulk-write-loses-rollback-state.md). Up to 20 states from before lesser writes stay too, and give way first on a full disk.
 
 Merging only equal states was rejected: a reload with one new triple would have defeated it.
 
 **Test.** `HistoryHandoverTest.reloadsThatChangeLittleDoNotPushOutAState`.
 
 **Cost.** A load that changes little is looked up quad by quad, on each replica. A shard can have more than five states.
-
-**What is left.** In a store of several shards, a bulk write may leave one shard nearly untouched, as when all its triples have one subject. That shard drops its part of the state after 20 more such writes or idle reloads.

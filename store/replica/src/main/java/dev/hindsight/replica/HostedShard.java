@@ -342,7 +342,7 @@ final class HostedShard {
 
   private void maintain(LocalShard disk, Replica replica) {
     boolean caughtUp = replica.state() == Replica.State.SERVING;
-    tidy(() -> disk.past().maintain(caughtUp, layout().shard(shard).nodes()));
+    tidy(() -> disk.past().maintain(caughtUp, layout()));
     tidy(() -> disk.maintain(caughtUp));
   }
 

@@ -7,6 +7,7 @@ import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.writer.Write;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -15,6 +16,8 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -22,13 +25,17 @@ import java.util.stream.Stream;
  * that is loaded again changes none. Such a write must not push out the state before a real one.
  */
 enum Impact {
-  /** It changed too little to be a bulk write, as far as this shard can tell. */
+  /** It changed too little to be a bulk write. */
   MINOR,
 
-  /** It has not been measured, or may be a bulk write together with its store's other shards. */
+  /** Not all of its store's shards have told what it changed. */
   UNSURE,
 
   BULK;
+
+  /** The mark that says how many quads were changed in a range of keys. */
+  private static final Pattern COUNT =
+      Pattern.compile("changed-(\\d{1,10})-(\\d{1,10})-(\\d{1,10})");
 
   /** The name of the empty file that marks a kept state. One with no mark is {@link #BULK}. */
   String mark() {
@@ -42,22 +49,45 @@ enum Impact {
         .orElse(BULK);
   }
 
-  /** Compares a shard before and after a change, until enough has been found. It blocks. */
-  static Impact measure(
+  /** Adds up the counts among the marks that some shards have given one write. */
+  static Impact ofCounts(Set<String> marks) {
+    long keys = 0;
+    long changed = 0;
+    Set<String> ranges = new HashSet<>();
+    for (String mark : marks) {
+      Matcher count = COUNT.matcher(mark);
+      if (count.matches() && ranges.add(count.group(1))) {
+        keys += Long.parseLong(count.group(2)) - Long.parseLong(count.group(1));
+        changed += Long.parseLong(count.group(3));
+      }
+    }
+    if (changed >= Write.LEAST_BULK_QUADS) {
+      return BULK;
+    }
+    return keys == Shard.KEY_COUNT ? MINOR : UNSURE;
+  }
+
+  /**
+   * Compares a shard before and after a change, until enough has been found, and gives the mark
+   * with that count. It blocks.
+   */
+  static String measure(
       Shard shard, ShardChange change, ShardView before, ShardView after, BooleanSupplier stopped)
       throws IOException {
     // A replacement is a bulk write, however little it changes.
     int enough = change.clearedGraphs().isEmpty() ? Write.LEAST_BULK_QUADS : 1;
     Difference difference = new Difference(before, after, enough, stopped);
     difference.compare(change);
-    long changed = difference.changed.size();
-    if (changed >= enough) {
-      return BULK;
+    if (stopped.getAsBoolean()) {
+      throw new InterruptedIOException("the replica is stopping");
     }
-    long keys = shard.toKey() - shard.fromKey();
-    boolean hasHalfItsShare =
-        keys < Shard.KEY_COUNT && 2 * changed * Shard.KEY_COUNT >= enough * keys;
-    return hasHalfItsShare || stopped.getAsBoolean() ? UNSURE : MINOR;
+    int changed = difference.changed.size();
+    return "changed-"
+        + shard.fromKey()
+        + "-"
+        + shard.toKey()
+        + "-"
+        + (changed < enough ? changed : Write.LEAST_BULK_QUADS);
   }
 
   /** Collects the quads that only one of two views has. */

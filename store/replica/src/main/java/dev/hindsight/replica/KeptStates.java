@@ -27,6 +27,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
@@ -38,7 +39,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A shard as it was before each of its last few bulk writes. Each is a folder {@code FROM-TO},
  * named for the versions at which the shard was so, with hard links to its segments and a copy of
- * its manifest. An empty file in it marks the write's {@link Impact}. Methods block.
+ * its manifest. Empty files in it mark the write's {@link Impact}. Methods block.
  */
 final class KeptStates {
   private static final Logger LOG = LoggerFactory.getLogger(KeptStates.class);
@@ -48,6 +49,9 @@ final class KeptStates {
 
   /** Of each lesser {@link Impact}. They push out no state from before a write of a greater one. */
   static final int MOST_LESSER = 20;
+
+  /** The time that a state has for an {@link ImpactSurvey}, however many others follow it. */
+  private static final Duration RATING = Duration.ofSeconds(20);
 
   private static final Duration LONGEST = Duration.ofDays(7);
 
@@ -147,6 +151,30 @@ final class KeptStates {
     } catch (IOException | UncheckedIOException | HindsightException failure) {
       LOG.warn("The state before version {} is not kept: {}", commit, failure.getMessage());
     }
+  }
+
+  /** Notes what {@link Impact#measure} gave for a commit. That may be enough to rate it. */
+  synchronized void measured(long commit, String count) throws IOException {
+    for (State state : states()) {
+      if (state.to == commit - 1) {
+        Files.write(state.path.resolve(count), new byte[0]);
+      }
+    }
+    rate(commit, Impact.ofCounts(Set.of(count)));
+  }
+
+  /** By the commit that followed it, the names of each state's marks. */
+  synchronized Map<Long, Set<String>> marks() throws IOException {
+    Map<Long, Set<String>> marks = new HashMap<>();
+    for (State state : states()) {
+      marks.put(
+          state.to + 1,
+          Folders.list(state.path).stream()
+              .filter(file -> !FrozenSegments.isSegment(file) && !file.endsWith(MANIFEST))
+              .map(file -> file.toFile().getName())
+              .collect(Collectors.toSet()));
+    }
+    return marks;
   }
 
   /** Notes what a commit was found to have changed. A power cut may undo that, which is safe. */
@@ -352,7 +380,9 @@ final class KeptStates {
     List<State> all = states();
     List<State> states = new ArrayList<>();
     for (State state : all) {
-      if (isSurplus(state, all)) {
+      boolean awaitsRating =
+          state.impact == Impact.UNSURE && ages.of(state.path).compareTo(RATING) < 0;
+      if (!awaitsRating && isSurplus(state, all)) {
         delete(state);
       } else if (ages.of(state.path).compareTo(LONGEST) > 0) {
         shed(state);

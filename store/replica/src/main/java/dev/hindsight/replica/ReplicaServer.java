@@ -397,6 +397,10 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
         life.replica().require(read.history());
         yield life.replica().awaitApplied(read.lastCommit()).thenCompose(_ -> disk.read(read));
       }
+      case ReplicaRequest.ListMarks(long history) -> {
+        life.replica().require(history);
+        yield disk.past().survey.answer();
+      }
       case ReplicaRequest.OfferHistory offer -> {
         life.replica().require(offer.history());
         yield life.replica()

@@ -1,5 +1,6 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -30,6 +31,7 @@ final class RetainedHistory {
   final ChangeLog changes;
   final KeptStates kept;
   final HistoryBackfill backfill;
+  final ImpactSurvey survey;
   private final KeptScrub scrub;
   private final Shard shard;
   private final Executor threads;
@@ -50,6 +52,7 @@ final class RetainedHistory {
     backfill =
         new HistoryBackfill(
             new HistoryFetcher(changes, kept, history, peers), shard.id(), applied, threads);
+    survey = new ImpactSurvey(kept, peers, history, threads);
     scrub = new KeptScrub(kept, backfill::hurry);
   }
 
@@ -76,7 +79,9 @@ final class RetainedHistory {
       ShardView after = store.view(version);
       Blocking.run(
               threads,
-              () -> kept.rate(version, Impact.measure(shard, change, before, after, () -> stopped)))
+              () ->
+                  kept.measured(
+                      version, Impact.measure(shard, change, before, after, () -> stopped)))
           .whenComplete((_, _) -> List.of(before, after).forEach(ShardView::close));
     } catch (RuntimeException failure) {
       before.close();
@@ -159,13 +164,14 @@ final class RetainedHistory {
         .completeOnTimeout(false, PASS_WAIT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  /** Trims and scrubs, and has what is missing fetched from some nodes. It blocks. */
-  void maintain(boolean caughtUp, List<String> nodes) throws IOException {
+  /** Trims and scrubs, and has what is missing fetched. It blocks. */
+  void maintain(boolean caughtUp, Layout layout) throws IOException {
     if (changes.takeDamage()) {
       backfill.hurry();
     }
     if (caughtUp) {
-      backfill.advance(nodes);
+      backfill.advance(layout.shard(shard.id()).nodes());
+      survey.advance(layout.shardsOf(shard.store()));
     }
     scrub.schedule.advance(threads);
     try {

@@ -1,5 +1,6 @@
 package dev.hindsight.replica;
 
+import static dev.hindsight.replica.LocalCluster.LEFT;
 import static dev.hindsight.replica.LocalCluster.RIGHT;
 import static dev.hindsight.replica.LocalCluster.VOTERS;
 import static dev.hindsight.replica.LocalCluster.await;
@@ -12,6 +13,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
 import dev.hindsight.storage.FrozenSegments;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
@@ -196,12 +199,44 @@ class HistoryHandoverTest {
     }
   }
 
+  @Test
+  void aShardThatABulkWriteLeftAloneKeepsItsStateThroughIdleReloads() throws IOException {
+    Term hub = Term.iri("urn:hub");
+    long bulk =
+        cluster.write(
+            insert(
+                quads(LEFT, 0, 3_000).stream()
+                    .map(quad -> new Quad(hub, quad.predicate(), quad.object(), LEFT))
+                    .toList()));
+    for (int reload = 0; reload <= KeptStates.MOST_LESSER; reload++) {
+      cluster.write(Write.of(List.of(), quads(LEFT, 0, 2_000), List.of()));
+    }
+    cluster.content("a");
+    List<Path> folders =
+        List.of(
+            cluster.folderOf("a").resolve("shard-0/kept"),
+            cluster.folderOf("a").resolve("shard-1/kept"));
+    folders.forEach(HistoryHandoverTest::awaitRatings);
+    cluster.stop("a");
+    for (Path kept : folders) {
+      KeptStates states = new KeptStates(kept);
+      states.maintain(() -> 1L << 40, 1L << 40);
+      assertTrue(states.marks().containsKey(bulk), states.describe());
+    }
+  }
+
+  private static void awaitRatings(Path kept) {
+    await(
+        () ->
+            SharedDisk.children(kept)
+                .noneMatch(state -> Files.exists(state.resolve(Impact.UNSURE.mark()))));
+  }
+
   private boolean isKeptOnceMeasured(long commit) throws IOException {
     cluster.content("a");
     Path kept = stateOn("a").getParent();
     assertTrue(Files.exists(kept.resolve((commit - 1) + "-" + (commit - 1))));
-    await(
-        () -> SharedDisk.children(kept).noneMatch(state -> Files.exists(state.resolve("unsure"))));
+    awaitRatings(kept);
     cluster.stop("a");
     new KeptStates(kept).maintain(() -> 1L << 40, 1L << 40);
     boolean isKept = Files.exists(stateOn("a"));

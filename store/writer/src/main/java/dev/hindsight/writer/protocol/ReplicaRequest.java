@@ -137,6 +137,9 @@ public sealed interface ReplicaRequest {
    */
   record HandOver() implements ReplicaRequest {}
 
+  /** Asks what is known of the writes before which a replica keeps states. From level 2. */
+  record ListMarks(long history) implements ReplicaRequest {}
+
   /** The tags are sent: never reuse one. */
   default byte[] encode(int shard) {
     Encoder out = new Encoder(256).number(shard);
@@ -198,6 +201,7 @@ public sealed interface ReplicaRequest {
       case OfferHistory(long history, String node, int source, long epoch) ->
           out.number(66).number(history).string(node).number(source).number(epoch);
       case HandOver _ -> out.number(67);
+      case ListMarks(long history) -> out.number(68).number(history);
       case ReadKept(long history, long reading, long page, long version, long lastCommit) ->
           out.number(30)
               .number(history)
@@ -238,6 +242,7 @@ public sealed interface ReplicaRequest {
       case 65 -> new ReadStateFile(in.string(), in.string(), in.number());
       case 66 -> new OfferHistory(in.number(), in.string(), in.natural(), in.number());
       case 67 -> new HandOver();
+      case 68 -> new ListMarks(in.number());
       default -> throw Decoder.malformed("unknown request to a replica");
     };
   }
