@@ -5,6 +5,7 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,13 @@ record Provenance(Identity shard, long history, boolean mirror) {
         noted.history == history.name() || history.ancestry().replaced().contains(noted.history);
     return !noted.shard.isIn(layout)
         || (!related && lastCommit >= history.ancestry().firstVersion());
+  }
+
+  /** See {@code Replicas.stores}. */
+  static void addStore(@Nullable Provenance noted, Map<Integer, String> stores) {
+    if (noted != null && !noted.mirror) {
+      stores.put(noted.shard.id, noted.shard.store);
+    }
   }
 
   void encode(Encoder out) {

@@ -152,6 +152,19 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
   }
 
   @Override
+  public CompletableFuture<Map<Integer, String>> stores() {
+    return Blocking.call(
+        ASIDE,
+        () -> {
+          Map<Integer, String> stores = new TreeMap<>();
+          for (int shard : folders.ids()) {
+            Provenance.addStore(folders.of(shard).provenance(), stores);
+          }
+          return stores;
+        });
+  }
+
+  @Override
   public CompletableFuture<?> disown(long firstEra) {
     return Blocking.call(
         ASIDE,

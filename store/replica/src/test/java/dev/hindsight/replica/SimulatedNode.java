@@ -383,6 +383,13 @@ public final class SimulatedNode implements Replicas {
   }
 
   @Override
+  public CompletableFuture<Map<Integer, String>> stores() {
+    Map<Integer, String> stores = new TreeMap<>();
+    platters().values().forEach(platter -> Provenance.addStore(platter.provenance, stores));
+    return CompletableFuture.completedFuture(stores);
+  }
+
+  @Override
   public boolean diskTakesWrites() {
     return true;
   }

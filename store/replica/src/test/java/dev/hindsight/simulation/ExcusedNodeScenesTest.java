@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.replica.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,10 +80,16 @@ class ExcusedNodeScenesTest extends Scene {
     assertFalse(request.isAcknowledged());
   }
 
-  @Test
-  void aReplicaThatIsAheadOfTheForcedStartFencesItsStoreAtOnce() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplicaThatIsAheadOfTheForcedStartFencesItsStoreAtOnce(boolean split) {
     begin("abc,d");
     SimulatedNode.Disk old = cluster.copyOf("a");
+    if (split) {
+      starve("c");
+      amend(new LayoutChange.SplitShard(1));
+      simulator.run(3_000);
+    }
     writeWithoutC(GATEWAY);
     cluster.putBack("a", old);
     startWithout("b");

@@ -3,8 +3,11 @@ package dev.hindsight.simulation;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.Release;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Members are started anew on other machines, while their old processes are only cut off. */
@@ -19,11 +22,15 @@ class ReplacedMemberScenesTest extends Scene {
     return cluster.await(cluster.clients.snapshot(GATEWAY)).isPresent();
   }
 
-  @Test
-  void theOldProcessMakesNoMajorityForAReader() {
+  @ParameterizedTest
+  @ValueSource(ints = {Release.FIRST_LEVEL, Release.SECOND_LEVEL})
+  void theOldProcessMakesNoMajorityForAReader(int replacedAtLevel) {
+    simulator.level = replacedAtLevel;
     begin("a b c");
     cutOff("1G");
     replace("1");
+    simulator.level = Release.SECOND_LEVEL;
+    simulator.run(1_000);
     cutOff("13G");
     simulator.lose = simulator.lose.or(message -> message.crosses(List.of("1")));
     simulator.run(8_000);

@@ -79,7 +79,7 @@ public final class Simulator {
 
     @Override
     public int level() {
-      return Release.OWN.highestLevel();
+      return level;
     }
 
     @Override
@@ -240,6 +240,10 @@ public final class Simulator {
   }
 
   public final RandomGenerator random;
+
+  /** The one that all processes know. */
+  int level = Release.OWN.highestLevel();
+
   public Predicate<Message> lose = _ -> false;
   public ToLongFunction<Message> holdMillis = _ -> 0;
 

@@ -6,6 +6,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.ledger.log.Entry;
 import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.log.Position;
@@ -168,9 +169,14 @@ public final class Keeper implements Network.Handler {
                         journal.promise(survey.era());
                       }
                       return new Report(
-                              journal.notes(), journal.outline(), applied, journal.firstEra())
-                          .toBytes();
-                    }));
+                          journal.notes(), journal.outline(), applied, journal.firstEra());
+                    }))
+        .thenCompose(
+            report ->
+                network.level() < Release.SECOND_LEVEL
+                    ? CompletableFuture.completedFuture(report)
+                    : replicas.stores().thenApply(report::withStores))
+        .thenApply(Report::toBytes);
   }
 
   /** Its disk may have lost a promise, so a deposed ledger's word for its own era is not enough. */

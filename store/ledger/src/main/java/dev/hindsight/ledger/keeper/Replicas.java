@@ -23,6 +23,11 @@ public interface Replicas {
   /** By shard, the last commit in each folder. It must not need the ledger. */
   CompletableFuture<Map<Integer, Long>> applied();
 
+  /** By shard, the store that each of those folders says it is of, unless it is a mirror's. */
+  default CompletableFuture<Map<Integer, String>> stores() {
+    return CompletableFuture.completedFuture(Map.of());
+  }
+
   /**
    * Hears that the node's folder is of another cluster, before the keeper forgets that. It
    * completes once no shard's folder of that cluster can pass for this one's.

@@ -18,14 +18,24 @@ import org.jspecify.annotations.Nullable;
  * @param log null if it has none
  * @param applied by shard, the last commit in each of the node's folders
  * @param notedFirstEra the {@link FirstEra} that the node was last told
+ * @param stores from level 2, see {@link Replicas#stores}
  */
 public record Report(
-    Notes notes, @Nullable Outline log, Map<Integer, Long> applied, long notedFirstEra) {
+    Notes notes,
+    @Nullable Outline log,
+    Map<Integer, Long> applied,
+    long notedFirstEra,
+    Map<Integer, String> stores) {
   /**
    * Stands among the shards for the last version that a release up to 0.3.0 had the node note, such
    * as that of a revocation.
    */
   public static final int NO_SHARD = Integer.MAX_VALUE - 1;
+
+  public Report(
+      Notes notes, @Nullable Outline log, Map<Integer, Long> applied, long notedFirstEra) {
+    this(notes, log, applied, notedFirstEra, Map.of());
+  }
 
   /** Of a member, whose log alone says which cluster it is of. */
   public Report(Notes notes, @Nullable Outline log, Map<Integer, Long> applied) {
@@ -76,13 +86,21 @@ public record Report(
 
   /** As that of a store's keeper, whatever its own log has made of that. */
   public Report asKeeperOf(Store store) {
-    return new Report(notes.alsoKeeping(List.of(store)), log, applied, notedFirstEra);
+    return new Report(notes.alsoKeeping(List.of(store)), log, applied, notedFirstEra, stores);
+  }
+
+  Report withStores(Map<Integer, String> named) {
+    return new Report(notes, log, applied, notedFirstEra, named);
   }
 
   public byte[] toBytes() {
     Encoder out = notes.encode(new Encoder()).bool(log != null);
     ById.encode(log == null ? out : log.encode(out), applied, Encoder::number);
-    return FirstEra.append(out, log == null ? notedFirstEra : FirstEra.UNKNOWN).toBytes();
+    long firstEra = log == null ? notedFirstEra : FirstEra.UNKNOWN;
+    return (stores.isEmpty()
+            ? FirstEra.append(out, firstEra)
+            : ById.encode(out.number(firstEra), stores, Encoder::string))
+        .toBytes();
   }
 
   public static Report decode(Decoder in) {
@@ -90,6 +108,7 @@ public record Report(
         Notes.decode(in),
         in.bool() ? Outline.decode(in) : null,
         ById.decode(in, Decoder::number),
-        FirstEra.decode(in));
+        FirstEra.decode(in),
+        in.hasMore() ? ById.decode(in, Decoder::string) : Map.of());
   }
 }

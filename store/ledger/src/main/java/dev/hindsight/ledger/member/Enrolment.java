@@ -46,8 +46,8 @@ final class Enrolment {
   }
 
   /** Tries once. If a majority has accepted, it gives the highest term that they then had. */
-  CompletableFuture<OptionalLong> ask(List<String> voters) {
-    own = own.next();
+  CompletableFuture<OptionalLong> ask(List<String> voters, long index) {
+    own = own.next(index);
     return setup
         .atHome(
             LogOwner.askAll(

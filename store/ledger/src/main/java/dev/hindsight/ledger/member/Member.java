@@ -305,9 +305,10 @@ public final class Member implements Network.Handler {
   }
 
   private void enrol(Outside outside, long era, List<MemberStatus> inside) {
+    long index = inside.stream().mapToLong(MemberStatus::index).max().orElseThrow();
     if (setup.network().level() < Release.SECOND_LEVEL) {
       long highestTerm = inside.stream().mapToLong(MemberStatus::term).max().orElseThrow();
-      join(era, highestTerm, MemberIdentity.first(setup.self()));
+      join(era, highestTerm, MemberIdentity.first(setup.self()).next(index));
       return;
     }
     Enrolment begun = outside.enrolment;
@@ -315,7 +316,7 @@ public final class Member implements Network.Handler {
     outside.enrolment = enrolment;
     enrolling =
         enrolment
-            .ask(inside.stream().map(MemberStatus::name).toList())
+            .ask(inside.stream().map(MemberStatus::name).toList(), index)
             .thenAccept(
                 highestTerm -> {
                   if (highestTerm.isPresent()

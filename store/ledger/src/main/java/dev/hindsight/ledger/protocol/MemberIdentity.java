@@ -13,7 +13,7 @@ import java.util.TreeMap;
  * @param latest by member, the highest generation that it has heard of, unless that is 0
  */
 public record MemberIdentity(String name, long generation, Map<String, Long> latest) {
-  /** A founder's. Below level 2, all members pass for founders. */
+  /** A founder's. It also stands for a sender that gives none, as below level 2. */
   public static MemberIdentity first(String name) {
     return new MemberIdentity(name, 0, Map.of());
   }
@@ -38,9 +38,14 @@ public record MemberIdentity(String name, long generation, Map<String, Long> lat
     return new MemberIdentity(name, generation, merged);
   }
 
-  /** That of a process which takes the place of all that are known under this name. */
-  public MemberIdentity next() {
-    long next = latestOf(name) + 1;
+  /**
+   * That of a process which takes the place of all earlier ones of this name.
+   *
+   * @param index the last that a majority has. Each earlier process had an entry made before it
+   *     counted, so this passes even one that joined below level 2 and has told nobody
+   */
+  public MemberIdentity next(long index) {
+    long next = Math.max(latestOf(name), index) + 1;
     return new MemberIdentity(name, next, Map.of(name, next)).with(this);
   }
 

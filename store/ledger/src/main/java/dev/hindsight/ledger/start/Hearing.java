@@ -227,11 +227,12 @@ record Hearing(
         || catalog.history().isTooNewFor(shard, commit)) {
       return true;
     }
-    if (shard >= layout().shards().size() || commit - catalog.version() >= SKIP / 2) {
+    boolean known = shard < layout().shards().size();
+    if ((!known && commit <= catalog.version()) || commit - catalog.version() >= SKIP / 2) {
       // Only another forced start skips so far, and this one may have replaced it.
       return best.ancestry().name() != Ancestry.FIRST.name();
     }
-    return catalog.outages().covers(layout().shard(shard).store());
+    return known && catalog.outages().covers(layout().shard(shard).store());
   }
 
   private boolean lacks(int shard, long commit) {
@@ -434,11 +435,17 @@ record Hearing(
 
   /** Such a commit may have been acknowledged. A mirror's may not, since it applies them sooner. */
   private boolean hasReplicaAhead(int store) {
-    return layout().shardsOf(store).stream()
-        .anyMatch(
-            shard ->
-                shard.nodes().stream()
-                    .anyMatch(
-                        node -> !shard.isMirror(node) && isAhead(node, id -> id == shard.id())));
+    return heard.nodes().keySet().stream()
+        .anyMatch(node -> isAhead(node, shard -> isReplicaOf(layout().store(store), node, shard)));
+  }
+
+  /** The lost entries may have made the shard, or given it to the node. */
+  private boolean isReplicaOf(Store store, String node, int id) {
+    Report report = requireNonNull(heard.nodes().get(node));
+    return layout().shardsOf(store.id()).stream()
+            .anyMatch(
+                shard -> shard.id() == id && shard.nodes().contains(node) && !shard.isMirror(node))
+        || (store.name().equals(report.stores().get(id))
+            && report.applied().getOrDefault(id, 0L) > stages.getLast().catalog.version());
   }
 }
