@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.write;
 
-
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.hindsight.catalog.Catalog;
