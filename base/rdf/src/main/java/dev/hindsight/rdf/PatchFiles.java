@@ -32,6 +32,11 @@ final class PatchFiles {
       this.name = name;
       this.firstRow = firstRow;
     }
+
+    /** Its name without the words at its end, which tell no order: 7-delete may precede 7-add. */
+    String number() {
+      return name.replaceFirst("(?<=\\d)\\P{Alnum}\\D*$", "");
+    }
   }
 
   private final List<File> files = new ArrayList<>();
@@ -79,7 +84,7 @@ final class PatchFiles {
       return true;
     }
     Optional<Comparator<String>> order = NameOrder.of(names);
-    order.ifPresent(byName -> archived.sort(Comparator.comparing(file -> file.name, byName)));
+    order.ifPresent(byName -> archived.sort(Comparator.comparing(File::number, byName)));
     return order.isPresent();
   }
 

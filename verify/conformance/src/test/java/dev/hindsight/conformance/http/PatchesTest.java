@@ -253,4 +253,20 @@ class PatchesTest extends OnSmallCluster {
     client.send("POST", "/load", TYPE, "D " + triple).ok();
     assertEquals(Set.of(), export());
   }
+
+  @Test
+  void anArchivesPatchesOfOneNumberKeepTheirOrder() throws IOException {
+    ByteArrayOutputStream archive = new ByteArrayOutputStream();
+    try (ZipOutputStream zip = new ZipOutputStream(archive)) {
+      for (String step : List.of("Delete", "Add")) {
+        zip.putNextEntry(new ZipEntry("2027-01-09-" + step + ".rdfp"));
+        zip.write((step.charAt(0) + " <urn:s> <urn:p> \"1\" .\n").getBytes(UTF_8));
+      }
+    }
+    client
+        .with("Content-Type", "application/zip")
+        .send("POST", "/load", archive.toByteArray())
+        .ok();
+    assertEquals(List.of("s,p,1,store:a"), client.quads());
+  }
 }
