@@ -22,7 +22,8 @@ To check it, twelve classes of cluster tests were run once with every store conc
 
 ## Costs
 
-- Prefixes cannot be derived from digests, so past 250,000 graphs an operator must have claimed one.
+- Prefixes cannot be derived from digests, so they are [claimed early](bugs/no-copy-graphs-fill-the-list-for-good.md), from new names.
+- `CLEAR NAMED` reads the store once, to find its names.
 - The counts of concealed predicates are not corrected by recounts, so they can run high after many replacing loads of single graphs.
 - A later prefix does not take in digests, so those names stay with their store even after it is emptied.
 - Names that were written before the setting, or before level 2, stay in the catalog.

@@ -47,6 +47,9 @@ public interface UpdateContext {
   /** Which graphs the stores of a mask had before the update. */
   GraphHomes graphNames(long stores);
 
+  /** The graphs of a store that had triples before the update, and are listed only by digests. */
+  List<Term> concealedGraphs(int store);
+
   /** The quads of the document at an address, each {@linkplain Pending#hold held}. */
   List<Quad> load(String address, Term usualGraph);
 }

@@ -1,5 +1,6 @@
 package dev.hindsight.update;
 
+import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
@@ -265,13 +266,20 @@ final class UpdateRun {
     long stores = context.readableStores() & (namesStore ? store.mask() : Query.ALL_STORES);
     GraphHomes homes = context.graphNames(stores);
     long unlisted = homes.claimants() & stores;
-    long listed = stores & ~unlisted;
     Set<Term> graphs = new LinkedHashSet<>();
+    if (target.isAllNamed()
+        && (unlisted & store.mask()) != 0
+        && homes.claims().stream().noneMatch(claim -> claim.store() == store.id())) {
+      // Asking the store for its names spares writing its default graph again.
+      graphs.addAll(context.concealedGraphs(store.id()));
+      unlisted &= ~store.mask();
+    }
+    long listed = stores & ~unlisted;
     homes
         .listed()
         .forEach(
             (graph, home) -> {
-              if ((listed >>> home & 1) != 0) {
+              if ((listed >>> home & 1) != 0 && !Digests.isDigest(graph)) {
                 graphs.add(graph);
               }
               pace();

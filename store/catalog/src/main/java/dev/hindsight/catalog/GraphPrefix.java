@@ -50,11 +50,16 @@ public record GraphPrefix(Term start) {
    * left out, since the next names will count on.
    */
   public static List<GraphPrefix> common(Collection<Term> names, Predicate<GraphPrefix> allowed) {
+    return common(names, LEAST_NAMES, allowed);
+  }
+
+  /** The same for a sample of names, of which a prefix must cover at least so many. */
+  public static List<GraphPrefix> common(Collection<Term> names, int leastNames, Predicate<GraphPrefix> allowed) {
     Term[] sorted = names.toArray(Term[]::new);
     Arrays.sort(sorted);
     List<GraphPrefix> found = new ArrayList<>();
     for (int least = sorted.length / FIRST_SHARE;
-        found.isEmpty() && least >= LEAST_NAMES;
+        found.isEmpty() && least >= leastNames;
         least /= 4) {
       cover(Arrays.asList(sorted), least, allowed, found);
     }

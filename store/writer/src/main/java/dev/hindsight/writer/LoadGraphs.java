@@ -1,5 +1,6 @@
 package dev.hindsight.writer;
 
+import dev.hindsight.wire.Fiber;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.GraphHomes;
@@ -66,6 +67,9 @@ final class LoadGraphs {
       }
       nameBytes += Catalog.bytes(graph);
       countIfNew(graph);
+      if (EarlyClaims.areDue(catalog, newNames) && Fiber.await(claims.claimEarly(graph, store, catalog))) {
+        follow(claims.makeRoom(names, otherBytes));
+      }
       makeRoomIfShort();
     } else if (!deleting) {
       unfilled.remove(graph);

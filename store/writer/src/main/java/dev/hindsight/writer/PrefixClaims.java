@@ -1,5 +1,7 @@
 package dev.hindsight.writer;
 
+import dev.hindsight.core.Quad;
+import java.util.stream.Stream;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.core.Term;
@@ -19,10 +21,30 @@ final class PrefixClaims {
 
   private final Committer committer;
   private final Executor waiters;
+  private final EarlyClaims early;
 
   PrefixClaims(Committer committer, Executor waiters) {
     this.committer = committer;
     this.waiters = waiters;
+    early = new EarlyClaims(committer.copies);
+  }
+
+  /** Makes the {@link EarlyClaims} that a new graph leads to, and says whether there were any. */
+  CompletableFuture<Boolean> claimEarly(Term graph, int store, Catalog catalog) {
+    List<GraphHomes.Claim> claims = early.after(graph, store, catalog);
+    // If they fail, the next sample leads to them again.
+    return claims.isEmpty()
+        ? CompletableFuture.completedFuture(false)
+        : claim(claims, Write.EMPTY).handle((_, failure) -> failure == null);
+  }
+
+  /** The same for each graph of a write that has committed, and a catalog from before it. */
+  CompletableFuture<?> claimEarly(Write write, Catalog before) {
+    return CompletableFuture.allOf(
+        Stream.concat(write.homes().keySet().stream(), write.inserts().stream().map(Quad::graph))
+            .distinct()
+            .map(graph -> claimEarly(graph, write.likelyHome(graph, before), before))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   /**

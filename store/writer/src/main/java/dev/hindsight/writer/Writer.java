@@ -1,5 +1,6 @@
 package dev.hindsight.writer;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -79,10 +80,14 @@ public final class Writer implements AutoCloseable {
   private CompletableFuture<Long> write(
       Write write, Function<Write, CompletableFuture<Long>> commitSmall) {
     if (isSmall(write)) {
-      return commitSmall
+      Catalog before = ledger.latest();
+      CompletableFuture<Long> committed = commitSmall
           .apply(write)
           .exceptionallyCompose(
               failure -> makeRoom(write, failure).thenCompose(_ -> commitSmall.apply(write)));
+      return before != null && EarlyClaims.areDue(before, 0)
+          ? committed.thenCompose(version -> claims.claimEarly(write, before).thenApply(_ -> version))
+          : committed;
     }
     return beginLoad(write.withoutQuads())
         .thenComposeAsync(load -> fill(load, write), workshop.waiters());

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The queries that the gateway asks for itself, on a call's snapshot and with its rights. */
 public record Lookups(Call call, @Nullable Transaction transaction) {
+  public static final String ALL_GRAPHS = "SELECT DISTINCT ?g { GRAPH ?g { ?s ?p ?o } }";
+
   private static final int BATCH_ROWS = 512;
   private static final Var SUBJECT = Var.alloc("s");
   private static final Var PREDICATE = Var.alloc("p");
@@ -84,6 +86,13 @@ public record Lookups(Call call, @Nullable Transaction transaction) {
   /** A solution of {@link #allTriples}, in a graph. */
   public static Quad quad(@Nullable Term[] row, Term graph) {
     return new Quad(requireNonNull(row[0]), requireNonNull(row[1]), requireNonNull(row[2]), graph);
+  }
+
+  /** Hands over each graph of a store that has triples. It reads the whole store. */
+  public void graphsOf(int store, Consumer<Term> graphs) {
+    call.run(
+        call.query(Queries.parse(ALL_GRAPHS, null), Dataset.EVERYTHING, transaction).within(1L << store),
+        new Decoding(row -> graphs.accept(requireNonNull(row[0]))));
   }
 
   /** How many quads a store has in a dataset's named graphs, up to a limit. */

@@ -46,7 +46,7 @@ final class ConcealedNames {
   }
 
   static ConcealedNames ofGraphs() {
-    return new ConcealedNames("SELECT DISTINCT ?g { GRAPH ?g { ?s ?p ?o } }", Digests::fullOf);
+    return new ConcealedNames(Lookups.ALL_GRAPHS, Digests::fullOf);
   }
 
   static ConcealedNames ofPredicates() {

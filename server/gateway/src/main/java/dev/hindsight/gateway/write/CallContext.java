@@ -109,6 +109,11 @@ final class CallContext implements UpdateContext {
   }
 
   @Override
+  public List<Term> concealedGraphs(int store) {
+    return reads.concealedGraphs(store);
+  }
+
+  @Override
   public List<Quad> load(String address, Term usualGraph) {
     return call.awaitServer(
         address,

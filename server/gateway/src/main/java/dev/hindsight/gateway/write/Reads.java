@@ -1,5 +1,10 @@
 package dev.hindsight.gateway.write;
 
+import java.util.Map;
+import dev.hindsight.catalog.ReadSet;
+import java.util.HashMap;
+import dev.hindsight.catalog.Digests;
+import java.util.ArrayList;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Strays;
@@ -67,6 +72,24 @@ final class Reads {
       BitSet.valueOf(new long[] {stores}).stream().forEach(pending::readGraphNames);
     }
     return call.catalog().homes();
+  }
+
+  /** The names behind a store's digests. A graph that is not found is noted as read, and empty. */
+  List<Term> concealedGraphs(int store) {
+    Map<Term, Term> found = new HashMap<>();
+    new Lookups(call, null).graphsOf(store, graph -> found.put(Digests.fullOf(graph), graph));
+    List<Term> names = new ArrayList<>();
+    for (Term listed : Commits.graphsOf(call.catalog().layout().store(store), call.catalog())) {
+      Term name = found.get(listed);
+      if (name != null) {
+        names.add(name);
+      } else if (Digests.isDigest(listed)) {
+        pending.read(new Region(Region.ANY, Region.ANY, Region.ANY, Digests.hashOf(listed)), 1L << store);
+        pending.read(ReadSet.ofGraphIn(store), 0);
+      }
+      Fiber.breathe();
+    }
+    return names;
   }
 
   /**

@@ -1,5 +1,8 @@
 package dev.hindsight.conformance.http;
 
+import java.util.stream.IntStream;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import java.util.stream.Collectors;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -130,6 +133,36 @@ class ConcealedNamesTest extends OnSmallCluster {
       assertEquals(0, OnTwoClusters.run(other, "restore", folder.resolve("saved")));
       other.update("INSERT DATA { GRAPH <urn:empty> { <urn:s> <urn:p> 2 } }").ok();
       assertEquals(2, other.get("/data?only-store=b").ok().body().lines().count());
+    }
+  }
+
+  @Test
+  void clearingNamedGraphsLeavesTheDefaultGraphAloneAndMissesNone() {
+    load("b", numbered(1));
+    String insert = "INSERT DATA { GRAPH <urn:%s> { <urn:s> <urn:p> 1 } }";
+    String since = write("CREATE GRAPH <urn:later>;" + insert.formatted("staging")).ok().header("Hindsight-Version");
+    Client rival = cluster.gatewayNotCopying("b");
+    beforeCommit.set(() -> rival.update(insert.formatted("later")).ok());
+    write("CLEAR NAMED").ok();
+
+    assertEquals(List.of("s0,p,0,store:b"), wary.quads());
+    assertFalse(wary.get("/changes?since=" + since).ok().body().contains("urn:s0"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {124_900, 140_000})
+  void manyDigestsLeadToAPrefixWhileTheListHasRoom(int loaded, @TempDir Path folder) throws Exception {
+    try (SmallCluster own = new SmallCluster(folder)) {
+      Client gateway = own.gatewayNotCopying("b");
+      String quads = IntStream.range(0, loaded).mapToObj("<urn:s> <urn:p> <urn:o> <urn:patient:%d> .\n"::formatted).collect(Collectors.joining());
+      gateway.send("POST", "/load?store=b", "application/n-quads", quads).ok();
+      for (int from = loaded; from < loaded + 3000; from += 500) {
+        String graphs = IntStream.range(from, from + 500).mapToObj("GRAPH <urn:patient:%d> { <urn:s> <urn:p> <urn:o> }"::formatted).collect(Collectors.joining());
+        gateway.send("POST", "/update?store=b", "application/sparql-update", "INSERT DATA {" + graphs + "}").ok();
+      }
+
+      assertTrue(own.ledger().snapshot().join().homes().listed().size() < 127_000);
+      assertEquals(List.of(Integer.toString(loaded + 3000)), gateway.rows("SELECT (COUNT(*) AS ?n) { GRAPH ?g { ?s ?p ?o } }"));
     }
   }
 }
