@@ -54,7 +54,8 @@ public record GraphPrefix(Term start) {
   }
 
   /** The same for a sample of names, of which a prefix must cover at least so many. */
-  public static List<GraphPrefix> common(Collection<Term> names, int leastNames, Predicate<GraphPrefix> allowed) {
+  public static List<GraphPrefix> common(
+      Collection<Term> names, int leastNames, Predicate<GraphPrefix> allowed) {
     Term[] sorted = names.toArray(Term[]::new);
     Arrays.sort(sorted);
     List<GraphPrefix> found = new ArrayList<>();

@@ -1,16 +1,17 @@
 package dev.hindsight.writer;
 
-import dev.hindsight.core.Release;
-import java.util.List;
-import java.util.Set;
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.GraphHomes;
-import java.util.Map;
-import java.util.HashSet;
-import dev.hindsight.core.Term;
-import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.GraphPrefix;
+import dev.hindsight.core.Release;
+import dev.hindsight.core.Term;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
 /**
  * Finds prefixes for confined stores once the list of graphs is half full. Their names are listed
  * as digests, which show no prefix and which no later claim takes off the list. So it goes by the
@@ -47,7 +48,8 @@ final class EarlyClaims {
       return List.of();
     }
     samples.remove(store);
-    return GraphPrefix.common(sample, LEAST_NAMES, prefix -> homes.allows(new GraphHomes.Claim(prefix, store)))
+    return GraphPrefix.common(
+            sample, LEAST_NAMES, prefix -> homes.allows(new GraphHomes.Claim(prefix, store)))
         .stream()
         .limit(GraphHomes.MAX_PREFIXES - homes.claims().size())
         .map(prefix -> new GraphHomes.Claim(prefix, store))

@@ -1,12 +1,12 @@
 package dev.hindsight.writer;
 
-import dev.hindsight.wire.Fiber;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
+import dev.hindsight.wire.Fiber;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -67,7 +67,8 @@ final class LoadGraphs {
       }
       nameBytes += Catalog.bytes(graph);
       countIfNew(graph);
-      if (EarlyClaims.areDue(catalog, newNames) && Fiber.await(claims.claimEarly(graph, store, catalog))) {
+      if (EarlyClaims.areDue(catalog, newNames)
+          && Fiber.await(claims.claimEarly(graph, store, catalog))) {
         follow(claims.makeRoom(names, otherBytes));
       }
       makeRoomIfShort();

@@ -1,9 +1,8 @@
 package dev.hindsight.writer;
 
-import dev.hindsight.core.Quad;
-import java.util.stream.Stream;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.state.LedgerState;
 import dev.hindsight.wire.Fiber;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /** Makes room in the catalog by having stores claim prefixes in place of their graphs' names. */
 final class PrefixClaims {

@@ -81,12 +81,14 @@ public final class Writer implements AutoCloseable {
       Write write, Function<Write, CompletableFuture<Long>> commitSmall) {
     if (isSmall(write)) {
       Catalog before = ledger.latest();
-      CompletableFuture<Long> committed = commitSmall
-          .apply(write)
-          .exceptionallyCompose(
-              failure -> makeRoom(write, failure).thenCompose(_ -> commitSmall.apply(write)));
+      CompletableFuture<Long> committed =
+          commitSmall
+              .apply(write)
+              .exceptionallyCompose(
+                  failure -> makeRoom(write, failure).thenCompose(_ -> commitSmall.apply(write)));
       return before != null && EarlyClaims.areDue(before, 0)
-          ? committed.thenCompose(version -> claims.claimEarly(write, before).thenApply(_ -> version))
+          ? committed.thenCompose(
+              version -> claims.claimEarly(write, before).thenApply(_ -> version))
           : committed;
     }
     return beginLoad(write.withoutQuads())

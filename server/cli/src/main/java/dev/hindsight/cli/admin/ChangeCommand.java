@@ -59,6 +59,7 @@ abstract class ChangeCommand implements Callable<Integer> {
                     ? word.replaceFirst(
                         "(?s)^((?:--[\\w-]+=)?\\w*=?).*", "$1" + TokenSecrets.HIDDEN)
                     : word.replaceAll("(?s)(?<=://)[^/]*(?=@)|(?<=\\?).+", TokenSecrets.HIDDEN))
+        .map(TokenSecrets::hiddenIn)
         .collect(Collectors.joining(" "));
   }
 }

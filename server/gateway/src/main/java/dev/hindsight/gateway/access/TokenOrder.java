@@ -46,6 +46,9 @@ public record TokenOrder(
       throw bad(
           "a token needs a name of letters, digits, '_', '.' and '-', and at least one right");
     }
+    if (TokenSecrets.isWellFormed(order.name)) {
+      throw bad("a token's name is listed and logged, so it cannot be a secret");
+    }
     return order;
   }
 

@@ -21,6 +21,10 @@ public final class TokenSecrets {
 
   private TokenSecrets() {}
 
+  static boolean isWellFormed(String text) {
+    return text.matches("hs_[0-9a-f]{48}");
+  }
+
   /** A text without anything that has the form of a token. */
   public static String hiddenIn(String text) {
     return text.contains("hs_") || text.contains(".eyJ")

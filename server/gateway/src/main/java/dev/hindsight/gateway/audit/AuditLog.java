@@ -2,7 +2,6 @@ package dev.hindsight.gateway.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.hindsight.gateway.access.TokenSecrets;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.protocol.Timers;
@@ -97,7 +96,7 @@ public final class AuditLog implements AutoCloseable {
     Map<String, Object> line =
         Json.object("time", Instant.ofEpochMilli(System.currentTimeMillis()).toString());
     line.putAll(fields);
-    return (TokenSecrets.hiddenIn(new String(Json.write(line), UTF_8)) + "\n").getBytes(UTF_8);
+    return (new String(Json.write(line), UTF_8) + "\n").getBytes(UTF_8);
   }
 
   static Map<String, Object> lostLines(long count) {

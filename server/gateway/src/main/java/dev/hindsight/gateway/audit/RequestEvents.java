@@ -84,7 +84,9 @@ public record RequestEvents(AuditLog log, Callers callers) {
     return line;
   }
 
-  private static String brief(String text) {
+  /** A path or a parameter is as the client gave it, and may hold a secret by mistake. */
+  private static String brief(String given) {
+    String text = TokenSecrets.hiddenIn(given);
     return text.length() <= MAX_CHARACTERS ? text : text.substring(0, MAX_CHARACTERS) + "...";
   }
 }

@@ -91,7 +91,8 @@ public record Lookups(Call call, @Nullable Transaction transaction) {
   /** Hands over each graph of a store that has triples. It reads the whole store. */
   public void graphsOf(int store, Consumer<Term> graphs) {
     call.run(
-        call.query(Queries.parse(ALL_GRAPHS, null), Dataset.EVERYTHING, transaction).within(1L << store),
+        call.query(Queries.parse(ALL_GRAPHS, null), Dataset.EVERYTHING, transaction)
+            .within(1L << store),
         new Decoding(row -> graphs.accept(requireNonNull(row[0]))));
   }
 

@@ -1,12 +1,9 @@
 package dev.hindsight.gateway.write;
 
-import java.util.Map;
-import dev.hindsight.catalog.ReadSet;
-import java.util.HashMap;
-import dev.hindsight.catalog.Digests;
-import java.util.ArrayList;
 import dev.hindsight.algebra.Dataset;
+import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Region;
@@ -19,9 +16,12 @@ import dev.hindsight.query.Transaction;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.update.Pending;
 import dev.hindsight.wire.Fiber;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +84,8 @@ final class Reads {
       if (name != null) {
         names.add(name);
       } else if (Digests.isDigest(listed)) {
-        pending.read(new Region(Region.ANY, Region.ANY, Region.ANY, Digests.hashOf(listed)), 1L << store);
+        pending.read(
+            new Region(Region.ANY, Region.ANY, Region.ANY, Digests.hashOf(listed)), 1L << store);
         pending.read(ReadSet.ofGraphIn(store), 0);
       }
       Fiber.breathe();

@@ -119,4 +119,22 @@ class AuditLinesTest extends OnSmallCluster {
     assertFalse(
         cluster.auditText().contains(secret) || cluster.auditText().contains("root-secret"));
   }
+
+  @Test
+  void aNameThatResemblesASecretHidesNeitherCallerNorGraph() {
+    String name = "hs_" + "a".repeat(32);
+    String order = "{\"name\": \"" + name + "\", \"write\": [\"a\"]}";
+    String secret =
+        client.send("POST", "/tokens", "application/json", order).ok().json().get("token").asText();
+
+    assertAudited(
+        client
+            .token(secret)
+            .update("INSERT DATA { GRAPH <urn:" + name + "> { <urn:s> <urn:p> 1 } }"),
+        "'caller':'" + name,
+        "'urn:" + name);
+    assertEquals(
+        400,
+        client.send("POST", "/tokens", "application/json", order.replace(name, secret)).status());
+  }
 }

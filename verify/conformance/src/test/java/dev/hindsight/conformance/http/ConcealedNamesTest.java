@@ -1,9 +1,7 @@
 package dev.hindsight.conformance.http;
 
-import java.util.stream.IntStream;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import java.util.stream.Collectors;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Folders;
@@ -15,6 +13,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -140,7 +140,10 @@ class ConcealedNamesTest extends OnSmallCluster {
   void clearingNamedGraphsLeavesTheDefaultGraphAloneAndMissesNone() {
     load("b", numbered(1));
     String insert = "INSERT DATA { GRAPH <urn:%s> { <urn:s> <urn:p> 1 } }";
-    String since = write("CREATE GRAPH <urn:later>;" + insert.formatted("staging")).ok().header("Hindsight-Version");
+    String since =
+        write("CREATE GRAPH <urn:later>;" + insert.formatted("staging"))
+            .ok()
+            .header("Hindsight-Version");
     Client rival = cluster.gatewayNotCopying("b");
     beforeCommit.set(() -> rival.update(insert.formatted("later")).ok());
     write("CLEAR NAMED").ok();
@@ -151,18 +154,33 @@ class ConcealedNamesTest extends OnSmallCluster {
 
   @ParameterizedTest
   @ValueSource(ints = {124_900, 140_000})
-  void manyDigestsLeadToAPrefixWhileTheListHasRoom(int loaded, @TempDir Path folder) throws Exception {
+  void manyDigestsLeadToAPrefixWhileTheListHasRoom(int loaded, @TempDir Path folder)
+      throws Exception {
     try (SmallCluster own = new SmallCluster(folder)) {
       Client gateway = own.gatewayNotCopying("b");
-      String quads = IntStream.range(0, loaded).mapToObj("<urn:s> <urn:p> <urn:o> <urn:patient:%d> .\n"::formatted).collect(Collectors.joining());
+      String quads =
+          IntStream.range(0, loaded)
+              .mapToObj("<urn:s> <urn:p> <urn:o> <urn:patient:%d> .\n"::formatted)
+              .collect(Collectors.joining());
       gateway.send("POST", "/load?store=b", "application/n-quads", quads).ok();
       for (int from = loaded; from < loaded + 3000; from += 500) {
-        String graphs = IntStream.range(from, from + 500).mapToObj("GRAPH <urn:patient:%d> { <urn:s> <urn:p> <urn:o> }"::formatted).collect(Collectors.joining());
-        gateway.send("POST", "/update?store=b", "application/sparql-update", "INSERT DATA {" + graphs + "}").ok();
+        String graphs =
+            IntStream.range(from, from + 500)
+                .mapToObj("GRAPH <urn:patient:%d> { <urn:s> <urn:p> <urn:o> }"::formatted)
+                .collect(Collectors.joining());
+        gateway
+            .send(
+                "POST",
+                "/update?store=b",
+                "application/sparql-update",
+                "INSERT DATA {" + graphs + "}")
+            .ok();
       }
 
       assertTrue(own.ledger().snapshot().join().homes().listed().size() < 127_000);
-      assertEquals(List.of(Integer.toString(loaded + 3000)), gateway.rows("SELECT (COUNT(*) AS ?n) { GRAPH ?g { ?s ?p ?o } }"));
+      assertEquals(
+          List.of(Integer.toString(loaded + 3000)),
+          gateway.rows("SELECT (COUNT(*) AS ?n) { GRAPH ?g { ?s ?p ?o } }"));
     }
   }
 }
