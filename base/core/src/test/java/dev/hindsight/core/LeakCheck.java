@@ -19,8 +19,8 @@ public final class LeakCheck implements AutoCloseable {
   public static final MemoryAccount EXPIRING =
       MemoryAccount.PROCESS.share(MemoryAccount.PROCESS.limitBytes());
 
-  /** Longer than old versions last. Only a failure waits so long. */
-  private static final Duration LIMIT = Duration.ofSeconds(100);
+  /** Only a failure waits so long. */
+  private static final Duration LIMIT = Duration.ofSeconds(60);
 
   private static int open;
   private static long bytesAtStart;
