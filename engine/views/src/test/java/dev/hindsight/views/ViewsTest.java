@@ -4,6 +4,7 @@ import static dev.hindsight.views.ViewedFederation.iri;
 import static dev.hindsight.views.ViewedFederation.quad;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.ErrorCode;
@@ -401,6 +402,46 @@ final class ViewsTest {
       federation.views.tick();
     }
     assertTrue(fromView < rounds / 2, fromView + " answers came from the view");
+  }
+
+  /** As after a cold start or a bulk load. Admission hears of the query only after this wait. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aQueryDoesNotWaitForAFillUntilItsDeadline() {
+    String text = askForSum();
+    CompletableFuture<Boolean> working = new CompletableFuture<>();
+    CompletableFuture<Boolean> released = new CompletableFuture<>();
+    CompletableFuture<Boolean> filled =
+        run(
+            new CpuAccount(),
+            text,
+            () -> {
+              working.complete(true);
+              Fiber.await(released);
+            });
+    working.join();
+    Query query = query(text);
+    Query hurried =
+        new Query(
+                query.shape(),
+                query.parameters(),
+                query.dataset(),
+                query.catalog(),
+                query.stores(),
+                Deadline.afterMillis(900),
+                false,
+                true,
+                null)
+            .on(query.copy());
+    Throwable failure =
+        as(new CpuAccount(), () -> federation.views.awaitOthers(hurried.heldBy(() -> true)))
+            .handle((_, thrown) -> thrown)
+            .join();
+    released.complete(true);
+    filled.join();
+
+    assertNotEquals(
+        ErrorCode.DEADLINE, failure == null ? null : HindsightException.of(failure).code());
   }
 
   @Test

@@ -84,6 +84,11 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
     return notices;
   }
 
+  /** Whether queries have come lately. */
+  boolean isWanted() {
+    return upkeep.isWanted();
+  }
+
   public Sizes sizes() {
     return held.sizes();
   }

@@ -57,6 +57,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real writers, replicas and a ledger. What a copy claims to cover must equal a plain model. */
 @Timeout(180)
@@ -505,6 +506,35 @@ class ServingCopiesTest {
     assertEquals(1, holder.copies.status().builds());
   }
 
+  /** Otherwise it catches up one load at a time, which can take longer than a new build. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void anIdleGatewayTakesInALoadBeforeItsCommit() {
+    AtomicInteger fetches = new AtomicInteger();
+    cluster.toPeers =
+        network ->
+            LocalNetworks.filtered(
+                network,
+                (_, service, _) -> {
+                  fetches.addAndGet(service == Service.SEGMENTS ? 1 : 0);
+                  return true;
+                });
+    CopyCluster.Holder holder = cluster.holder("first", CopyCluster.SETTINGS);
+    write(holder, List.of(), List.of(), draw(50));
+    holder.awaitCovered(P, A | B);
+    holder.askUntil(holder.copies::isWanted);
+    while (holder.copies.isWanted()) {
+      Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(50));
+    }
+    // While it hears of no commit, only the load's notice can make it fetch.
+    holder.missing(
+        () -> {
+          fetches.set(0);
+          write(holder, List.of(), List.of(), unique(P));
+          assertTrue(fetches.get() > 0, "it fetched none of the load's files");
+        });
+  }
+
   @Test
   void aSlowReaderNeitherEndsNorDoublesACopyThatIsNearlyFull() {
     CopyCluster.Holder writer = cluster.holder("writer", CopyCluster.SETTINGS);
@@ -534,6 +564,38 @@ class ServingCopiesTest {
     holder.askUntil(() -> holder.copies.status().bytes() <= limit);
     assertExact(holder.awaitCovered(P, A | B));
     assertEquals(1, holder.copies.status().builds());
+  }
+
+  /** Rewriting stops only once the copy is past that bound. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void loadsBesideASlowReaderTakeACopyAtMostATenthOverItsLimit() {
+    CopyCluster.Holder writer = cluster.holder("writer", CopyCluster.SETTINGS);
+    write(writer, List.of(), List.of(), distinct(0, 20 * LOADED, GRAPHS.getFirst()));
+    writer.awaitCovered(P, A | B);
+    long limit = writer.copies.status().bytes() * 10 / 9;
+    long allowed = limit + limit / CopySettings.LIMIT_PER_SLACK;
+    AtomicInteger reviews = new AtomicInteger();
+    CopyCluster.Holder holder =
+        cluster.holder(
+            "first",
+            new CopySettings(limit, Set.of()),
+            () -> {
+              reviews.incrementAndGet();
+              return CopyScope.whole(A | B);
+            });
+    try (ShardView _ = holder.awaitCovered(P, A | B).open(-1L)) {
+      for (int load = 0; load < 4; load++) {
+        write(holder, List.of(), List.of(), distinct(5 * load * LOADED, LOADED, GRAPHS.getFirst()));
+        int before = reviews.get();
+        holder.askUntil(
+            () -> {
+              long bytes = holder.copies.status().bytes();
+              assertTrue(bytes <= allowed, bytes + " bytes for a limit of " + limit);
+              return reviews.get() > before + 2;
+            });
+      }
+    }
   }
 
   private List<Quad> distinct(int first, int count, Term graph) {

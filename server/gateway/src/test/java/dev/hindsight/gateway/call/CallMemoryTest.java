@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call that finds no room. */
 class CallMemoryTest extends OnOneCall {
@@ -53,6 +54,30 @@ class CallMemoryTest extends OnOneCall {
 
       other.linger();
       assertTrue(askYoung(shortOnce).contains("hold this node's memory"));
+    }
+  }
+
+  /** It asks for its memory only once it is too old to refuse. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aQueryDoesNotWaitUntilItsDeadlineForMemoryThatClientsHold() throws Exception {
+    predictedMicros = HEAVY_MICROS;
+    long limit = MemoryAccount.PROCESS.limitBytes();
+    steps =
+        call -> {
+          admit(call);
+          Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
+          return call.carryThrough(
+              () -> {
+                call.exchange().memory().hold().resize(limit / 4);
+                return "done";
+              });
+        };
+    try (RequestMemory unread = RequestMemory.passing(MemoryAccount.PROCESS)) {
+      unread.hold().insist(limit / 4 * 3);
+      unread.linger();
+      int status = server.send(server.request("/?timeout=3")).statusCode();
+      assertTrue(status == 200 || status == 429, "status " + status);
     }
   }
 

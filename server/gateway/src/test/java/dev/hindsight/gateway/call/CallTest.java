@@ -32,6 +32,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call's way through admission. */
 class CallTest extends OnOneCall {
@@ -68,6 +69,19 @@ class CallTest extends OnOneCall {
 
     ledgerMillis = 0;
     awaitStatus(200);
+  }
+
+  /** The first two cannot know. The third comes when the stall has lasted twice its timeout. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aLedgerThatHasStalledForLongerThanTheTimeoutGivesRefusals() throws Exception {
+    steps = call -> call.catalog().version();
+    ledgerMillis = TimeUnit.MINUTES.toMillis(5);
+    int status = 0;
+    for (int sent = 0; sent < 3; sent++) {
+      status = server.send(server.request("/?timeout=0.5")).statusCode();
+    }
+    assertTrue(status == 429 || status == 503, "status " + status);
   }
 
   private void awaitStatus(int wanted) throws Exception {

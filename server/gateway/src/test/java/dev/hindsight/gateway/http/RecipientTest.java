@@ -3,6 +3,7 @@ package dev.hindsight.gateway.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -28,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecipientTest {
   @Test
@@ -168,5 +170,22 @@ class RecipientTest {
       free.run();
     }
     assertDiskComesBack();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aClientWithNoDownloadIsNotRefusedForOthersThatHaveStalled() {
+    long bytes = 2 << 20;
+    List<Recipient> begun = new ArrayList<>();
+    try {
+      while (begun.size() * bytes <= 2 * ClientShares.DOWNLOADS.poolBytes()) {
+        begun.add(new Recipient("stalled " + begun.size(), _ -> true));
+        begun.getLast().beginDownload(bytes);
+      }
+      begun.add(new Recipient("newcomer", _ -> false));
+      assertDoesNotThrow(() -> begun.getLast().beginDownload(bytes));
+    } finally {
+      begun.forEach(Recipient::endDownload);
+    }
   }
 }

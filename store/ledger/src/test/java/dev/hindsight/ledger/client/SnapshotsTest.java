@@ -3,6 +3,7 @@ package dev.hindsight.ledger.client;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Encoder;
@@ -26,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rounds against one member, whose replies the test gives by hand. */
 class SnapshotsTest {
@@ -118,5 +120,23 @@ class SnapshotsTest {
     assertThrows(TimeoutException.class, () -> later.get(400, TimeUnit.MILLISECONDS));
     answer(asked.take(), 3);
     assertEquals(3, later.join().version());
+  }
+
+  /** It waits for the rounds that were out when it came, and then for the whole of its own. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aQueryFromTheStartOfACutFailsNoLaterThanOneThatCameAfterIt() throws InterruptedException {
+    Queue<CompletableFuture<Catalog>> out = new ArrayDeque<>();
+    for (int round = 0; round < 3; round++) {
+      out.add(snapshots.take());
+      asked.take();
+    }
+    CompletableFuture<Catalog> early = snapshots.takeUnlessBehind();
+    out.forEach(caller -> caller.exceptionally(_ -> null).join());
+    asked.take();
+
+    snapshots.takeUnlessBehind().exceptionally(_ -> null).join();
+
+    assertTrue(early.isDone(), "it still waits, though the cut is known");
   }
 }

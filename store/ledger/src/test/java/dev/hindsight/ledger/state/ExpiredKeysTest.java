@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExpiredKeysTest {
-  private static Outcome write(LedgerState state, int key) {
+  static Outcome write(LedgerState state, int key) {
     long version = state.catalog().version();
     CommitRecord record = CommitRecord.builder().build(new WriteId(version, 1, version));
     return state.execute(

@@ -1,0 +1,97 @@
+package dev.hindsight.gateway.admission;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.Refusal;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Loops;
+import dev.hindsight.wire.RunQueue;
+import dev.hindsight.wire.Share;
+import io.netty.channel.EventLoopGroup;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * A light query arrives at a loop whose new heavy queries have not yet computed enough to count as
+ * that.
+ */
+class HeavyBurstTest {
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final EventLoopGroup loops = Loops.create("burst", 1);
+  private final LoopResources resources = new LoopResources(loops.next(), new Clients());
+  private final Share share = new Share(new Client("a"));
+
+  @AfterEach
+  void stop() {
+    loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  @Test
+  void aLightQueryIsLetInBesideAFewHeavyOnes() {
+    assertTrue(isLetInBeside(3));
+  }
+
+  /** They count as its wait, though it would go before them all. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void andBesideABurstOfThem() {
+    assertTrue(isLetInBeside(60));
+  }
+
+  @BeforeEach
+  void runOneHeavyQuery() {
+    Fiber.start(
+            loops.next(),
+            () -> {
+              Fiber.join(share);
+              long end = System.nanoTime() + RunQueue.LONG_NANOS;
+              while (System.nanoTime() - end < 0) {
+                LockSupport.parkNanos(RunQueue.LONG_NANOS);
+              }
+              return true;
+            })
+        .join();
+  }
+
+  private boolean isLetInBeside(int heavy) {
+    AtomicInteger begun = new AtomicInteger();
+    AtomicBoolean judged = new AtomicBoolean();
+    for (int query = 0; query < heavy; query++) {
+      var _ =
+          Fiber.start(
+              loops.next(),
+              () -> {
+                Fiber.join(share);
+                Fiber.charge(RunQueue.LONG_NANOS / 2);
+                begun.incrementAndGet();
+                while (!judged.get()) {
+                  Fiber.queueUp();
+                }
+                return true;
+              });
+    }
+    return Fiber.start(
+            loops.next(),
+            () -> {
+              while (begun.get() < heavy) {
+                Fiber.pass();
+              }
+              try {
+                resources.judge(share, 0, false, TIMEOUT_NANOS, System.nanoTime());
+                return true;
+              } catch (Refusal _) {
+                return false;
+              } finally {
+                judged.set(true);
+              }
+            })
+        .join();
+  }
+}
