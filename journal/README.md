@@ -95,6 +95,9 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Rollback](rollback.md) | Replicas keep hard links to earlier states, and a rollback loads one as a finished segment. |
 | [Keeping states](keeping-states.md) | A small clear's count is an ordinary read, and nodes that share a disk agree on a reserve without knowing of each other. |
 | [The change stream](changes-feed.md) | Each replica keeps what it applies, the ledger the times and homes, and a gateway merges them. |
+| [Handing history over](handing-history-over.md) | A node deletes changes and rollback states only once their new holders have them. |
+| [Retiring a primary](retiring-a-primary.md) | A promotion first stops the old primary, and fetches its last writes. |
+| [Concealed names](concealed-names.md) | The catalog lists a `--no-copy` store's graphs and predicates as digests. |
 
 ## The ledger
 
@@ -106,6 +109,9 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [The ledger under load](ledger-under-load.md) | Commands are repeated only to a new leader, and members serve relays, not nodes. |
 | [Its leader](ledger-leader.md) | A slow leader hands over, and one that is still starting is given time. |
 | [Its snapshots](ledger-snapshots.md) | One comes after 500,000 commands at most, which bounds a restart's replay. |
+| [Member generations](member-generations.md) | A replaced member is no part of any majority, even if it still runs. |
+| [The identity of folders](identity-of-folders.md) | A folder belongs to the cluster whose first era it names. |
+| [A restart with a dead keeper](restart-with-a-dead-keeper.md) | It must wait, until that node is started, if need be empty. |
 
 ## Load, clients and failures
 
@@ -122,6 +128,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Draining, sign-on and audit](company.md) | Whom gateways trust is kept in the ledger, and a token holds while its maker does. |
 | [Lost answers in the console](lost-answers.md) | An empty update under the same key tells for good whether the real one was applied. |
 | [Browsing in the console](browsing.md) | A resource's page opens on counts of quads and samples, and its exact counts may follow. |
+| [Limits of access control](access-limits.md) | Which stated limits let data leak or ended access go on, and which do not. |
 
 ## Checking and measuring
 
@@ -139,7 +146,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Names](names.md) | Six words get one meaning each, and updates are evaluated outside the gateway. |
 | [The reference point](first-complete.md) | Later versions are measured against d3c08b7. |
 
-Measurements of earlier commits: [240 machines of one core](240-machines.md), [a thousand machines](thousand.md), [scale runs](scale-runs.md), [earlier runs](earlier-runs.md), [what the fixes cost](cost-of-fixes.md).
+Measurements of earlier commits: [240 machines of one core](240-machines.md), [a thousand machines](thousand.md), [scale runs](scale-runs.md), [earlier runs](earlier-runs.md), what the fixes cost [after 0.2.0](cost-of-fixes.md) and [after 0.4.0](cost-of-later-fixes.md).
 
 ## Superseded
 

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each: who found it, how it showed, its cause, its fix and its test. [What the fixes cost](../cost-of-fixes.md) has the measurements.
+One file for each: who found it, how it showed, its cause, its fix and its test. What the fixes cost was measured [after 0.2.0](../cost-of-fixes.md) and [after 0.4.0](../cost-of-later-fixes.md).
 
 ## Open
 

@@ -1,0 +1,27 @@
+# What the fixes after 0.4.0 cost
+
+Each [bug's file](bugs/README.md) names what its own fix costs. This entry has the measurements of all together, against 5d7bee32.
+
+## The main path
+
+A series is three alternating runs on an otherwise idle virtual machine of 32 cores. It uses `cluster up --nodes 6`, `bench load`, and `bench run --edges 2M --seed 8387 --draws 100000 --connections 256 --warmup 25s --duration 8s`. No request was refused, failed or wrong.
+
+| Commit | Peak | Its p99, ms | CPU time for a query, ms | Writes' p50, ms | Load, million triples a second |
+|---|---|---|---|---|---|
+| 5d7bee32 | 53,500, 52,700, 57,000 | 14, 16, 12 | 0.276, 0.262, 0.257 | 46, 43, 46 | 1.15, 1.35, 1.33 |
+| f10416bf | 52,300, 56,700, 57,000 | 13, 12, 12 | 0.283, 0.265, 0.260 | 50, 46, 46 | 1.02, 1.06, 1.17 |
+
+Queries and small writes are within the release's range. **The load, which lasts two seconds, is a fifth slower.** That was not traced. Loads now sync more files, and replicas compare each with their data.
+
+## Not measured
+
+- Each write waits for one more round trip and sync at its own stores' keepers. At this rate, batching may hide that.
+- A ledger member holds up to 35 MB more, for expired keys, and a gateway up to 16 MiB more. A commit with a token is 40 to 180 bytes longer.
+- Each keeper reads back up to 4 MiB of its log a second. Each `backup` reads its newest chain whole.
+- `drain` and `remove-node` wait for history to be handed over. A standby answers 503 while it is refilled.
+- A forced start is refused, and a cold start waits, in more cases.
+- With ten or more gateways, each tries more plans itself.
+
+## Single runs on busy cores
+
+- A load that deletes 600,000 triples with no graph took 16 s, against 3 s, since it now looks up their graphs.
