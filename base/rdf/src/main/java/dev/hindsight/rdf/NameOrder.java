@@ -17,27 +17,32 @@ public final class NameOrder {
   /** What follows the shared start of two names, if they differ in a counter. */
   private static final Pattern COUNTER = Pattern.compile("(?s)\\d+(\\P{Alnum}.*)?");
 
+  /** Dotted numbers that are no fractions: 1.10, or 2026.9.3. */
+  private static final Pattern VERSION =
+      Pattern.compile("(?<![\\d.])\\d+\\.(\\d+0|\\d+\\.\\d+)(?!\\.?\\d)");
+
   private static final Comparator<String> BY_NUMBERS =
       Comparator.comparing(NameOrder::key).thenComparing(Comparator.naturalOrder());
 
   private NameOrder() {}
 
   /**
-   * Counters go by number, with 2 before 10. Other names of one length, such as those in
-   * hexadecimal, go as text. Empty if either order may be meant, as for 1.9 and 1.10.
+   * Counters go by number, with 2 before 10. Other names of one layout, such as those in
+   * hexadecimal, go as text. Empty if either order may be meant, as for 1.9 and 1.11.
    */
   public static Optional<Comparator<String>> of(List<String> names) {
     List<String> asText = names.stream().sorted().toList();
+    boolean areVersions = names.stream().anyMatch(VERSION.asPredicate());
     if (IntStream.range(1, asText.size())
-        .allMatch(at -> agreeOrCount(asText.get(at - 1), asText.get(at)))) {
+        .allMatch(at -> agreeOrCount(asText.get(at - 1), asText.get(at), areVersions))) {
       return Optional.of(BY_NUMBERS);
     }
-    return names.stream().map(String::length).distinct().count() == 1
+    return names.stream().map(name -> name.replaceAll("\\p{Alnum}", "0")).distinct().count() == 1
         ? Optional.of(Comparator.naturalOrder())
         : Optional.empty();
   }
 
-  private static boolean agreeOrCount(String first, String second) {
+  private static boolean agreeOrCount(String first, String second, boolean areVersions) {
     if (BY_NUMBERS.compare(first, second) <= 0) {
       return true;
     }
@@ -45,7 +50,7 @@ public final class NameOrder {
         first
             .substring(0, Arrays.mismatch(first.toCharArray(), second.toCharArray()))
             .replaceFirst("\\d+$", "");
-    return !shared.matches("(?s).*\\d\\.")
+    return (areVersions || !shared.matches("(?s).*\\d\\."))
         && COUNTER.matcher(first.substring(shared.length())).matches()
         && COUNTER.matcher(second.substring(shared.length())).matches();
   }

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -31,6 +32,10 @@ final class PatchFiles {
     File(String name, long firstRow) {
       this.name = name;
       this.firstRow = firstRow;
+    }
+
+    boolean isNumbered() {
+      return name.matches("(?s)[^/]*/.*\\d.*");
     }
 
     /** Its name without the words at its end, which tell no order: 7-delete may precede 7-add. */
@@ -74,17 +79,17 @@ final class PatchFiles {
   }
 
   /**
-   * Sorts the last so many files, which were an archive's, if they are numbered. Says false if
-   * their order is unclear.
+   * Sorts the numbered ones of the last so many files, which were an archive's. Says false if their
+   * order is unclear.
    */
   boolean sortLast(int count) {
     List<File> archived = files.subList(files.size() - count, files.size());
-    List<String> names = archived.stream().map(file -> file.name).toList();
-    if (!names.stream().allMatch(name -> name.matches("(?s)[^/]*/.*\\d.*"))) {
-      return true;
-    }
-    Optional<Comparator<String>> order = NameOrder.of(names);
-    order.ifPresent(byName -> archived.sort(Comparator.comparing(File::number, byName)));
+    List<File> numbered = new ArrayList<>(archived.stream().filter(File::isNumbered).toList());
+    Optional<Comparator<String>> order =
+        NameOrder.of(numbered.stream().map(file -> file.name).toList());
+    order.ifPresent(byName -> numbered.sort(Comparator.comparing(File::number, byName)));
+    Iterator<File> sorted = numbered.iterator();
+    archived.replaceAll(file -> file.isNumbered() ? sorted.next() : file);
     return order.isPresent();
   }
 

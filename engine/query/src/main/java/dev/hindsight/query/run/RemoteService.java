@@ -240,7 +240,9 @@ final class RemoteService {
       return End.AGAIN;
     }
     End end =
-        rows > 0 && rows < Math.min(limit, counted) ? endOf(pattern, rows, deadline) : End.WHOLE;
+        rows > 0 && rows < limit && rows != counted
+            ? endOf(pattern, rows, rows > counted, deadline)
+            : End.WHOLE;
     if (end == End.CUT_SHORT && spellings.sawRepeat()) {
       spellsTwice = false;
       return End.AGAIN;
@@ -340,15 +342,15 @@ final class RemoteService {
    * A higher count may only mean that the data has changed since, or that the endpoint has chosen
    * other rows. A limit shows in that no answer is longer, and every count is higher.
    */
-  private End endOf(String pattern, long rows, Deadline deadline) {
+  private End endOf(String pattern, long rows, boolean passedCount, Deadline deadline) {
     for (int left = chooses() ? ROUNDS_AGAINST_CHANCE : 1;
         hasMore(pattern, rows, deadline);
         left--) {
-      if (left == 0 || (hasGrown && !isRandom())) {
+      if (left == 0 || (hasGrown && !passedCount && !isRandom())) {
         return End.CUT_SHORT;
       }
       if (ask(SELECT + pattern + " LIMIT " + (rows + 1), deadline, _ -> true) > rows) {
-        End end = hasGrown ? End.WHOLE : End.AGAIN;
+        End end = hasGrown || passedCount ? End.WHOLE : End.AGAIN;
         hasGrown = true;
         return end;
       }

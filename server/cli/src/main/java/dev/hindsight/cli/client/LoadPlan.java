@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import org.apache.commons.io.FileUtils;
 
 /** Works out which files go to which store, and refuses a bad request before any is sent. */
 final class LoadPlan {
@@ -69,30 +70,41 @@ final class LoadPlan {
 
   /** Whether a file is named as a patch, or is an archive of those. */
   static boolean isPatch(Path file) {
-    return archived(file).orElse(List.of(nameOf(file))).stream()
+    return archived(file)
+        .map(entries -> entries.stream().map(ZipEntry::getName))
+        .orElseGet(() -> Stream.of(nameOf(file)))
         .anyMatch(name -> Syntax.ofFile(name) == Syntax.PATCH);
   }
 
   private static boolean isNeedlessArchive(Path file) {
     return archived(file)
-        .filter(
-            names ->
-                names.stream()
-                    .allMatch(
-                        name -> !name.contains("/") && Files.exists(file.resolveSibling(name))))
+        .filter(entries -> entries.stream().allMatch(entry -> isUnpacked(entry, file)))
         .isPresent();
+  }
+
+  private static boolean isUnpacked(ZipEntry entry, Path archive) {
+    if (entry.getName().contains("/")) {
+      return false;
+    }
+    Path loose = archive.resolveSibling(entry.getName());
+    try {
+      return Files.size(loose) == entry.getSize()
+          && FileUtils.checksumCRC32(loose.toFile()) == entry.getCrc();
+    } catch (IOException absent) {
+      return false;
+    }
   }
 
   /**
    * The RDF files in an archive. Empty for other files, and for one that the gateway must judge.
    */
-  private static Optional<List<String>> archived(Path file) {
+  private static Optional<List<? extends ZipEntry>> archived(Path file) {
     if (!Syntax.isArchive(nameOf(file)) || !Files.isRegularFile(file)) {
       return Optional.empty();
     }
     try (ZipFile zip = new ZipFile(file.toFile())) {
       return Optional.of(
-          zip.stream().map(ZipEntry::getName).filter(name -> Syntax.ofFile(name) != null).toList());
+          zip.stream().filter(entry -> Syntax.ofFile(entry.getName()) != null).toList());
     } catch (IOException unreadable) {
       return Optional.empty();
     }

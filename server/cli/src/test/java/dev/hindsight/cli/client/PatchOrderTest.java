@@ -38,6 +38,8 @@ class PatchOrderTest {
     "b a, b a",
     "0009 000a 0010, 0009 000a 0010",
     "7.125 7.25 7.5, 7.125 7.25 7.5",
+    "1.10 1.11 1.9, 1.9 1.10 1.11",
+    "2026.11.1 2026.11.2 2026.9.29, 2026.9.29 2026.11.1 2026.11.2",
     "a B, a B",
     "3 2 1, 3 2 1",
     "11 10 9, 11 10 9"
@@ -62,12 +64,14 @@ class PatchOrderTest {
     }
     Path unpacked = Files.createFile(folder.resolve("unpacked.nt"));
     assertEquals(List.of(folder.resolve("n.zip"), unpacked), LoadPlan.expand(folder));
+    Files.writeString(unpacked, "# Another file of that name.");
+    assertEquals(3, LoadPlan.expand(folder).size());
   }
 
   @Test
   void aFolderWhoseNamesHaveTwoOrdersIsRefused(@TempDir Path folder) throws IOException {
     Files.createFile(folder.resolve("1.9.rdfp"));
-    Files.createFile(folder.resolve("1.10.rdfp"));
+    Files.createFile(folder.resolve("1.11.rdfp"));
     assertThrows(RuntimeException.class, () -> LoadPlan.expand(folder));
   }
 }

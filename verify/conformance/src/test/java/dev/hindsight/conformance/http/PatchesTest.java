@@ -163,6 +163,8 @@ class PatchesTest extends OnSmallCluster {
   void thePatchesOfAnArchiveGoByTheirNumbers() throws IOException {
     ByteArrayOutputStream archive = new ByteArrayOutputStream();
     try (ZipOutputStream zip = new ZipOutputStream(archive)) {
+      zip.putNextEntry(new ZipEntry("prefixes.rdfp"));
+      zip.write("PA \"u\" \"urn:\" .\n".getBytes(UTF_8));
       for (int step : new int[] {10, 9, 11, 8}) {
         zip.putNextEntry(new ZipEntry(step + ".rdfp"));
         zip.write(dose(step, false).getBytes(UTF_8));

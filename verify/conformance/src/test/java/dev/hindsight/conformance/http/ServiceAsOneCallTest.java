@@ -474,4 +474,18 @@ class ServiceAsOneCallTest extends OnSmallCluster {
         rows("SELECT (COUNT(*) AS ?n) { VALUES ?o { 'x' } SERVICE <E> { ?s :p ?o } }"));
     assertFalse(asked.getLast().contains("#string"));
   }
+
+  @Test
+  void anEndpointThatGrowsPastItsLimitAfterTheCountHasCutItsAnswer() {
+    AtomicInteger asked = new AtomicInteger();
+    answers =
+        query -> {
+          hold(
+              each(
+                  asked.getAndIncrement() == 0 ? 6 : query.contains("COUNT") ? 15 : 10,
+                  ":s# :p 1 ."));
+          return evaluate(query);
+        };
+    assertEquals("502 SERVICE_FAILED", problem("SELECT * { SERVICE <E> { ?s :p ?o } }"));
+  }
 }
