@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param origin see {@link Catalog#origin}
  * @param position the copy's files hold every commit up to here, and perhaps later ones
+ * @param era of that position, or 0 if release 0.4.0 wrote the file. That release ignores it
  */
-record Bookmark(CopyScope scope, String origin, Position position) {
+record Bookmark(CopyScope scope, String origin, Position position, long era) {
   /** Its format rises with that of the copy's tables, which it guards. */
   private static final SealedFile KIND = new SealedFile("hindsight-bookmark", 3);
 
@@ -25,7 +26,8 @@ record Bookmark(CopyScope scope, String origin, Position position) {
   static @Nullable Bookmark read(Path folder) {
     try {
       Decoder in = KIND.read(folder.resolve(NAME));
-      return new Bookmark(CopyScope.decode(in), in.string(), Position.decode(in));
+      return new Bookmark(
+          CopyScope.decode(in), in.string(), Position.decode(in), in.hasMore() ? in.number() : 0);
     } catch (IOException _) {
       return null;
     }
@@ -33,12 +35,15 @@ record Bookmark(CopyScope scope, String origin, Position position) {
 
   /** Whether a catalog is a later state of the cluster that this copy was made of. */
   boolean leadsTo(Catalog later) {
-    return origin.equals(later.origin()) && position.leadsTo(later);
+    return origin.equals(later.origin())
+        && (era == 0 || later.history().includes(era, position.version()))
+        && position.leadsTo(later);
   }
 
   /** It is synced, since a power cut would otherwise have every copy built anew at once. */
   void write(Path folder) throws IOException {
-    KIND.write(folder.resolve(NAME), out -> position.encode(scope.encode(out).string(origin)));
+    KIND.write(
+        folder.resolve(NAME), out -> position.encode(scope.encode(out).string(origin)).number(era));
   }
 
   static void erase(Path folder) throws IOException {

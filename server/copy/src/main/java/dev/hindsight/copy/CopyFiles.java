@@ -79,7 +79,8 @@ final class CopyFiles {
         if (changes.get() != changesSaved) {
           Bookmark.erase(copy.folder);
         }
-        write(image, new Bookmark(whole.scope, origin, whole.position), free);
+        write(
+            image, new Bookmark(whole.scope, origin, whole.position, heard.history().era()), free);
         changesSaved = changesBefore;
         if (copy.hasEnded()) {
           erase();
