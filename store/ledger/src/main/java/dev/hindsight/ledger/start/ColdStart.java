@@ -54,7 +54,7 @@ public final class ColdStart {
   public record Seed(
       long era, long index, boolean forced, List<String> members, List<byte[]> image) {}
 
-  private record Fetched(KeptLog log, List<Hearing.Stage> stages) {}
+  private record Fetched(KeptLog log, List<Hearing.Stage> stages, boolean withCommits) {}
 
   private final Setup setup;
   private final Set<String> asked;
@@ -161,7 +161,7 @@ public final class ColdStart {
   private CompletableFuture<Hearing> hear(
       Candidates all, Set<String> unwritable, StartOrder order) {
     Candidates heard = RivalClusters.keepOne(all);
-    return fetch(heard.best(order))
+    return fetch(heard.best(order), heard)
         .thenApply(
             best -> {
               fetched = best;
@@ -187,9 +187,11 @@ public final class ColdStart {
         .toList();
   }
 
-  private CompletableFuture<Fetched> fetch(Optional<Candidates.Log> best) {
+  private CompletableFuture<Fetched> fetch(Optional<Candidates.Log> best, Candidates heard) {
     Position last = best.map(Candidates.Log::last).orElse(Position.NONE);
-    if (fetched != null && fetched.log.outline().last().equals(last)) {
+    if (fetched != null
+        && fetched.log.outline().last().equals(last)
+        && (fetched.withCommits || !hasUnsettledCommit(heard, fetched.log))) {
       return CompletableFuture.completedFuture(fetched);
     }
     fetched = null;
@@ -212,9 +214,18 @@ public final class ColdStart {
               if (!log.outline().lineage().contains(last)) {
                 throw LogPage.gone();
               }
-              return new Fetched(log, Hearing.stagesOf(log));
+              boolean withCommits = hasUnsettledCommit(heard, log);
+              return new Fetched(log, Hearing.stagesOf(log, withCommits), withCommits);
             },
             setup.aside()));
+  }
+
+  /** Whether a replica has applied a commit past those that a log marks as settled. */
+  private static boolean hasUnsettledCommit(Candidates heard, KeptLog log) {
+    return heard
+        .reports()
+        .flatMap(report -> report.applied().values().stream())
+        .anyMatch(commit -> commit > log.state().catalog().version());
   }
 
   private CompletableFuture<Seed> seed(Hearing hearing, long era) {

@@ -62,12 +62,16 @@ record Hearing(
     }
   }
 
-  /** A forced start has answered for all that lies before it. It may take a while. */
-  static List<Stage> stagesOf(KeptLog log) {
+  /**
+   * A forced start has answered for all that lies before it. It may take a while.
+   *
+   * @param withCommits whether the last stage must have every commit, which takes a copy of the log
+   */
+  static List<Stage> stagesOf(KeptLog log, boolean withCommits) {
     KeptLog trial =
         log.unsettled().stream()
                 .map(Entry::content)
-                .anyMatch(each -> each.reconfigures() || each.stores() != 0)
+                .anyMatch(each -> each.reconfigures() || (withCommits && each.stores() != 0))
             ? KeptLog.of(log.image())
             : log;
     List<Stage> stages =
