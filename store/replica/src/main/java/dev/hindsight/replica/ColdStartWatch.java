@@ -1,8 +1,9 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.keeper.Notes;
 import dev.hindsight.wire.Fiber;
 import java.util.concurrent.CompletableFuture;
@@ -14,13 +15,23 @@ import java.util.concurrent.CompletableFuture;
 final class ColdStartWatch {
   private final Surroundings world;
   private final int shard;
+
+  /** Of the life's request for its incarnation, which can be repeated without ending that. */
+  private final long nonce;
+
   private final ShardFolder folder;
   private final HostedShard.Life life;
   private CompletableFuture<?> checking = CompletableFuture.completedFuture(null);
   private volatile long checkedEra;
 
   ColdStartWatch(
-      Surroundings world, int shard, ShardFolder folder, HostedShard.Life life, long era) {
+      Surroundings world,
+      int shard,
+      ShardFolder folder,
+      HostedShard.Life life,
+      long nonce,
+      long era) {
+    this.nonce = nonce;
     this.world = world;
     this.shard = shard;
     this.folder = folder;
@@ -29,29 +40,29 @@ final class ColdStartWatch {
   }
 
   /** For the shard's thread. It does not block, and a check that fails is tried again. */
-  void tick() {
+  void tick(Layout layout) {
     Notes notes = world.notes().get();
     if (notes != null && notes.promise() > checkedEra && checking.isDone()) {
       checking =
           Blocking.run(
               task -> Thread.ofPlatform().daemon().name("check-shard-" + shard).start(task),
-              this::check);
+              () -> check(layout));
     }
   }
 
-  private void check() {
+  /** It takes no snapshot, since a node that has seen a lost version is given none. */
+  private void check(Layout layout) {
     long applied = life.disk().applied();
-    Catalog catalog = Fiber.await(world.ledger().snapshot());
-    if (catalog.history().name() == life.replica().history()
-        && shard < catalog.layout().shards().size()
-        && (applied > catalog.lastCommit(shard)
-            || new LostCommits(catalog.layout().shard(shard), catalog.history(), folder.links())
+    Outcome.Incarnation now = Fiber.await(Admission.ask(world, layout, shard, nonce));
+    if (now.history().name() == life.replica().history()
+        && (applied > now.lastCommit()
+            || new LostCommits(layout.shard(shard), now.history(), folder.links())
                 .differFrom(new PeerFiles(world.network())))) {
       life.replica()
           .stop(
               new HindsightException(
                   ErrorCode.NOT_READY, "a cold start has lost some of its commits"));
     }
-    checkedEra = catalog.history().era();
+    checkedEra = now.history().era();
   }
 }

@@ -145,8 +145,7 @@ final class HostedShard {
   }
 
   /** Waits for an incarnation. It throws if the shard is stopped first. */
-  private Outcome.Incarnation join() {
-    long nonce = new SecureRandom().nextLong();
+  private Outcome.Incarnation join(long nonce) {
     long restMillis = 0;
     while (!completes(stopping, restMillis)) {
       try {
@@ -287,7 +286,8 @@ final class HostedShard {
 
   /** Runs one incarnation, and returns what ended it. */
   private HindsightException live() throws IOException {
-    Outcome.Incarnation granted = join();
+    long nonce = new SecureRandom().nextLong();
+    Outcome.Incarnation granted = join(nonce);
     trouble = "opening";
     Layout known = layout();
     claimFolder(known, granted);
@@ -305,12 +305,17 @@ final class HostedShard {
       try {
         ColdStartWatch watch =
             new ColdStartWatch(
-                world, shard, folders.of(shard), new Life(replica, disk), granted.history().era());
+                world,
+                shard,
+                folders.of(shard),
+                new Life(replica, disk),
+                nonce,
+                granted.history().era());
         // Replicas that start together would otherwise all call on the ledger at once.
         long wait = ThreadLocalRandom.current().nextLong(ROUND_MILLIS);
         for (; !completes(replica.ended(), wait); wait = ROUND_MILLIS) {
           replica.tick();
-          watch.tick();
+          watch.tick(layout());
           maintain(disk, replica);
           tidy(() -> label(granted.history().firstEra()));
         }

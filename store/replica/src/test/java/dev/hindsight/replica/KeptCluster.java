@@ -56,6 +56,9 @@ final class KeptCluster implements AutoCloseable {
   /** Whether keepers tell a cold start what their nodes' shards have applied. */
   volatile boolean reportsFolders = true;
 
+  /** Each replica node's own client. */
+  final Map<String, LedgerClient> ledgerOf = new TreeMap<>();
+
   private final Network client = networks.start("client");
   private final Map<String, ReplicaServer> replicas = new TreeMap<>();
   private final Path folder;
@@ -105,10 +108,9 @@ final class KeptCluster implements AutoCloseable {
           nodes.add(name);
         }
         Network ears = new Ears(network);
+        ledgerOf.put(name, RemoteLedger.connect(ears, MEMBERS));
         replicas.put(
-            name,
-            ReplicaServer.start(
-                folder.resolve(name), ears, RemoteLedger.connect(ears, MEMBERS), MEMBERS));
+            name, ReplicaServer.start(folder.resolve(name), ears, ledgerOf.get(name), MEMBERS));
       }
     }
   }

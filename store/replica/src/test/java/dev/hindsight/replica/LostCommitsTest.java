@@ -60,6 +60,8 @@ class LostCommitsTest {
     lost = write();
     lostVersion = cluster.catalog().lastCommit(1);
     cluster.content("d");
+    // Having seen the lost version, it gets no snapshot from the ledger that follows.
+    cluster.ledgerOf.get("d").snapshot().join();
     cluster.networks.isolate("d");
     cluster.stop(LEDGER, "a", "b");
     cluster.wipe(PUT_BACK);
