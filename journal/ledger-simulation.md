@@ -53,6 +53,8 @@ Each scene failed before its fix. The first 1,600 storms met none of these bugs,
 | 46,000 to 48,999 | 39ede27e, without the changes to bunches and images that came just before it | None |
 | 32559, and 40,000 to 42,999 | 39ede27e | 42584 |
 | 700,000 to 702,999, and the first 750 under load too | e516b3ce | None |
+| 801,000 to 803,999, a tenth under load, with narrower excuses | 7dfceae7 | [803495](bugs/forced-start-ignores-a-replica-that-is-ahead.md). A first try had stopped at 803053, where the checker did not know that a key ends with its dropped stores |
+| 901,000 to 903,999, a tenth under load | 20f65651 | None |
 
 One storm in seven drops a store. In 42584 a keeper had not synced the move of a log to `aside/`. The simulated operator, who reads what a power cut would leave, salvaged without that log. A real keeper repeats the move when it starts, and now syncs it too.
 
@@ -77,7 +79,7 @@ A barrier for the store would not do: once it is added again, its new keepers wo
 
 ## What remains
 
-Both need a forced start, and a loss of the ledger's data.
+Both need a forced start, and a loss of the ledger's data. Both have since been fixed: [the first](bugs/refused-write-applies-after-forced-start.md), and [the second](bugs/discard-keeps-a-version-given-twice.md).
 
 - A refusal is an entry, and can be left behind like any other. If the ledger is lost, and a later forced start adopts the tail that was lost with it, a write that was answered `WRITE_NOT_APPLIED` may apply, once.
   Five of 700 storms met this, and exactly this is now excused. No disk tells that tail from an acknowledged one.
