@@ -16,6 +16,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +34,6 @@ final class PatchFiles {
     File(String name, long firstRow) {
       this.name = name;
       this.firstRow = firstRow;
-    }
-
-    boolean isNumbered() {
-      return name.matches("(?s)[^/]*/.*\\d.*");
     }
 
     /** Its name without the words at its end, which tell no order: 7-delete may precede 7-add. */
@@ -84,12 +82,17 @@ final class PatchFiles {
    */
   boolean sortLast(int count) {
     List<File> archived = files.subList(files.size() - count, files.size());
-    List<File> numbered = new ArrayList<>(archived.stream().filter(File::isNumbered).toList());
+    String shared =
+        StringUtils.getCommonPrefix(
+            archived.stream().map(file -> file.name).toArray(String[]::new));
+    int folder = shared.lastIndexOf('/') + 1;
+    Predicate<File> isNumbered = file -> file.name.substring(folder).matches("(?s).*\\d.*");
+    List<File> numbered = new ArrayList<>(archived.stream().filter(isNumbered).toList());
     Optional<Comparator<String>> order =
         NameOrder.of(numbered.stream().map(file -> file.name).toList());
     order.ifPresent(byName -> numbered.sort(Comparator.comparing(File::number, byName)));
     Iterator<File> sorted = numbered.iterator();
-    archived.replaceAll(file -> file.isNumbered() ? sorted.next() : file);
+    archived.replaceAll(file -> isNumbered.test(file) ? sorted.next() : file);
     return order.isPresent();
   }
 

@@ -258,10 +258,15 @@ class PatchesTest extends OnSmallCluster {
 
   @Test
   void anArchivesPatchesOfOneNumberKeepTheirOrder() throws IOException {
+    assertAppliesAsArchived("2027-01-09-%s.rdfp", "2027-01-09-%s.rdfp");
+  }
+
+  private void assertAppliesAsArchived(String deletion, String addition) throws IOException {
+
     ByteArrayOutputStream archive = new ByteArrayOutputStream();
     try (ZipOutputStream zip = new ZipOutputStream(archive)) {
       for (String step : List.of("Delete", "Add")) {
-        zip.putNextEntry(new ZipEntry("2027-01-09-" + step + ".rdfp"));
+        zip.putNextEntry(new ZipEntry((step.equals("Add") ? addition : deletion).formatted(step)));
         zip.write((step.charAt(0) + " <urn:s> <urn:p> \"1\" .\n").getBytes(UTF_8));
       }
     }
@@ -270,5 +275,10 @@ class PatchesTest extends OnSmallCluster {
         .send("POST", "/load", archive.toByteArray())
         .ok();
     assertEquals(List.of("s,p,1,store:a"), client.quads());
+  }
+
+  @Test
+  void theFolderOfAllAnArchivesPatchesDoesNotNumberThem() throws IOException {
+    assertAppliesAsArchived("v2/1-%s.rdfp", "v2/%s.rdfp");
   }
 }
