@@ -4,92 +4,143 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ## Open
 
-- [A view of a cheap aggregate stays, although it is slower than its baseline](view-slower-than-baseline.md)
-- [A backup of one store that lacks another's names under its prefix must be restored after that one](blind-store-backup-restores-in-one-order.md)
-- [A standby stops at a gap in which a prefix went to another store](standby-stops-at-moved-prefix.md)
 - [A write that lists no keys drops cached results that it does not touch](cache-dropped-by-writes-without-keys.md)
+- [A ledger and keepers that are put back to before a drain start without later writes](cluster-put-back-to-before-a-drain.md)
 - [Conditional updates time out on a cold cluster (J6)](cold-rivals-time-out.md)
 - [Just after a start on a fraction of a core, requests time out (J5)](cold-start-gives-timeouts.md)
-- [A gateway kept running a plan that suited only another's queries](gateway-keeps-anothers-plan.md)
+- [A nearly full copy passes its limit by over a tenth](copy-passes-its-slack.md)
+- [A gateway that is cut off from the ledger lets its first queries wait](cut-off-gateway-lets-queries-wait.md)
+- [A keyed repeat applies twice once its key has been forgotten](expired-key-applies-twice.md)
+- [A failed load with very many new graphs leaves homes or prefixes behind](failed-load-claims-prefixes.md)
+- [Fault runs that failed, with no cause proven](fault-seeds-not-yet-traced.md)
+- [Queries that wait for a view's fill time out](fill-waiters-time-out.md)
+- [A forced start trusts a keeper on an old copy of its disk](forced-start-trusts-an-old-disk.md)
+- [A burst of heavy queries gets light ones refused](heavy-burst-refuses-light-queries.md)
 - [A burst of heavy queries beside light ones was let in, and timed out](heavy-burst-times-out.md)
+- [An idle gateway ignores loads, and is slow to catch up](idle-gateway-ignores-loads.md)
+- [Writes to a lagging shard commit, and get an unknown outcome](lagging-shard-gives-unknown-outcomes.md)
 - [A very large `BIND` inside an `OPTIONAL` or a joined subquery breaks the answer off](large-bind-inside-optional-breaks-off.md)
+- [A shard that fills 44% of its disk cannot be split](large-shard-cannot-be-split.md)
+- [Very large or very many writes to a hidden store still show](large-writes-to-hidden-stores-show.md)
+- [A query too old to refuse waits for memory in a heavy place](old-query-waits-for-memory.md)
+- [Misses under overload that have no test of their own](overload-not-yet-traced.md)
+- [A token that was cut down to reading cannot settle its update](reader-cannot-settle-its-update.md)
+- [A repeat of an applied load was told that it was not applied](repeat-of-applied-load-fails.md)
+- [A retired primary stays ready, and answers from old data](retired-primary-answers-from-old-data.md)
+- [A majority of members that is started anew leaves the old majority answering](second-ledger-leaves-the-first-answering.md)
+- [Queries timed out, and were not refused, when relays or commits fell behind (J4)](slow-ledger-gives-timeouts.md)
+- [A ledger member with 512 MB can run out of heap](small-member-runs-out-of-heap.md)
+- [Stalled downloads made an idle gateway refuse all answers over 1 MiB](stalled-downloads-refuse-others.md)
+- [Two histories each answer without the other's writes until they meet](two-histories-answer-until-they-meet.md)
+- [Undoing a delete revives what a later write meant to remove, but did not find](undo-revives-what-a-later-write-did-not-find.md)
+- [A view of a cheap aggregate stays, although it is slower than its baseline](view-slower-than-baseline.md)
+- [Preparing a very wide query stalls other clients](wide-query-stalls-other-clients.md)
 
 ## Not reproduced
 
 - [A gateway was killed for memory in its first build of a copy (J3)](first-build-kills-gateway.md)
-- [Queries timed out, and were not refused, when relays or commits fell behind (J4)](slow-ledger-gives-timeouts.md)
 
 ## Fixed
 
-- [The fault checker could not judge answers beside many writes in doubt](too-many-writes-in-doubt.md)
-- [The fault checker did not expect an excused keeper to fence its stores](excused-keeper-fences-heard-stores.md)
-- [A salvage undid claims and writes that were acknowledged beside it](salvage-undoes-what-came-meanwhile.md)
-- [A nearly full copy is dropped for small loads of new terms](full-copy-dropped-for-new-terms.md)
-- [A long answer whose client reads none of its others is refused late](download-past-share-refused-late.md)
-- [A dead store's copy was lost when a store with a prefix is replaced](restart-after-replace-drops-dead-stores-copy.md)
-- [A held write is torn if its shard's disks are replaced during the waiver](held-write-is-lost-with-its-disks.md)
-- [Two unacknowledged writes may change places in a waiver](held-write-passes-a-later-one.md)
-- [After longer queries, a slowed burst of shorter ones is refused though it would end in time](longer-history-refuses-shorter-burst.md)
-- [Two rebuilds that share no store may disagree](rebuilds-that-share-no-store-disagree.md)
 - [A write was acknowledged because its replicas had passed its version](ack-by-a-later-commit.md)
+- [`add-node` from an older folder took the name of a node that served](add-node-from-older-folder-evicts-a-node.md)
 - [Commands side by side gave two nodes one name](add-node-twice-at-once.md)
 - [No cold start heeded the note of a store being added](add-store-note-is-never-heeded.md)
 - [An old ledger serves without a store that was added while the others were down](added-store-missing-from-answers.md)
 - [Plans and their work showed the hubs of hidden stores](analyze-reveals-hidden-hubs.md)
+- [In a locale with its own digits, replicas overlooked their logs](arabic-locale-hides-replica-logs.md)
+- [Revoking by secret wrote the live secret to the audit log](audit-log-holds-a-live-secret.md)
 - [A crash lost the audit lines of acknowledged writes](audit-lost-in-a-crash.md)
+- [An audit line named ten graphs, with no sign of more](audit-names-only-ten-graphs.md)
 - [The audit line of a large write named the wrong graph](audit-names-wrong-graph.md)
+- [The audit line of a store's replacement named one cleared graph of four](audit-of-replace-omits-cleared-graphs.md)
+- [The audit line of a large patch omitted graphs that it deleted from](audit-omits-graphs-of-large-patch.md)
 - [A 403 for an address was not audited](audit-omits-refused-service.md)
 - [A backup that overlapped `drop-store` restored that store's graphs into the default store](backup-during-drop-store.md)
+- [No backup ended beside frequent replacing loads](backup-fails-beside-replacing-loads.md)
+- [`backup --follow` exited after three drops](backup-follower-exits-after-drops.md)
 - [`backup` gave up when its gateway was away for a moment](backup-gives-up-when-gateway-restarts.md)
 - [A backup's list of graphs was older than its data](backup-lists-graphs-of-an-older-version.md)
+- [A running backup kept its primary's first graph bases](backup-origin-goes-stale.md)
+- [A growing backup never noticed changed bytes](backup-overlooks-its-own-damage.md)
 - [A graph with a non-ASCII blank label made a backup useless](backup-with-accented-blank-graph.md)
 - [A malformed picture made an update drop every value](bad-picture-deletes-values.md)
 - [Balancers waited a week for a machine that had died](balancers-wait-for-dead-machine.md)
+- [A restore to a listed time lacked writes from before it](base-backup-dated-too-late.md)
 - [A base in SPARQL, or given to a Turtle load, was rewritten](base-is-rewritten.md)
+- [A backup of one store that lacked another's names under its prefix had to be restored after that one](blind-store-backup-restores-in-one-order.md)
 - [A borrowed copy could be older than a drop or a rebuild](borrowed-copy-misses-a-drop.md)
 - [Large updates that arrive briskly get others' long answers refused](brisk-uploads-refuse-long-answers.md)
+- [After a node was removed, the disruption budget allowed two evictions](budget-allows-two-evictions-after-node-removed.md)
+- [The disruption budget counted a pod whose disk was full](budget-counts-pod-with-a-full-disk.md)
 - [A burst of joins with a hung SERVICE passed its client's share of memory](burst-of-service-joins-passes-its-share.md)
 - [A busy replica was taken for gone](busy-replica-taken-for-gone.md)
 - [Unrelated writes emptied the result cache](cache-dropped-by-unrelated-writes.md)
+- [The result cache told a token what was written to a hidden store](cache-reveals-writes-to-hidden-stores.md)
 - [A cancelled write committed just after its timeout](cancel-forgotten-at-deadline.md)
 - [A cancelled load commits when its store returns](cancelled-load-commits-later.md)
+- [A certificate that was unreadable for a moment was never served](certificate-not-read-after-its-owner-is-mended.md)
+- [`changes --follow` went on in another cluster](change-follower-crosses-into-another-cluster.md)
+- [Many readers of large updates killed the gateway](change-readers-kill-gateway.md)
+- [Readers of changes with long literals killed every node](change-readers-of-long-literals-kill-all-nodes.md)
 - [The fault checker was weaker than the manual](checker-weaker-than-manual.md)
 - [Under a claimed prefix, a POST repeated across an upgrade named a graph that it had not made](claimed-repeat-names-another-graph.md)
+- [`CLEAR NAMED` rewrote the default graph of a `--no-copy` store](clear-named-rewrites-a-no-copy-store.md)
 - [Two idempotency keys from the command line were one](cli-idempotency-keys-collide.md)
 - [A command whose output was lost exited with 0](cli-ignores-full-output.md)
 - [A clock that was a week ahead deleted every kept state](clock-ahead-deletes-kept-states.md)
 - [One gateway's wrong clock deleted tokens](clock-ahead-deletes-tokens.md)
 - [An old ledger gives out a version that its roll call did not hear of](cold-start-gives-an-unheard-version-again.md)
+- [A colon in a blank label broke answers](colon-in-blank-label-breaks-answers.md)
 - [A compressed body that was cut in a header passed for whole](compressed-body-cut-in-a-header.md)
 - [Ten large DESCRIBE queries at once killed the gateway](concurrent-describes-kill-gateway.md)
 - [Eight groupings at once killed all three replicas of a store](concurrent-groupings-kill-all-replicas.md)
 - [Twenty INSERT DATA requests of 6 MB at once killed the gateway](concurrent-insert-data-kills-gateway.md)
+- [Clients showed refusals with no limit or reason](console-clients-hides-limit-and-reason.md)
 - [The console's only CSV changed values unannounced](console-csv-changes-values.md)
 - [The console failed on a graph whose IRIs hold a no-break space](console-graph-answer-odd-space.md)
 - [The console hid what became of an update](console-hides-update-outcome.md)
 - [The console's link lacked the key of an update that was just sent](console-link-lacks-newest-key.md)
 - [The console promised that a repeat applies once, where it could not](console-repeat-applies-twice.md)
 - [The console called an applied update not applied](console-repeat-says-not-applied.md)
+- [The console kept the failure of a settled update, and ran it again](console-reruns-a-settled-update.md)
+- [Charts and downloads differed from their table](console-results-differ-from-the-table.md)
+- [The console showed and misjudged another user's update](console-settles-another-users-update.md)
 - [The console showed an old result under a new text](console-shows-old-result.md)
+- [Undo showed another user's text](console-undo-shows-another-users-text.md)
 - [A CONSTRUCT answer over 16 MiB repeated triples](construct-repeats-triples.md)
 - [A copy refused a large `BIND`, grouping or `DISTINCT` that the stores answer](copy-keeps-computed-terms.md)
 - [A copy refused a sort that the stores answer](copy-refuses-sort-that-stores-answer.md)
+- [A crash just after a split deleted the store's changes](crash-after-split-drops-change-history.md)
 - [`CREATE GRAPH` ignored `store=` for a name used before](create-graph-ignores-store.md)
 - [Two `CREATE GRAPH`s of one name both succeeded](create-graph-race.md)
 - [A sort that had little room could not merge what it had written](crowded-sort-cannot-merge.md)
 - [A handshake that was cut was blamed on `--authority`](cut-handshake-blames-authority.md)
 - [A revocation that was cut off before its key was recorded applied again](cut-off-revocation-applies-twice.md)
+- [A patch that was cut after a row applied in part](cut-patch-is-applied-in-part.md)
+- [One damaged rollback state spread to every replica](damaged-kept-state-spreads.md)
 - [One damaged byte in the leader's log kept a follower out](damaged-leader-log-blocks-a-follower.md)
 - [Jena's `loadDataset` got 415 from `/sparql`](dataset-posted-to-sparql-refused.md)
 - [A dead gateway's right of way delayed loads after every gateway start](dead-claim-delays-writes.md)
 - [With the ledger dead, look-ups got 429](dead-ledger-gives-429.md)
 - [Uploads to a silent store hold up those to healthy stores](dead-store-blocks-loads.md)
+- [Errors about the default graph named a hidden store](default-graph-names-hidden-store.md)
 - [A delete from one named graph emptied the cluster](delete-from-jena-default-graph-empties-all.md)
 - [A delete was refused because of a predicate in the data](delete-refused-by-stored-predicate.md)
 - [A DELETE whose body had no length dropped the whole graph](delete-with-unframed-body-drops-graph.md)
+- [A load's folder of changes could lose a file unnoticed](deleted-change-file-goes-unnoticed.md)
+- [Deleted predicates filled the catalog for good](deleted-names-fill-the-catalog.md)
+- [A deleting load left the triple in named graphs](deleting-load-leaves-named-graphs.md)
+- [`DESCRIBE` left out its parameter](describe-omits-its-parameter.md)
 - [`DESCRIBE` on a store that may not be copied reported `cache`](describe-reports-cache.md)
+- [A store could keep the wrong write where a version was given twice](discard-keeps-a-version-given-twice.md)
+- [A replica on a disk from before a wipe answered wrongly](disk-from-before-a-wipe-answers-wrongly.md)
+- [A keeper on a disk from before a wipe stopped its store, or the ledger](disk-from-before-a-wipe-stops-the-store.md)
+- [Patches with dotted numbers applied out of order](dotted-patch-names-apply-out-of-order.md)
+- [A long answer whose client reads none of its others is refused late](download-past-share-refused-late.md)
 - [A drain whose target had died could not go on with another](drain-again-ignores-on.md)
 - [A drain that was run again left two voters](drain-again-leaves-two-voters.md)
+- [`drain` and `remove-node` stopped the only node with the changes](drain-and-remove-drop-change-history.md)
 - [`drain` deleted mirrors and read-only replicas](drain-drops-mirrors.md)
 - [One crash of the source during a drain ends the states kept for a rollback](drain-loses-kept-states.md)
 - [A mirror was forgotten while it shared nodes with its store](drain-loses-mirror-on-shared-node.md)
@@ -102,8 +153,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A store that was dropped and added again in a lost history lost its writes](dropped-and-readded-in-lost-history.md)
 - [A replica left out of a rebuild could return with a dropped commit](dropped-commit-returns-with-replica.md)
 - [Dropping a large graph kept no state](dropped-graph-cannot-be-rolled-back.md)
+- [A dropped store kept its predicates, and a new store of its name got them](dropped-store-keeps-its-predicates.md)
 - [A store whose drop was lost with the ledger takes writes that a rebuild drops](dropped-store-takes-writes-in-a-waiver.md)
 - [The node of a waived and dropped store gave a rebuild the lost history's layout](dropped-waived-node-misleads-rebuild.md)
+- [An Ed448 certificate ended HTTPS](ed448-certificate-ends-https.md)
+- [A store whose replicas had all lost their disks could not be brought back](emptied-store-cannot-come-back.md)
 - [An archive of no bytes emptied a store](empty-archive-replaces-store.md)
 - [A delete of nothing gave the graph's name to the deleter's store](empty-delete-claims-graph-name.md)
 - [The empty file of a failed export emptied a store](empty-file-replaces-store.md)
@@ -113,21 +167,35 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`using-graph-uri=` with no value let a delete empty every store](empty-using-graph-deletes-everywhere.md)
 - [A waiting ledger told stores' names to anyone](errors-name-hidden-store.md)
 - [A PUT to a path with an escape left the store that its name belongs to](escaped-path-leaves-its-store.md)
+- [The fault checker did not expect an excused keeper to fence its stores](excused-keeper-fences-heard-stores.md)
+- [An excused node's return stopped a store for a write that nobody was told of](excused-node-stops-a-serving-store.md)
 - [An `EXISTS` in the `SELECT` of a grouping was refused for its own variables](exists-beside-grouping-refused.md)
+- [An expired token was given writes made after its end](expired-token-gets-later-writes.md)
+- [Exports of long literals killed the gateway](exports-of-long-literals-kill-gateway.md)
 - [Each failed start of a ledger member leaked 16 MB](failed-ledger-start-leaks.md)
+- [A promotion that failed left no cluster taking writes](failed-promotion-stops-both-sites.md)
 - [A fifth member mixed its log with one that four had begun without it](fifth-member-mixes-its-log.md)
 - [Queries that waited for a view's fill became too old to refuse](fill-waiters-too-old-to-refuse.md)
 - [A folder's load gave one cause for all failed stores](folder-load-hides-unknown-outcome.md)
+- [A folder's zip files were skipped](folder-load-skips-zip-files.md)
+- [A folder's zip was skipped for another file of the same name](folder-skips-zip-with-a-namesake.md)
+- [A folder with a zip loaded twice, or not at all](folder-with-a-zip-loads-twice-or-not-at-all.md)
+- [A forced start ignored a replica that was ahead of its log](forced-start-ignores-a-replica-that-is-ahead.md)
+- [A forced start overlooked replicas that were ahead in shards which it did not know](forced-start-overlooks-split-replicas.md)
+- [A forced start counted an empty keeper as a witness](forced-start-trusts-an-empty-node.md)
 - [Other engines' text searches and hints gave an empty answer](foreign-predicates-answer-empty.md)
 - [A multipart `POST /data` of quads invented a graph](form-of-quads-invents-graph.md)
 - [A form's `timeout` was ignored while its text waited for memory](form-timeout-ignored-while-waiting.md)
 - [Many sorts on a forwarding gateway ended it](forwarded-sorts-exhaust-gateway.md)
 - [One client's fourth sorted download hung, and its first three were cut off](fourth-sorted-download-hangs.md)
+- [A nearly full copy is dropped for small loads of new terms](full-copy-dropped-for-new-terms.md)
 - [A full disk emptied `raft-meta`, and intact ledgers were set aside](full-disk-empties-the-ledgers-vote-file.md)
 - [A nearly full disk ends the states kept for a rollback](full-disk-ends-kept-states.md)
 - [After a full disk, the next audit event was glued to a cut line](full-disk-glues-audit-lines.md)
 - [Seventeen function values differed from XPath's](function-values.md)
+- [Behind relays, a gateway that was cut off from one store stayed ready](gateway-cut-off-from-one-store-is-ready.md)
 - [Loads of long literals killed a gateway with many cores](gateway-died-amid-loads-of-long-literals.md)
+- [A gateway kept running a plan that suited only another's queries](gateway-keeps-anothers-plan.md)
 - [A gateway does not note the revocation of a token that was just made](gateway-misses-a-quick-revocation.md)
 - [A ledger lost just after an emptying could leave one graph name in two stores](graph-in-two-stores-after-emptying.md)
 - [An update that read graphs' names missed one made meanwhile](graph-names-phantom.md)
@@ -141,11 +209,15 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Behind HAProxy 2.6 a broken answer looked whole over HTTP/2](haproxy-http2-cut-answer-looks-whole.md)
 - [The heavy lane let in queries that had to time out](heavy-lane-admits-what-must-time-out.md)
 - [The heavy lane let in queries that could only time out](heavy-lane-misjudges-its-wait.md)
+- [A held write is torn if its shard's disks are replaced during the waiver](held-write-is-lost-with-its-disks.md)
+- [Two unacknowledged writes may change places in a waiver](held-write-passes-a-later-one.md)
 - [Three queries with a popular constant stopped every cheap query of their shape](hub-makes-cheap-lookups-heavy.md)
+- [A hung pod without a gateway passed its probes](hung-pod-passes-its-probes.md)
 - [Queries that waited for a hung SERVICE killed the gateway](hung-service-kills-gateway.md)
 - [A SERVICE endpoint that hung stopped every other client's queries](hung-service-stops-look-ups.md)
 - [About a thousand idle connections exhausted a gateway's heap](idle-connections-exhaust-gateway.md)
 - [An idle gateway followed a withdrawn policy](idle-gateway-keeps-old-policy.md)
+- [Loading one file again and again pushed out the state before a bad load](idle-reloads-push-out-rollback-state.md)
 - [An interrupted `add-store` blocked every later cold start that lacked a replica](interrupted-add-store-blocks-cold-starts.md)
 - [IRI() failed for IRIs that the store holds](iri-function-rejects-stored-iris.md)
 - [Some relative ids of JSON-LD did not resolve as in Turtle](jsonld-ids-resolve-otherwise.md)
@@ -158,6 +230,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [JSON with a forgotten context emptied a graph](jsonld-without-context-empties-graph.md)
 - [The JVM's warnings landed among a command's data](jvm-warnings-in-output.md)
 - [`--keep-made` undid a concurrent revocation](keep-made-revives-tokens.md)
+- [Keys' fingerprints confirmed guesses at the hidden part of a write](key-hashes-confirm-guesses-at-hidden-writes.md)
+- [A keyed revocation was acknowledged on a standby, and revoked nothing](keyed-revocation-skipped-on-standby.md)
 - [With tokens, the keys that a rebuild kept could never be used](keys-end-with-tokens.md)
 - [A repeated write applied twice after a rebuild or a restore](keys-forgotten-in-rebuild-or-restore.md)
 - [N-Triples took any character into a label, and Turtle refused `<a[1]>`](labels-and-references-misread.md)
@@ -165,8 +239,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A language tag compared with case if its variable had a second source](lang-in-union-heeds-case.md)
 - [Strings compared without case if LANG bound their variable elsewhere](lang-variable-ignores-case.md)
 - [A very large `BIND` behind a join or a subquery broke the answer off](large-bind-behind-join-breaks-off.md)
+- [A large deleting load failed on its second attempt](large-delete-fails-beside-unrelated-writes.md)
 - [A large PUT to an existing graph gives its store 4 s, not 60](large-put-gives-up-early.md)
 - [A large request that finds no memory for ten seconds is refused late](large-request-refused-late.md)
+- [An update that lost 30 times got 503](lasting-conflict-gets-503.md)
+- [A replica that was ahead of the ledger joined once the versions passed its own](late-replica-joins-with-other-writes.md)
 - [A late record of a load kept a replica's log from being trimmed](late-staged-record-keeps-the-log.md)
 - [A change of the layout during a waiver made the next rebuild drop acknowledged writes](layout-change-in-waiver-loses-writes.md)
 - [With no leader a write took six seconds to fail](leaderless-writes-wait.md)
@@ -179,6 +256,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A compressed `LOAD` without a length that ended between two members looked whole](load-cut-between-members.md)
 - [A running load failed once its shard's nodes had been drained](load-fails-after-drain.md)
 - [A load gave its store ten seconds, not sixty](load-gives-up-early.md)
+- [A load into a new store made another gateway log an error](load-into-new-store-logs-internal-error.md)
 - [`LOAD` committed part of a document whose server died](load-of-a-cut-unframed-document.md)
 - [A store's writer could not load quads into its own graphs](load-of-own-graph-refused.md)
 - [`hindsight update` and the console did not say what a `LOAD` left out](load-omissions-hidden-by-update-clients.md)
@@ -193,11 +271,15 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A text of megabytes got its 429 after it had been sent](long-text-refused-late.md)
 - [A flood of long query texts gets some of others' look-ups refused](long-texts-crowd-out-lookups.md)
 - [Long work held an event loop for a second (J9)](long-work-holds-loop.md)
+- [After longer queries, a slowed burst of shorter ones is refused though it would end in time](longer-history-refuses-shorter-burst.md)
 - [A lost default store that was once split could not be used again](lost-default-store-stuck-after-split.md)
 - [An empty ledger served, and intact replicas deleted their data](lost-ledger-serves-empty-after-drain.md)
+- [After `add-node`, no Kubernetes manifests could be made](manifests-refuse-an-added-node.md)
+- [The manifests of 1,000 nodes could not be applied](manifests-too-large-to-apply.md)
 - [Thousands of graph operations in one update took quadratic time](many-graph-operations-quadratic.md)
 - [A member that missed a rebuild brought the old Raft history back](member-returns-after-rebuild.md)
 - [Requests that waited for memory timed out, while later ones were answered](memory-waiters-time-out.md)
+- [Merges wrote until the disk was full](merges-fill-the-disk.md)
 - [A mirror had no copy once another left its node](mirror-lost-when-its-store-moves.md)
 - [A form with no file emptied a graph or a store](multipart-without-file-empties-graph.md)
 - [A new gateway took a root token that had been replaced](new-gateway-takes-replaced-root-token.md)
@@ -208,18 +290,26 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Behind nginx an applied DELETE was answered as not applied](nginx-repeat-says-not-applied.md)
 - [Behind nginx a DELETE or a PUT applied twice](nginx-resends-delete-and-put.md)
 - [No copy was built while no planner had run](no-copies-without-planners.md)
+- [A `--no-copy` store filled the list of graphs for good](no-copy-graphs-fill-the-list-for-good.md)
+- [A `--no-copy` store's graph names and predicates lay on other stores' disks](no-copy-names-lie-on-other-disks.md)
 - [Gateways cached a `--no-copy` store's data](no-copy-store-in-cache.md)
+- [Automatic sharding moved a `--no-copy` store to another store's node](no-copy-store-is-moved-to-other-nodes.md)
 - [No leader was elected while all members' disks were slow](no-election-on-slow-disks.md)
 - [Nodes that share a disk each took a quarter of it for old versions](nodes-on-one-disk-push-out-kept-states.md)
 - [A NUL in a datatype stored another literal](nul-in-datatype-changes-literal.md)
+- [Numbered patches applied as 1, 10, 11, 2](numbered-patches-apply-out-of-order.md)
 - [An idempotency key from before 0.3.0 ends with its token](old-keys-end-with-their-token.md)
 - [An old ledger reused versions under a running gateway](old-ledger-reuses-versions.md)
 - [An old ledger undid `cluster set`](old-ledger-reverts-settings.md)
 - [A revoked token came back with an old ledger](old-ledger-revives-token.md)
-- [A query too old to refuse waits for memory in a heavy place](old-query-waits-for-memory.md)
+- [After a promotion, the old primary went on taking writes](old-primary-goes-on-writing.md)
+- [Answers by the old rules of search outlived an upgrade](old-search-answers-outlive-the-upgrade.md)
 - [Tokens of the first release shared the root token's idempotency keys](old-tokens-share-keys.md)
 - [Old versions push out the states for a rollback](old-versions-push-out-kept-states.md)
+- [One full disk kept the cluster from restarting](one-full-disk-blocks-the-restart.md)
 - [One GROUP_CONCAT of short values killed all three replicas](one-group-concat-kills-replicas.md)
+- [A write of two triples killed a gateway with views](one-rename-kills-gateway-with-views.md)
+- [A ledger member that was replaced while cut off gave old answers](one-replaced-member-answers-stale.md)
 - [UUID() was drawn again for each joined row](one-uuid-drawn-again.md)
 - [A path of no steps inside OPTIONAL lost rows](optional-path-from-absent-term.md)
 - [`?s > <iri>` ended a paging loop after its first page](order-comparison-with-an-iri.md)
@@ -228,6 +318,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Small clears during an outage ended a store's states for a rollback](outage-ends-rollback-states.md)
 - [A triple that two stores hold counted twice before some BINDs](overlap-counted-twice-before-bind.md)
 - [A long command undid a `cluster set`](overlapping-commands-undo-settings.md)
+- [Two restores that overlapped left the union of two versions](overlapping-restores-mix-two-versions.md)
 - [Overload that was spread over many shapes gave timeouts](overload-over-many-shapes-times-out.md)
 - [An overloaded store gave timeouts, not refusals](overloaded-store-gives-timeouts.md)
 - [A test of a replica's refusals failed when its gateways waited behind that replica](overloaded-store-test-shares-a-loop.md)
@@ -235,12 +326,20 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An override, then a rebuild, kept half of a transfer](override-then-rebuild-tears-write.md)
 - [A few xz or zstd files at once exhausted a gateway's memory](packed-files-exhaust-gateway.md)
 - [A compressed file that was padded with zeros was called damaged](padded-gzip-called-damaged.md)
+- [A page could not read the era](pages-cannot-read-the-era.md)
+- [A parameter beside an aggregate was refused](parameter-beside-an-aggregate-is-refused.md)
+- [A parameter made `MINUS` remove every row](parameter-makes-minus-remove-every-row.md)
+- [A patch dropped a row that named another store's graph](patch-drops-a-row-for-another-store.md)
 - [Overlapping first writes to one path, in two spellings, made two graphs](path-spellings-race.md)
 - [A paused voter delayed every later load by two seconds](paused-voter-delays-loads.md)
 - [A repeated pin or claim applied twice](pins-and-claims-ignore-key.md)
 - [`POST /data?format=nq` invented a graph](post-of-quads-invents-graph.md)
+- [A power cut after a bulk write spoiled its rollback state](power-cut-spoils-rollback-state.md)
+- [A promotion left out intact writes, and exited with 0](promote-drops-intact-writes.md)
+- [After a promotion or a restore, a path named another graph](promoted-standby-has-other-graph-paths.md)
 - [Behind a balancer, a DELETE whose body had no length dropped the whole graph](proxied-delete-drops-whole-graph.md)
 - [The command line did not say that a write behind a proxy was in doubt](proxy-failure-not-explained.md)
+- [Other engines' pseudo-graphs matched nothing](pseudo-graphs-answer-empty.md)
 - [Loads of quads for a silent store hold up uploads to the first store](quad-loads-wait-in-first-stores-lane.md)
 - [A quick query with few cache hits was slower than its baseline](quick-results-recorded-in-vain.md)
 - [A quiet gateway refused one of two quick updates](quiet-gateway-refuses-second-update.md)
@@ -248,13 +347,17 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [ORDER BY RAND() LIMIT n sampled the end of the data](random-sample-from-the-end.md)
 - [A rare class kept a slow plan for minutes](rare-class-keeps-a-slow-plan.md)
 - [Faults of Ratis that were read in its source](ratis-leads.md)
+- [RDF4J could not read a literal with a form feed](rdf4j-gets-406-for-a-form-feed.md)
+- [rdflib's `Dataset.query` was always empty](rdflib-dataset-queries-answer-empty.md)
 - [`rdf:about` on a property became an empty string](rdfxml-about-on-property.md)
 - [An answer in RDF/XML could be ill-formed](rdfxml-answer-ill-formed.md)
 - [RDF/XML lost the attributes after `rdf:type`](rdfxml-attributes-after-type.md)
 - [Valid RDF/XML gave other triples](rdfxml-misread-forms.md)
 - [Reads ignored parameters that asked for another answer](read-parameters-ignored.md)
 - [A rebuild after a waiver dropped a store that had been added under a dropped store's name](readded-store-lost-after-waiver.md)
+- [A reader erased a gateway's audit log in 40 seconds](reader-erases-the-audit-log.md)
 - [/ready came and went while the ledger's disks were very slow](ready-flaps-with-slow-ledger-disks.md)
+- [A ready keeper had no log, and a plain restart never served](ready-keeper-has-no-log.md)
 - [`/ready` stays 200 while all the ledger's disks are frozen](ready-with-frozen-ledger-disks.md)
 - [/ready stayed 200 while a store's disks took no writes](ready-with-frozen-replica-disks.md)
 - [A rebuild threw away the copy of a store that was down](rebuild-drops-dead-stores-copy.md)
@@ -273,12 +376,15 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A rebuild revived a revoked root token](rebuild-revives-root-token.md)
 - [A rebuild undid an acknowledged update](rebuild-undoes-acknowledged-update.md)
 - [After a rebuild that left a node out, the next one applied a write twice or in part](rebuilds-in-a-row-misplace-writes.md)
+- [Two rebuilds that share no store may disagree](rebuilds-that-share-no-store-disagree.md)
 - [Several rebuilds in a row tore, doubled or lost an unacknowledged write](rebuilds-with-waivers-spoil-unacknowledged-writes.md)
 - [A redirect to `?release=2` fetched another document](redirect-to-a-query-string.md)
 - [Relative IRIs under a `urn:` or `tag:` base differed by syntax](references-under-urn-resolved-wrongly.md)
 - [On a cold or starved gateway, a 429 took over a second](refusals-take-over-a-second.md)
 - [Changes during a waiver left nodes behind, or waited for hours](refused-change-leaves-nodes.md)
 - [A late copy of a refused commit landed without its batch](refused-commit-lands-late.md)
+- [A refused load gave 6,000 graphs a home](refused-load-gives-graphs-homes.md)
+- [A write that was answered `WRITE_NOT_APPLIED` could apply](refused-write-applies-after-forced-start.md)
 - [A few functions differed from XPath](regex-and-number-oddities.md)
 - [`(?x:a)#` began a comment under the flag `x`](regex-comments-outlive-their-group.md)
 - [Slow REGEX queries never counted as heavy](regex-queries-bypass-heavy-lane.md)
@@ -288,27 +394,39 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A graph that is replaced regularly gets no serving copy](reloaded-graph-never-gets-a-copy.md)
 - [Two `remove-node` commands removed every gateway](remove-both-gateways-at-once.md)
 - [`remove-node` removed a node that a drain was filling](remove-node-beside-drain.md)
+- [`cluster renew` did not postpone the end](renew-does-not-postpone-the-end.md)
 - [`renew` put a replaced root token back](renew-rewrites-root-token.md)
 - [A repeat of a keyed write could stay unknown after a split](repeat-asks-a-split-shard.md)
 - [A keyed repeat of a PUT had another status than the first try](repeat-gives-other-status.md)
+- [A keyed repeat was audited as a write that never happened](repeat-is-audited-as-another-write.md)
 - [A repeated POST named a graph that it had not made](repeat-names-another-graph.md)
+- [A repeated patch was told that nothing was deleted](repeated-patch-gets-other-counts.md)
 - [Replacing a store conflicted with new graphs in another](replace-conflicts-with-other-store.md)
 - [Replacing a store that has a prefix dropped the copy of another that was down](replace-drops-dead-stores-copy.md)
 - [`replace` forgot the zone and the ports](replace-forgets-zone.md)
 - [Replacing a store left its graphs without a home](replace-loses-graph-homes.md)
 - [A replica applied a lost commit in the place of a new one](replica-applies-a-lost-link.md)
 - [A large `BIND` on a scan filled a replica](replica-keeps-computed-terms.md)
+- [A lost write that was sent again got 200, and nothing was written](resent-write-ignored-after-store-is-recreated.md)
+- [A dead store's copy was lost when a store with a prefix is replaced](restart-after-replace-drops-dead-stores-copy.md)
 - [`cluster restart` took a paused node for restarted](restart-runs-ahead-of-a-slow-node.md)
 - [`cluster restart` stopped the last running gateway](restart-stops-the-last-gateway.md)
+- [A full restart waited for a node that had been removed](restart-waits-for-a-removed-node.md)
+- [A restore that was cut between its keys could not be finished](restore-cut-between-keys-cannot-finish.md)
 - [`restore --store` deleted a graph that the repair had moved](restore-drops-repaired-graph.md)
 - [A restore that was cut off after its data could not be finished](restore-fails-with-data-but-no-keys.md)
+- [After a restore of one store, a keyed revocation applied twice](restore-forgets-keys-of-revocations.md)
 - [A restore into an emptied cluster put graphs in the wrong store](restore-into-emptied-cluster-moves-graphs.md)
 - [A blank graph with a very long label made a backup impossible to restore](restore-of-long-blank-graph.md)
+- [A restore that lost its answer could not be run again](restore-run-again-says-not-empty.md)
 - [Restoring store by store failed, since the first claimed the second's graph](restore-store-by-store-refused.md)
+- [A restore to a time lacked that second's earlier writes](restore-to-time-omits-acknowledged-writes.md)
 - [Small queries with many FROM graphs filled the heap through the result cache](result-cache-keys-kill-gateway.md)
 - [A revocation that was repeated until it gave 404 came undone](revocation-404-not-witnessed.md)
+- [A revocation missed the tokens of a maker that had ended with keep-made](revocation-misses-tokens-of-an-ended-maker.md)
 - [Revoking root left other gateways' root tokens](revoke-root-misses-other-gateways.md)
 - [A revoked plan came back with new counts, and leases crossed unlike gateways](revoked-plan-put-back.md)
+- [A revoked token's running update committed after the revocation](revoked-token-finishes-its-update.md)
 - [A revoked token read `/metrics` while the ledger was down](revoked-token-reads-metrics.md)
 - [An update that had lost twice held back large writes to every store](right-of-way-holds-other-stores-loads.md)
 - [After a rebuild, a rollback did not claim its graphs' prefix again](rollback-after-rebuild-gives-up-prefix.md)
@@ -316,19 +434,36 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A rollback gave up a prefix that was in use](rollback-gives-up-used-prefix.md)
 - [A revoked root token worked on a gateway with an empty folder](root-of-wiped-gateway-survives.md)
 - [Revoking root with every store down revoked nothing](root-revoked-with-stores-down.md)
+- [A route needed no right unless its handler asked for one](route-without-a-right.md)
+- [After a salvage, a keyed update that had matched nothing ran again](salvage-forgets-keys-of-idle-updates.md)
+- [A salvage kept one side, and did not say which quads the other had](salvage-keeps-one-side.md)
+- [A salvage undid claims and writes that were acknowledged beside it](salvage-undoes-what-came-meanwhile.md)
 - [`SAMPLE(LANG(?l))` compared with case](sampled-tag-heeds-case.md)
+- [A saved serving copy was resumed in a cluster that had been put back](saved-copy-outlives-a-lost-era.md)
 - [A query failed with "unknown kind of term"](scouts-keep-forgotten-ids.md)
+- [`ca2` no longer found "Ca²⁺"](search-misses-superscripts-typed-plainly.md)
+- [A search missed a word before ™ or a footnote](search-misses-word-before-trademark-sign.md)
+- [A search missed a word with a soft hyphen](search-misses-word-with-invisible-character.md)
+- [`+a b OR c` lost its required word](search-or-drops-a-required-word.md)
+- [A predicate that was listed twice gave each match twice](search-repeats-rows-for-repeated-predicate.md)
+- [A wildcard beside a comma found nothing](search-wildcard-beside-comma-finds-nothing.md)
+- [`hepatitis-b*` found hepatitis A](search-wildcard-scatters-hyphenated-name.md)
+- [`a AND b OR c` dropped its last word](search-with-mixed-operators-drops-a-word.md)
 - [The token of an earlier release's rebuild lost its keys at the next rebuild](second-rebuild-drops-admins-keys.md)
 - [A second rebuild gave out the first one's versions](second-rebuild-reuses-versions.md)
 - [A second rebuild brought back half of a write that the first had dropped](second-rebuild-revives-half-of-dropped-write.md)
+- [Two splits in a row deleted the store's changes](second-split-drops-change-history.md)
 - [`SERVICE` accepted malformed answers](service-bad-answer-accepted.md)
 - [One endpoint's malformed language tag dropped another's matches](service-bad-tag-spoils-keys.md)
 - [`IRI()` inside `SERVICE` ignored the base](service-base-lost.md)
 - [One blank node of an endpoint became several](service-blank-nodes-split.md)
 - [A burst of SERVICE queries on an idle gateway is partly refused](service-burst-refused.md)
 - [An endpoint that chose other rows each time was taken to have cut its answer](service-choice-taken-for-limit.md)
+- [An endpoint that grew past its limit passed for whole](service-counted-before-a-load-passes-a-cut.md)
+- [An endpoint's default limit passed for its whole answer](service-default-limit-passes-for-whole.md)
 - [An endpoint that matched 007 to its 7, and gave back 007, was believed](service-echoes-keys.md)
 - [`SERVICE` repeated rows for 7 and 007](service-equal-keys-repeat-rows.md)
+- [`SERVICE` always failed at an endpoint that was being written](service-fails-beside-ordinary-writes.md)
 - [Whether `SERVICE` got its keys depended on a hash](service-keys-sent-by-chance.md)
 - [`SERVICE` sent another pattern](service-list-patterns.md)
 - [`SERVICE` gave rows that an endpoint which matches by value does not have](service-lookup-invents-rows.md)
@@ -338,13 +473,20 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A SERVICE ran before the pattern that names its endpoint](service-runs-before-its-values.md)
 - [`SERVICE SILENT` gave a half-joined answer](service-silent-half-joined.md)
 - [Long SERVICE solutions at once ended a gateway](service-solutions-exhaust-gateway.md)
+- [A long answer to a string key ended the gateway](service-string-key-exhausts-gateway.md)
+- [A join with `SERVICE` missed strings that the endpoint holds with a type](service-string-keys-miss-typed-strings.md)
+- [Equal solutions of the two spellings of a string were taken for repeats](service-string-spellings-still-lose-rows.md)
 - [Rival updates with a SERVICE no longer took turns](service-updates-lose-their-turn.md)
 - [A `SERVICE` body with `?hindsight_key` lost rows](service-variable-collides.md)
 - [`cluster set --no-copy` took a misspelt store](set-accepts-misspelt-no-copy.md)
 - [A repeated `cluster set` succeeded though no store had noted it](set-again-not-witnessed.md)
+- [`cluster set` from an older folder gave withdrawn rights back](set-from-older-folder-revives-access.md)
+- [A link to a shape that only another gateway had run gave 404](shape-of-another-gateway-gives-404.md)
 - [A replica's short pause got a small burst of heavy queries refused](short-pause-refuses-heavy-burst.md)
+- [Keepers in a sibling history vouched for a waived store](sibling-history-vouches-for-a-waived-store.md)
 - [A gateway that started while the provider was down refused its users](sign-on-keys-lost-in-outage.md)
 - [Sign-on took a token with an empty subject](sign-on-takes-empty-subject.md)
+- [A silent gateway counted as a holder of a copy](silent-gateway-counts-as-holder.md)
 - [With `skip-bad`, good lines beside a long one did not count](skip-bad-overlooks-long-lines.md)
 - [`skip-bad` took a file with no good line from a zip](skip-bad-takes-bad-file-in-zip.md)
 - [A pause outside an event loop could end at once](sleep-ends-early.md)
@@ -360,6 +502,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Five writes of one triple each ended a store's state for a rollback](small-writes-end-rollback-state.md)
 - [A sort took the heavy lane's refusal for a lack of memory, and ran on in no lane](sort-swallows-heavy-refusal.md)
 - [A sort waits until its deadline for memory that unread answers hold](sort-waits-for-unread-answers.md)
+- [Patches named in hexadecimal were reordered](sortable-patch-names-are-reordered.md)
 - [Scope errors inside EXISTS, and odd relative IRIs, gave other rows](sparql-accepts-what-it-misreads.md)
 - [A split cuts a running answer a minute later](split-cuts-running-answer.md)
 - [`split` ended every rollback state](split-ends-rollback-states.md)
@@ -367,10 +510,16 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The halves of a split missed commits that a rebuild finished](split-misses-restored-commits.md)
 - [`split` reported success with every replica dead](split-of-a-dead-store-succeeds.md)
 - [A split deleted the only proof of a commit](split-then-rebuild-tears-write.md)
+- [A load that was slow to commit had a copy rebuilt twice](staged-load-wears-out-two-copies.md)
 - [The cache served a deleted value after a change of replica](stale-cache-after-failover.md)
-- [Stalled downloads made an idle gateway refuse all answers over 1 MiB](stalled-downloads-refuse-others.md)
+- [A stalled audit disk raised no alert, and a restart lost its lines without trace](stalled-audit-disk-loses-lines-unnoticed.md)
 - [One client's stalled downloads could take a gateway's whole account](stalled-downloads-take-all-memory.md)
+- [A standby put the graph of a store that was added again in the default store](standby-misplaces-graphs-of-readded-store.md)
+- [A standby stopped at a gap in which a prefix went to another store](standby-stops-at-moved-prefix.md)
+- [A standby's lost store could not be recreated, and it claimed to hold it](standby-store-cannot-be-recreated.md)
+- [A standby stopped for good at a name that its primary had freed](standby-stuck-after-catching-up.md)
 - [A new or starved gateway let in ten seconds of work](starved-loop-lets-in-too-much.md)
+- [A stopped node lost its roles](stopped-node-loses-its-roles.md)
 - [A backup or restore of one store left out the keys from before an upgrade](store-backup-omits-old-keys.md)
 - [Backups of single stores did not restore in any order](store-backups-restore-in-one-order.md)
 - [Data sent with `store=secret` went to a dropped graph's former store](store-parameter-ignored-for-dropped-graph.md)
@@ -383,22 +532,42 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A sound zip was refused as damaged](streamed-zip-called-damaged.md)
 - [Archives, and ontologies that are no RDF, got a parser's error](tar-and-owl-files-get-wrong-advice.md)
 - [No alert fired while half of all queries timed out](timeouts-raise-no-alert.md)
+- [The half-close of TLS cancelled nothing](tls-half-close-cancels-nothing.md)
+- [A token named like a secret hid its user in the audit log](token-name-hides-its-user-in-the-audit.md)
 - [A repeated revocation ended the successor too](token-requests-ignore-idempotency-key.md)
+- [The fault checker could not judge answers beside many writes in doubt](too-many-writes-in-doubt.md)
 - [`drain` said "holds nothing" of a node that held shards](two-drains-fill-each-other.md)
 - [Two rebuilds at once could both fail, or print a token that did not work](two-rebuilds-at-once.md)
 - [Of two long SERVICE solutions at once, one was refused](two-service-solutions-refused.md)
 - [Two tests failed on a busy machine](two-tests-failed-on-a-busy-machine.md)
 - [A type map's context still reached inner nodes in two forms](type-map-context-still-leaks.md)
+- [A rollback that was not applied had claimed a prefix](unapplied-rollback-claims-prefixes.md)
+- [A keeper vouched for a damaged log, and a write was lost](unchecked-keeper-log-loses-write.md)
+- [Undoing a delete refilled a restricted graph in the default store](undelete-follows-graph-into-default-store.md)
+- [Undoing a delete revived a graph that was dropped before the upgrade](undelete-revives-graph-dropped-before-upgrade.md)
+- [`cluster init` took a host name that no client could use](underscore-in-host-name-breaks-clients.md)
+- [Undoing a `DROP ALL` put a restricted store's graphs in the default store](undo-runbook-moves-graphs-to-default-store.md)
+- [Undoing a delete revived graphs that later writes had dropped or replaced](undo-runbook-revives-replaced-data.md)
+- [The key of an undone write counted again after a promotion or a restore](undone-key-vouches-again.md)
+- [A shard that a bulk write hardly touched lost its part of the state](uneven-bulk-write-loses-rollback-state.md)
 - [A load that outgrows its gateway's disk can fail when its shard is drained](unkept-load-files-lost-in-drains.md)
+- [One message said both "not applied" and "may have been applied"](unknown-outcome-says-not-applied.md)
 - [Quads for a dead store hold up other uploads that name no store](unnamed-uploads-share-one-lane.md)
 - [An unpin succeeded and was ignored](unpin-ignored-after-restart.md)
 - [Answers that nobody read took all of a gateway's direct memory](unread-answers-exhaust-direct-memory.md)
+- [A keeper forgot its promise and fences if it could not open its notes](unreadable-notes-taken-for-damage.md)
 - [Old versions of a node in an unrelated folder can push out kept states](unrelated-folders-push-out-kept-states.md)
 - [Writes to other graphs made an update fail all its attempts](unrelated-writes-starve-update.md)
 - [A query that was asked after each write was slower than its baseline](unused-results-slow-their-queries.md)
+- [An update conflicted with, and stalled, writes to a store that it could not read](update-stalls-writes-to-hidden-stores.md)
 - [An update with no length got a version, and did nothing](update-without-length-acknowledged.md)
+- [The upgrade from 0.3.0 did not notice a ledger that had lost only a revocation](upgrade-misses-a-lost-revocation.md)
 - [An upgrade replayed refused commands under new rules](upgrade-replays-refused-commands.md)
+- [An upgrade from 0.3.0 waited for a node that had been removed](upgrade-waits-for-a-drained-node.md)
 - [An upload ignored `Content-Encoding` and `charset`](upload-ignores-its-headers.md)
+- [A view drew one random number for all groups](view-draws-one-random-number-for-all-groups.md)
+- [A view compared language tags with their case](view-drops-rows-of-language-filter.md)
+- [Filling sixteen views killed a gateway](view-fills-kill-gateway.md)
 - [On full cores, a waiter's 429 took over a second](waiters-refused-late-on-full-cores.md)
 - [A large form that had to wait was refused, for a failure of a sound disk](waiting-form-loses-its-text.md)
 - [A waiting ledger gave STORE_UNREACHABLE with no store's name](waiting-ledger-blames-unnamed-store.md)
@@ -414,6 +583,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A waived store came back without a write whose key the rebuild had kept](waiver-ends-without-a-proven-write.md)
 - [A token worked again if only a waived store had noted its revocation](waiver-revives-token.md)
 - [Nothing was served while stray graphs could not be repaired](waiver-stops-upgraded-cluster.md)
+- [An upsert into thousands of new graphs conflicted with itself](wide-write-conflicts-with-itself.md)
 - [A gateway that lost its folder shows metrics to its revoked root token while the ledger is down](wiped-gateway-shows-metrics-to-revoked-root.md)
 - [A worn copy was replaced by a peer's worn copy, again and again](worn-copy-replaced-by-worn-copy.md)
 - [Deletes ignored `store`, `using-graph-uri` and `delete`](write-parameters-not-heeded.md)
@@ -421,8 +591,12 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Writes were refused while only queries overloaded the gateway](writes-refused-at-peak-query-load.md)
 - [Nodes that reached only the ledger's followers could not write](writes-stop-while-cut-from-the-leader.md)
 - [Without the ledger's majority, a write waited twelve seconds](writes-wait-for-dead-ledger.md)
+- [A clock that was ahead deleted every replica's changes](wrong-clock-deletes-change-history.md)
 - [One gateway's wrong clock spoiled the stored sign-on keys](wrong-clock-spoils-sign-on-keys.md)
 - [An XML entity lost its characters beyond U+FFFF](xml-entities-lose-characters.md)
+- [A compressed file whose last members were zeros loaded in part](zeroed-compressed-file-loads-in-part.md)
 - [Files of a zip were skipped without notice](zip-files-skipped-without-notice.md)
 - [A damaged zip loaded in part](zip-loads-in-part.md)
+- [A zip's patches changed order with the name of their folder](zip-patch-order-depends-on-its-folder.md)
+- [A zip's patches of one number were reordered](zipped-patches-of-one-day-are-reordered.md)
 - [The manual misdescribed how times without a zone compare](zoneless-time-compares.md)

@@ -2,6 +2,7 @@ package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import dev.hindsight.catalog.LayoutChange;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A promotion leaves one cluster that takes writes, and that one has them all. */
 class PromotionTest extends OnTwoClusters {
@@ -151,5 +153,14 @@ class PromotionTest extends OnTwoClusters {
     insert(primary, "a", "http://earlier.example/data/1").ok();
     assertEquals(0, run(other, "promote"));
     other.get("/data/1").ok();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aRetiredPrimaryGivesNoOldAnswers() throws Exception {
+    attach();
+    assertEquals(0, run(other, "promote"));
+    write(other, 0).ok();
+    assertNotEquals(200, primary.query("ASK { ?s ?p ?o }").status());
   }
 }
