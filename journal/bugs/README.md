@@ -330,6 +330,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A parameter beside an aggregate was refused](parameter-beside-an-aggregate-is-refused.md)
 - [A parameter made `MINUS` remove every row](parameter-makes-minus-remove-every-row.md)
 - [A patch dropped a row that named another store's graph](patch-drops-a-row-for-another-store.md)
+- [A patch that released a prefix was refused for an unrelated graph](patch-that-releases-a-prefix-stops-a-copy.md)
 - [Overlapping first writes to one path, in two spellings, made two graphs](path-spellings-race.md)
 - [A paused voter delayed every later load by two seconds](paused-voter-delays-loads.md)
 - [A repeated pin or claim applied twice](pins-and-claims-ignore-key.md)
@@ -546,6 +547,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Undoing a delete refilled a restricted graph in the default store](undelete-follows-graph-into-default-store.md)
 - [Undoing a delete revived a graph that was dropped before the upgrade](undelete-revives-graph-dropped-before-upgrade.md)
 - [`cluster init` took a host name that no client could use](underscore-in-host-name-breaks-clients.md)
+- [After a rollback, undoing an earlier delete brought nothing back](undo-after-a-rollback-restores-nothing.md)
 - [Undoing a `DROP ALL` put a restricted store's graphs in the default store](undo-runbook-moves-graphs-to-default-store.md)
 - [Undoing a delete revived graphs that later writes had dropped or replaced](undo-runbook-revives-replaced-data.md)
 - [The key of an undone write counted again after a promotion or a restore](undone-key-vouches-again.md)

@@ -126,8 +126,8 @@ public final class CommitRecordBuilder {
   }
 
   /** Notes that the write undoes those of a store after a version. */
-  public CommitRecordBuilder rewind(int store, long version) {
-    operations.add(new StoreOperation.Rewind(store, version));
+  public CommitRecordBuilder rewind(int store, long version, boolean endsKeys) {
+    operations.add(new StoreOperation.Rewind(store, version, endsKeys));
     return this;
   }
 

@@ -35,8 +35,11 @@ public sealed interface StoreOperation
   /** It was taken to be dropped, so its graphs need no clearing. */
   record RelyOnDrop(int store) implements StoreOperation {}
 
-  /** It gets the content that it had at a version, which undoes its later writes. */
-  record Rewind(int store, long version) implements StoreOperation {
+  /**
+   * It gets the content that it had at a version, which undoes its later writes. A restore also
+   * ends their keys.
+   */
+  record Rewind(int store, long version, boolean endsKeys) implements StoreOperation {
     /** The first level that has this operation. */
     public static final int LEVEL = 2;
   }
@@ -57,7 +60,7 @@ public sealed interface StoreOperation
       case RelyOnHomes _ -> out.number(3);
       case RelyOnDrop _ -> out.number(4);
       case GraphHomes.Claim claim -> out.number(5).term(claim.prefix().start());
-      case Rewind rewind -> out.number(7).number(rewind.version);
+      case Rewind rewind -> out.number(7).number(rewind.version).bool(rewind.endsKeys);
       case Standby.Step step ->
           out.number(6).string(Standby.text(step.from())).string(Standby.text(step.to()));
     };
@@ -74,7 +77,7 @@ public sealed interface StoreOperation
       case 5 -> new GraphHomes.Claim(new GraphPrefix(in.term()), store);
       case 6 ->
           new Standby.Step(Standby.parse(in.string()), requireNonNull(Standby.parse(in.string())));
-      case 7 -> new Rewind(store, in.number());
+      case 7 -> new Rewind(store, in.number(), in.bool());
       case 8 -> new Forget(store, in.list(Decoder::term));
       default -> throw Decoder.malformed("unknown operation on a store");
     };

@@ -28,8 +28,10 @@ public record CommitNotes(long through, List<Time> times, List<HomeChange> homes
       RELEASED,
       PREFIX,
       GRAPH,
+      /** Its keys of writes after the version that is the name have ended. From level 2 on. */
+      REWOUND,
       /** It has been taken back to the version that is the name. From level 2 on. */
-      REWOUND
+      REVERTED
     }
 
     public void encode(Encoder out) {

@@ -32,6 +32,7 @@ public record ChangeLine(Kind kind, String text) {
     PREFIX("H prefix "),
     RELEASED("H released "),
     REWOUND("H rewound "),
+    REVERTED("H reverted "),
     CLEARED("H cleared "),
     EMPTIED("H emptied "),
     /** One that is cut short, or of a later release. */

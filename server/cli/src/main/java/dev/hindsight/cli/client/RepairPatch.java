@@ -8,8 +8,10 @@ import dev.hindsight.rdf.LastRows;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +30,12 @@ final class RepairPatch {
   private final @Nullable String store;
   private final long bad;
   private final Consumer<String> out;
+  private final UndoneWrites writes;
   private final Set<String> clearedGraphs = new HashSet<>();
   private final Set<String> emptiedStores = new HashSet<>();
+
+  /** By store, the headers of prefixes that it gave up while the deleted graphs were empty. */
+  private final Map<String, List<String>> laterReleases = new HashMap<>();
 
   /** That of the last answer, so that all are of one history. */
   private @Nullable Long era;
@@ -44,21 +50,14 @@ final class RepairPatch {
     this.store = store;
     this.bad = bad;
     this.out = out;
+    writes = new UndoneWrites(bad);
   }
 
   /** Adds the quads that the bad write deleted, if no later write has named or cleared them. */
   void undelete() throws IOException {
     try (LastRows rows = new LastRows(Path.of(System.getProperty("java.io.tmpdir")))) {
-      read(
-          store,
-          bad,
-          null,
-          line -> {
-            noteClear(line);
-            if (line.isQuad()) {
-              add(rows, line, OVERRIDDEN);
-            }
-          });
+      readLater(line -> add(rows, line, OVERRIDDEN));
+
       readCleared(line -> add(rows, line, OVERRIDDEN));
       List<List<ChangeLine>> stores = headersByStore();
       for (int place = 0; place < stores.size(); place++) {
@@ -67,6 +66,7 @@ final class RepairPatch {
       }
       for (int place = 0; place < stores.size(); place++) {
         stores.get(place).forEach(header -> out.accept(header.text()));
+        laterReleases.getOrDefault(stores.get(place).getFirst().value(), List.of()).forEach(out);
         printAdditions(rows, place);
       }
     }
@@ -109,7 +109,7 @@ final class RepairPatch {
 
   /** Deletes what the later writes' clears did not find, and then makes those writes again. */
   void replay() throws IOException {
-    long through = read(store, bad, null, this::noteClear);
+    long through = readLater(_ -> {});
     out.accept("TX .");
     readCleared(line -> out.accept(line.text()));
     out.accept("TC .");
@@ -118,18 +118,51 @@ final class RepairPatch {
         bad,
         through,
         line -> {
-          if (line.kind() != ChangeLine.Kind.CLEARED && line.kind() != ChangeLine.Kind.EMPTIED) {
-            out.accept(line.text());
+          // Of several stores' rows some undone ones may stand, and then need their rollback's too.
+          if (!writes.stands(line) && line.isQuad() && store != null) {
+            return;
+          }
+          switch (line.kind()) {
+            case CLEARED, EMPTIED, REVERTED -> {}
+
+            default -> out.accept(line.text());
           }
         });
   }
 
-  private void noteClear(ChangeLine line) {
-    switch (line.kind()) {
-      case CLEARED -> clearedGraphs.add(line.value());
-      case EMPTIED -> emptiedStores.add(line.value());
-      default -> {}
-    }
+  /**
+   * Notes the clears of the later writes that stand, passes on their rows, and gives the last
+   * version.
+   */
+  private long readLater(Consumer<ChangeLine> rows) throws IOException {
+
+    long through =
+        read(
+            store,
+            bad,
+            null,
+            line -> {
+              writes.learn(line);
+              if (line.kind() == ChangeLine.Kind.RELEASED) {
+                laterReleases
+                    .computeIfAbsent(writes.store(), _ -> new ArrayList<>())
+                    .add(line.text());
+              }
+            });
+    return read(
+        store,
+        bad,
+        through,
+        line -> {
+          if (writes.stands(line)) {
+            switch (line.kind()) {
+              case CLEARED -> clearedGraphs.add(line.value());
+              case EMPTIED -> emptiedStores.add(line.value());
+              case ADD, DELETE -> rows.accept(line);
+              default -> {}
+            }
+          }
+        });
   }
 
   /** The bad write's deletions from what was cleared later. */

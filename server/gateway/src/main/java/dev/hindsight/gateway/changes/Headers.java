@@ -49,11 +49,11 @@ final class Headers {
   private long timedThrough;
   private String time = "";
 
-  Headers(CommitNotes notes, Range range) {
+  Headers(CommitNotes notes, Range range, boolean namesClears) {
     this.range = range;
     times = notes.times().iterator();
     for (HomeChange home : notes.homes()) {
-      if (range.covers(home.store())) {
+      if (range.covers(home.store()) && (namesClears || home.kind() != HomeChange.Kind.REVERTED)) {
         at(home.version()).homes.add(home);
       }
     }
@@ -121,7 +121,7 @@ final class Headers {
             home.kind().name().toLowerCase(Locale.ROOT),
             switch (home.kind()) {
               case GRAPH -> home.name();
-              case REWOUND -> Term.string(home.name().text());
+              case REWOUND, REVERTED -> Term.string(home.name().text());
               case PREFIX, RELEASED -> Term.string(new GraphPrefix(home.name()).toString());
             });
       }

@@ -49,7 +49,7 @@ final class Merger {
 
   /** Writes the next versions, as far as these notes go. */
   void write(CommitNotes notes) {
-    Headers headers = new Headers(notes, range);
+    Headers headers = new Headers(notes, range, namesClears);
     for (long version;
         (version = Math.min(headers.nextNoted(), nextCommit())) <= notes.through();
         Fiber.breathe()) {

@@ -31,7 +31,7 @@ final class PatchHomes implements Patch.Listener, AutoCloseable {
   private int store = GraphHomes.NONE;
 
   private int stores;
-  private boolean releases;
+  private GraphHomes released = GraphHomes.EMPTY;
 
   PatchHomes(Catalog catalog, Rights rights) {
     this.catalog = catalog;
@@ -56,8 +56,9 @@ final class PatchHomes implements Patch.Listener, AutoCloseable {
     } else if (store != GraphHomes.NONE && (name.equals("prefix") || name.equals("released"))) {
       // A write that releases a prefix deletes the graphs under it, which its undoing adds.
       memory.add(ENTRY_BYTES + 3L * value.length());
-      releases |= name.equals("released");
-      prefixes = prefixes.seizing(new GraphHomes.Claim(GraphPrefix.parse(value), store));
+      GraphHomes.Claim claim = new GraphHomes.Claim(GraphPrefix.parse(value), store);
+      released = name.equals("released") ? released.seizing(claim) : released;
+      prefixes = prefixes.seizing(claim);
     }
   }
 
@@ -66,7 +67,10 @@ final class PatchHomes implements Patch.Listener, AutoCloseable {
     if (stores == 1 && store != GraphHomes.NONE) {
       Term name = graph.toTerm();
       int present = catalog.home(name);
-      if (releases && present != GraphHomes.NONE && present != store && rights.canRead(present)) {
+      if (released.home(name) == store
+          && present != GraphHomes.NONE
+          && present != store
+          && rights.canRead(present)) {
         throw new HindsightException(
             ErrorCode.CONFLICT,
             "the patch adds to the graph %s of store %s, but that name has since gone to store %s"
@@ -91,7 +95,7 @@ final class PatchHomes implements Patch.Listener, AutoCloseable {
   public void endWrite() {
     store = GraphHomes.NONE;
     stores = 0;
-    releases = false;
+    released = GraphHomes.EMPTY;
   }
 
   @Override

@@ -9,7 +9,7 @@ import dev.hindsight.writer.BulkLoad;
 import io.netty.util.AsciiString;
 import org.jspecify.annotations.Nullable;
 
-/** Tells the ledger which writes a restore undoes, so that their keys follow. */
+/** Tells the ledger which writes a restore or a rollback undoes. */
 public final class Rewinds {
   /** With a restore, the version of this cluster that it brings back; 0 for another cluster's. */
   public static final AsciiString RESTORES = AsciiString.cached("Hindsight-Restores-Version");
@@ -17,11 +17,11 @@ public final class Rewinds {
   private Rewinds() {}
 
   /** Notes that a load takes some stores back to a version. */
-  private static void note(BulkLoad load, long stores, long version) {
+  static void note(BulkLoad load, long stores, long version, boolean endsKeys) {
     load.describe(
         (catalog, record) -> {
           if (catalog.level() >= StoreOperation.Rewind.LEVEL) {
-            Store.idsIn(stores).forEach(store -> record.rewind(store, version));
+            Store.idsIn(stores).forEach(store -> record.rewind(store, version, endsKeys));
           }
         });
   }
@@ -41,6 +41,7 @@ public final class Rewinds {
     note(
         load,
         replaced == null ? call.catalog().layout().allStores() : replaced.mask(),
-        Long.parseLong(version));
+        Long.parseLong(version),
+        true);
   }
 }

@@ -64,6 +64,7 @@ public final class Rollback {
                   .limit(SHARDS_AT_ONCE)
                   .toArray(CompletableFuture<?>[]::new)));
       reclaim(catalog.releasedAfter(store.id(), version), load);
+      Rewinds.note(load, store.mask(), version, false);
       call.renewCatalog();
       return Attempts.run(call, commits, pending -> commits.replaceStore(load, Map.of(), pending));
     } finally {

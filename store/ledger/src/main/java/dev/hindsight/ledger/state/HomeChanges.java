@@ -79,10 +79,9 @@ final class HomeChanges {
     addWithinLimits(changes);
   }
 
-  /** Notes that a version has undone keyed writes of a store after an earlier one. */
-  void addRewind(long version, int store, long earlier) {
-    addWithinLimits(
-        List.of(new HomeChange(version, store, HomeChange.Kind.REWOUND, Term.integer(earlier))));
+  /** Notes that a version has undone writes of a store after an earlier one. */
+  void addRewind(long version, int store, HomeChange.Kind kind, long earlier) {
+    addWithinLimits(List.of(new HomeChange(version, store, kind, Term.integer(earlier))));
   }
 
   private void addWithinLimits(List<HomeChange> changes) {

@@ -5,6 +5,7 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.StoreOperation;
+import dev.hindsight.ledger.CommitNotes.HomeChange.Kind;
 import dev.hindsight.ledger.Coverage;
 
 /**
@@ -51,9 +52,11 @@ final class StoreLosses {
   /** Follows a write that has just been made, before its own key is noted. */
   void after(CommitRecord record) {
     for (StoreOperation operation : record.operations()) {
-      if (operation instanceof StoreOperation.Rewind(int store, long version)) {
-        if (books.settled.rewound(1L << store, liveIn(books.catalog.layout()), version)) {
-          books.homeChanges.addRewind(books.catalog.version(), store, version);
+      if (operation instanceof StoreOperation.Rewind(int store, long version, boolean endsKeys)) {
+        books.homeChanges.addRewind(books.catalog.version(), store, Kind.REVERTED, version);
+        if (endsKeys
+            && books.settled.rewound(1L << store, liveIn(books.catalog.layout()), version)) {
+          books.homeChanges.addRewind(books.catalog.version(), store, Kind.REWOUND, version);
         }
       } else if (operation instanceof Standby.Step(Standby from, Standby to)
           && apply()

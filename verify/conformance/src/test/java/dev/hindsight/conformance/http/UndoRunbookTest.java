@@ -174,4 +174,31 @@ class UndoRunbookTest extends OnTwoClusters {
         "Roll the store back",
         client -> client.update("DELETE DATA { <urn:drug:1> <urn:dose> 'old' }").ok());
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Add the deleted quads again",
+        "Roll the store back",
+        "Restore the store from a backup"
+      })
+  void laterWritesThatWereRolledBackKeepNothingAway(String heading) throws IOException {
+    assertUndone(
+        heading,
+        client -> {
+          long junk =
+              version(client.send("POST", "/load", "text/turtle", OnSmallCluster.numbered(3000)));
+          client.update("DROP GRAPH <urn:dropped>").ok();
+          client.update("INSERT DATA { GRAPH <urn:kept> { <urn:drug:1> <urn:dose> 'old' } }").ok();
+          client.send("POST", "/rollback?store=a&to=" + (junk - 1)).ok();
+        });
+  }
+
+  @Test
+  void aWriteThatReleasesAPrefixMayAddToOtherGraphsWhereverTheyAre() {
+    insert(other, "a", "urn:g").ok();
+    String patch =
+        "H store \"b\" .\nH released \"urn:doc:\" .\nA <urn:s> <urn:p> <urn:o> <urn:g> .\n";
+    other.send("POST", "/load", PATCH, patch).ok();
+  }
 }
