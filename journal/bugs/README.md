@@ -22,6 +22,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A very large `BIND` inside an `OPTIONAL` or a joined subquery breaks the answer off](large-bind-inside-optional-breaks-off.md)
 - [A shard that fills 44% of its disk cannot be split](large-shard-cannot-be-split.md)
 - [Very large or very many writes to a hidden store still show](large-writes-to-hidden-stores-show.md)
+- [Loads wait for minutes on a filling disk](loads-wait-minutes-for-a-split.md)
 - [A query too old to refuse waits for memory in a heavy place](old-query-waits-for-memory.md)
 - [Misses under overload that have no test of their own](overload-not-yet-traced.md)
 - [A token that was cut down to reading cannot settle its update](reader-cannot-settle-its-update.md)

@@ -281,6 +281,16 @@ class SharderTest {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void noLoadWaitsForMinutesWhileNothingMakesRoom() {
+    ModelCluster cluster = new ModelCluster(3, store("a", 1, FIRST));
+    cluster.storeBytes.put(0, 6 * GIB);
+    cluster.passingBytes = 8 * GIB;
+    cluster.run(cluster.planner(), 120);
+    assertEquals(List.of(), new ShardingSettings(cluster.catalog).heldNodes());
+  }
+
+  @Test
   void noLoadWaitsForASplitThatCanNeverFit() {
     ModelCluster laptop = new ModelCluster(3, store("a", 1, FIRST));
     laptop.disk = _ -> "one";
