@@ -10,6 +10,8 @@ A series is three alternating runs on an otherwise idle virtual machine of 32 co
 |---|---|---|---|---|---|
 | 5d7bee32 | 53,500, 52,700, 57,000 | 14, 16, 12 | 0.276, 0.262, 0.257 | 46, 43, 46 | 1.15, 1.35, 1.33 |
 | f10416bf | 52,300, 56,700, 57,000 | 13, 12, 12 | 0.283, 0.265, 0.260 | 50, 46, 46 | 1.02, 1.06, 1.17 |
+| 5d7bee32 again | 48,500, 55,600, 57,500 | 15, 13, 12 | 0.313, 0.265, 0.258 | 56, 47, 44 | 1.04, 1.41, 1.30 |
+| 50fe0eb5 | 48,400, 56,100, 55,100 | 15, 13, 12 | 0.296, 0.268, 0.273 | 51, 46, 47 | 1.08, 1.11, 1.04 |
 
 Queries and small writes are within the release's range. **The load, which lasts two seconds, is a fifth slower.** That was not traced. Loads now sync more files, and replicas compare each with their data.
 

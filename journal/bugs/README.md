@@ -35,6 +35,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Two histories each answer without the other's writes until they meet](two-histories-answer-until-they-meet.md)
 - [Undoing a delete revives what a later write meant to remove, but did not find](undo-revives-what-a-later-write-did-not-find.md)
 - [A view of a cheap aggregate stays, although it is slower than its baseline](view-slower-than-baseline.md)
+- [A commit of very many new graphs holds up the ledger's readers](wide-commit-holds-the-ledger.md)
 - [Preparing a very wide query stalls other clients](wide-query-stalls-other-clients.md)
 
 ## Not reproduced

@@ -6,7 +6,6 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.regex.Pattern;
 
 /**
  * What stands for the names of a {@linkplain Confinement confined} store in commit records and in
@@ -22,7 +21,6 @@ public final class Digests {
   private static final int FULL_BYTES = 21;
   private static final int SHORT_LENGTH = of(new byte[Long.BYTES]).bytes().length;
   private static final int FULL_LENGTH = of(new byte[FULL_BYTES]).bytes().length;
-  private static final Pattern FORM = Pattern.compile(PREFIX + "[\\w-]+");
 
   private Digests() {}
 
@@ -30,7 +28,17 @@ public final class Digests {
     byte[] bytes = name.bytes();
     return (bytes.length == SHORT_LENGTH || bytes.length == FULL_LENGTH)
         && Arrays.mismatch(bytes, START) == START.length
-        && FORM.matcher(name.text()).matches();
+        && endsInBase64(bytes);
+  }
+
+  /** The ledger asks this several times for each name of a commit, while its readers wait. */
+  private static boolean endsInBase64(byte[] bytes) {
+    for (int at = START.length; at < bytes.length; at++) {
+      if (!Character.isLetterOrDigit(bytes[at]) && bytes[at] != '-' && bytes[at] != '_') {
+        return false;
+      }
+    }
+    return true;
   }
 
   static boolean isShort(Term name) {
