@@ -62,6 +62,16 @@ public final class LocalNetworks implements AutoCloseable {
       }
 
       @Override
+      public int level() {
+        return network.level();
+      }
+
+      @Override
+      public void learnLevel(int logged) {
+        network.learnLevel(logged);
+      }
+
+      @Override
       public void serve(Service service, Handler handler) {
         network.serve(service, handler);
       }

@@ -18,16 +18,26 @@ import dev.hindsight.ledger.log.Lineage;
 import dev.hindsight.simulation.Branch.Written;
 import dev.hindsight.writer.Write;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** Sends requests through the gateways, and holds every answer against all earlier ones. */
 final class Clients {
   private record Acknowledged(String name, Written written) {}
+
+  /**
+   * Something that a client was told, as a check of any later snapshot.
+   *
+   * @param era the latest that can have told it
+   */
+  private record Told(long era, Consumer<Catalog> check) {}
 
   /**
    * @param history the one that issued it
@@ -48,6 +58,7 @@ final class Clients {
   final Map<String, List<Lineage>> salvaged = new HashMap<>();
 
   private final List<Acknowledged> acknowledged = new ArrayList<>();
+  private final List<Told> told = new ArrayList<>();
   private final Map<Long, Catalog> seenByEra = new TreeMap<>();
   private final SimulatedCluster cluster;
   private final Chronicle chronicle;
@@ -79,7 +90,12 @@ final class Clients {
           chronicle.count("acknowledged");
           chronicle
               .acknowledged(request.name(), version)
-              .ifPresent(written -> acknowledged.add(new Acknowledged(request.name(), written)));
+              .map(written -> new Acknowledged(request.name(), written))
+              .ifPresent(
+                  write -> {
+                    acknowledged.add(write);
+                    tell(later -> checkHolds(later, write));
+                  });
         });
     return answer;
   }
@@ -121,15 +137,16 @@ final class Clients {
               if (catalog.history().name() == token.history) {
                 chronicle.count("revoked");
                 revoked.add(token);
+                tell(later -> checkRevoked(later, token));
               }
             });
   }
 
   /** Takes a snapshot, which must hold all that was told to anybody before. */
   CompletableFuture<Catalog> snapshot(String gateway) {
-    int writes = acknowledged.size();
-    int revocations = revoked.size();
-    List<Catalog> seen = List.copyOf(seenByEra.values());
+    List<Told> before = new ArrayList<>(told);
+    seenByEra.forEach((era, seen) -> before.add(new Told(era, later -> checkFollows(later, seen))));
+    Set<Long> rivals = cluster.erasOfRivalLedgers();
     return cluster
         .gateway(gateway)
         .ledger()
@@ -139,16 +156,23 @@ final class Clients {
               long era = catalog.history().era();
               seenByEra.merge(
                   era, catalog, (one, other) -> one.version() > other.version() ? one : other);
-              if (!costs.mayAnswerLate()
-                  || chronicle.branches.keySet().stream().allMatch(other -> other <= era)) {
-                seen.forEach(earlier -> checkFollows(catalog, earlier));
-                acknowledged.subList(0, writes).forEach(write -> checkHolds(catalog, write));
-                revoked.subList(0, revocations).stream()
-                    .filter(token -> token.worksIn(catalog))
-                    .forEach(token -> chronicle.failed("the revoked " + token + " works again"));
-              }
+              // A known issue of P1, which ReplacedMemberScenesTest shows: one of two whole ledgers
+              // answers without what the other's later era has done.
+              before.stream()
+                  .filter(each -> each.era <= era || !rivals.contains(era))
+                  .forEach(each -> each.check.accept(catalog));
               return catalog;
             });
+  }
+
+  private void tell(Consumer<Catalog> check) {
+    told.add(new Told(Collections.max(chronicle.branches.keySet()), check));
+  }
+
+  private void checkRevoked(Catalog catalog, Token token) {
+    if (token.worksIn(catalog)) {
+      chronicle.failed("the revoked " + token + " works again");
+    }
   }
 
   private void checkFollows(Catalog catalog, Catalog earlier) {

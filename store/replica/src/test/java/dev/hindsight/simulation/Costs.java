@@ -105,14 +105,6 @@ final class Costs {
     return forked || (forced && twoLedgers);
   }
 
-  /**
-   * Whether an era that is over may still answer. That is a known issue of P1, and needs a second
-   * copy of a running majority.
-   */
-  boolean mayAnswerLate() {
-    return twoLedgers;
-  }
-
   boolean hasLostData(String node) {
     return nodesThatLostData.contains(node);
   }

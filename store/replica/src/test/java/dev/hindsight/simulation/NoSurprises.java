@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import jdk.jfr.Recording;
@@ -17,8 +19,8 @@ import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
 /**
- * Fails at its end if anything but an expected failure was thrown in simulated time, on its thread.
- * A future that nobody looks at would hide that, so the flight recorder is asked.
+ * Fails at its end if anything but an expected failure was thrown in simulated time, on its
+ * threads. A future that nobody looks at would hide that, so the flight recorder is asked.
  */
 final class NoSurprises implements AutoCloseable {
   private static final String OWN_CODE = "dev.hindsight.";
@@ -41,13 +43,20 @@ final class NoSurprises implements AutoCloseable {
   }
 
   private final Recording recording = new Recording();
-  private final long thread = Thread.currentThread().threadId();
+  private final Set<Long> threads = ConcurrentHashMap.newKeySet();
   private final String name;
 
   NoSurprises(String name) {
     this.name = name;
+    threads.add(Thread.currentThread().threadId());
     recording.enable("jdk.JavaExceptionThrow").withStackTrace().with("throttle", "off");
     recording.start();
+  }
+
+  Thread newThread(Runnable work) {
+    Thread thread = new Thread(work);
+    threads.add(thread.threadId());
+    return thread;
   }
 
   @Override
@@ -68,7 +77,8 @@ final class NoSurprises implements AutoCloseable {
     try (RecordingFile events = new RecordingFile(dump)) {
       while (events.hasMoreEvents()) {
         RecordedEvent event = events.readEvent();
-        if (event.hasField("thrownClass") && event.getThread().getJavaThreadId() == thread) {
+        if (event.hasField("thrownClass")
+            && threads.contains(event.getThread().getJavaThreadId())) {
           check(event);
           count++;
         }

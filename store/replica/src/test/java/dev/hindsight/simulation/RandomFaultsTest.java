@@ -6,13 +6,18 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** {@code -Dseeds=N} runs more {@link Storm}s, and {@code -Dseed=N} others. */
 class RandomFaultsTest {
-  private static final int USUAL_SEEDS = 40;
+  private static final int USUAL_SEEDS = 540;
+  private static final int THREADS = 4;
+  private static final int SEEDS_PER_RECORDING = 60;
   private static final List<String> EVENTS =
       List.of(
           "acknowledged",
@@ -39,30 +44,48 @@ class RandomFaultsTest {
           "DropStore",
           "AddMirror");
 
-  /** Gives how often each kind of thing happened. */
-  private static Map<String, Integer> weather(long seed, boolean busy) {
+  /**
+   * @param story empty unless a promise was broken
+   */
+  private record Outcome(List<String> broken, String story, Map<String, Integer> counts) {
+    void check(Map<String, Integer> totals) {
+      assertEquals(List.of(), broken, story);
+      counts.forEach((event, count) -> totals.merge(event, count, Integer::sum));
+    }
+  }
+
+  private static Outcome run(long seed, boolean busy) {
     Storm storm = new Storm(seed, busy);
-    assertEquals(
-        List.of(),
-        storm.run(),
-        () -> String.join("\n", storm.cluster.simulator.story()) + "\nseed " + seed);
-    return storm.cluster.chronicle.counts;
+    List<String> broken = storm.run();
+    String story =
+        broken.isEmpty()
+            ? ""
+            : String.join("\n", storm.cluster.simulator.story()) + "\nseed " + seed;
+    return new Outcome(broken, story, storm.cluster.chronicle.counts);
+  }
+
+  /** Runs storms side by side, and gives how often each kind of thing happened. */
+  private static Map<String, Integer> weather(long first, int seeds, boolean busy)
+      throws IOException {
+    Map<String, Integer> counts = new ConcurrentSkipListMap<>();
+    for (long from = first; from < first + seeds; from += SEEDS_PER_RECORDING) {
+      long end = Math.min(from + SEEDS_PER_RECORDING, first + seeds);
+      try (NoSurprises watch = new NoSurprises("the seeds from " + from);
+          ExecutorService threads = Executors.newFixedThreadPool(THREADS, watch::newThread)) {
+        LongStream.range(from, end)
+            .mapToObj(seed -> CompletableFuture.supplyAsync(() -> run(seed, busy), threads))
+            .toList()
+            .forEach(storm -> storm.join().check(counts));
+      }
+    }
+    return counts;
   }
 
   @Test
   void noOrderOfFaultsBreaksAPromise() throws IOException {
     long first = Long.getLong("seed", 0);
     int seeds = Integer.getInteger("seeds", USUAL_SEEDS);
-    Map<String, Integer> counts = new TreeMap<>();
-    for (long from = first; from < first + seeds; from += USUAL_SEEDS) {
-      try (NoSurprises _ = new NoSurprises("the seeds from " + from)) {
-        LongStream.range(from, Math.min(from + USUAL_SEEDS, first + seeds))
-            .forEach(
-                seed ->
-                    weather(seed, false)
-                        .forEach((event, count) -> counts.merge(event, count, Integer::sum)));
-      }
-    }
+    Map<String, Integer> counts = weather(first, seeds, false);
     for (String event : EVENTS) {
       assertTrue(
           counts.getOrDefault(event, 0) >= seeds / 30, "too little " + event + ": " + counts);
@@ -74,11 +97,7 @@ class RandomFaultsTest {
 
   @Test
   void norDoesAnyUnderLoad() throws IOException {
-    long first = Long.getLong("seed", 0);
-    try (NoSurprises _ = new NoSurprises("the busy seeds from " + first)) {
-      LongStream.range(first, first + Integer.getInteger("seeds", USUAL_SEEDS) / 4)
-          .forEach(seed -> weather(seed, true));
-    }
+    weather(Long.getLong("seed", 0), Integer.getInteger("seeds", USUAL_SEEDS) / 9, true);
   }
 
   @Test

@@ -17,9 +17,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -54,6 +56,9 @@ final class SimulatedCluster {
   private final List<Seat> replaced = new ArrayList<>();
   private final SimulatedRaft.World rafts;
   private List<String> configured;
+
+  /** The members that were all replaced at once. */
+  private List<Seat> oldLedger = List.of();
 
   /** By member, its machine, unless that is still its first. */
   private final Map<String, String> moved = new HashMap<>();
@@ -229,10 +234,24 @@ final class SimulatedCluster {
    */
   void replaceMembers(Map<String, SimulatedRaft.Disk> disks, Collection<String> unaware) {
     costs.oldMembersRunOn();
+    oldLedger = List.copyOf(seats.values());
     move(disks, unaware);
   }
 
-  /** The same for one member, on an empty disk. */
+  /**
+   * With two whole ledgers, the latest era of each that runs. Neither can know whether the other
+   * has begun a later one.
+   */
+  Set<Long> erasOfRivalLedgers() {
+    return oldLedger.isEmpty()
+        ? Set.of()
+        : Stream.of(oldLedger, seats.values())
+            .filter(ledger -> ledger.stream().anyMatch(seat -> seat.host.isUp()))
+            .map(ledger -> ledger.stream().mapToLong(seat -> seat.raft.disk().era).max().orElse(0))
+            .collect(Collectors.toSet());
+  }
+
+  /** As {@link #replaceMembers}, for one member, on an empty disk. */
   void replaceMember(String member, Collection<String> unaware) {
     noteCaughtUpMembers();
     costs.memberLostData(member);

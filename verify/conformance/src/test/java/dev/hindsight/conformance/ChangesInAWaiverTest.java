@@ -34,6 +34,7 @@ class ChangesInAWaiverTest {
       String dir = "--dir=" + local.folder();
 
       assertAll(
+          () -> failsWith("store b", "cluster", "add-store", "b", "--replicas=1", dir),
           () -> failsWith("waived", "cluster", "drain", "b-s0-r1", dir),
           () ->
               assertTimeoutPreemptively(
@@ -45,6 +46,7 @@ class ChangesInAWaiverTest {
           () -> assertEquals(before, ClusterConfig.read(config).nodes()));
       succeeds("cluster", "add-replica", "a", dir);
       succeeds("cluster", "add-store", "c", "--replicas=1", "--on=a-s0-r1", dir);
+      succeeds("cluster", "drain", "a-s0-r1", dir);
     }
   }
 }

@@ -52,6 +52,29 @@ public sealed interface LookUp {
     }
   }
 
+  /** What a relay needs, beside the feed, to give any shard's links. Only members answer it. */
+  record OfHeld() implements LookUp {
+    @Override
+    public long knownEpoch() {
+      return 0;
+    }
+
+    @Override
+    public long waitMillis() {
+      return 0;
+    }
+
+    @Override
+    public Encoder begin() {
+      return LedgerRequest.HELD.begin();
+    }
+
+    @Override
+    public long slackMillis() {
+      return 0;
+    }
+  }
+
   long knownEpoch();
 
   long waitMillis();

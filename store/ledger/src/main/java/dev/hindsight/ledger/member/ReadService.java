@@ -3,6 +3,7 @@ package dev.hindsight.ledger.member;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -14,12 +15,14 @@ import dev.hindsight.ledger.leader.Announcer;
 import dev.hindsight.ledger.leader.Machine;
 import dev.hindsight.ledger.protocol.Feed;
 import dev.hindsight.ledger.protocol.FeedService;
+import dev.hindsight.ledger.protocol.HeldVersions;
 import dev.hindsight.ledger.protocol.Limits;
 import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Offset;
 import dev.hindsight.ledger.protocol.Pacer;
 import dev.hindsight.ledger.protocol.Setup;
 import dev.hindsight.ledger.state.Codec;
+import dev.hindsight.ledger.state.LedgerState;
 import dev.hindsight.ledger.state.ShardHistory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -174,10 +177,26 @@ final class ReadService {
               applied.truncatedThrough(),
               applied.layoutEpoch(),
               applied.floor(),
-              Math.max(applied.held(), machine.held(state.catalog().layout().shard(shard).store())),
+              held(state, state.catalog().layout().shard(shard)),
               applied.history(),
               carried);
         });
+  }
+
+  CompletableFuture<byte[]> held() {
+    HeldVersions held =
+        machine.read(
+            state ->
+                new HeldVersions(
+                    state.catalog().history().era(),
+                    state.catalog().layout().shards().stream()
+                        .map(shard -> held(state, shard))
+                        .toList()));
+    return CompletableFuture.completedFuture(held.toBytes());
+  }
+
+  private long held(LedgerState state, Shard shard) {
+    return Math.max(state.confirmed(shard.id()), machine.held(shard.store()));
   }
 
   /** Every watch asks this at every advance, so the blocks are inflated only for the first. */

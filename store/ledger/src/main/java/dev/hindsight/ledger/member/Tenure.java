@@ -73,6 +73,7 @@ final class Tenure {
       case KEYS -> answering(true).keys(in.number());
       case NOTES -> answering(true).notes(in.number(), in.number(), in.number());
       case COMMITS -> answering(!cutOff).commits(in);
+      case HELD -> answering(!cutOff).held();
       case LAYOUT -> answering(!cutOff).layout(in);
       case LEARN -> {
         requireEra(in.number());

@@ -68,7 +68,9 @@ public enum LedgerRequest {
   /**
    * From level 2: an era, and the life and {@link MemberIdentity} of a process that would join it.
    */
-  ENROL;
+  ENROL,
+  /** From level 2. Gives {@link HeldVersions}. */
+  HELD;
 
   private static final LedgerRequest[] ALL = values();
 

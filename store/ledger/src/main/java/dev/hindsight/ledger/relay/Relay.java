@@ -6,12 +6,15 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
+import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.client.FollowedCatalog;
 import dev.hindsight.ledger.client.LookUp;
 import dev.hindsight.ledger.client.Relays;
 import dev.hindsight.ledger.client.Snapshots;
 import dev.hindsight.ledger.protocol.Feed;
 import dev.hindsight.ledger.protocol.FeedService;
+import dev.hindsight.ledger.protocol.HeldVersions;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
@@ -29,6 +32,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Stands between the ledger's members and the other nodes, so that the members serve a few clients
@@ -38,22 +42,26 @@ import java.util.function.Function;
 public final class Relay {
   private final Feed feed = Feed.forReplay();
   private final FollowedCatalog followed = new FollowedCatalog(feed);
+  private final RecentLinks links = new RecentLinks();
   private final Pacer pacer = new Pacer();
   private final Map<LookUp, CompletableFuture<byte[]>> passedOn = new ConcurrentHashMap<>();
   private final SharedAnswer<Boolean> syncs = new SharedAnswer<>();
   private final AtomicBoolean confirming = new AtomicBoolean();
   private final AtomicLong pushedFor = new AtomicLong();
+  private final Network network;
   private final MemberCalls quickestFirst;
   private final Snapshots snapshots;
   private final FeedService parent;
 
   private Relay(Network network, MemberCalls readers) {
+    this.network = network;
     Scheduler home = new Scheduler.Loop(LoopTimers.current());
     quickestFirst = new MemberCalls(network, readers.names());
     snapshots =
         new Snapshots(
             readers, followed, new Relays(network, home, List.of()), Pacer.newReaderId(true));
     parent = new FeedService(feed, new Confirmed(), home, ForkJoinPool.commonPool());
+    followed.listen(links);
     snapshots.onFed(this::confirm);
   }
 
@@ -114,9 +122,7 @@ public final class Relay {
       case READ -> read(Offset.decode(in), in.bool());
       case FEED -> parent.blocks(in);
       case COMMITS ->
-          passOn(
-              new LookUp.OfCommits(in.natural(), in.signed(), in.signed(), in.number()),
-              Relay::commits);
+          commits(new LookUp.OfCommits(in.natural(), in.signed(), in.signed(), in.number()));
       case LAYOUT -> passOn(new LookUp.OfLayout(in.signed(), in.number()), Relay::layout);
       case CAN_SYNC ->
           syncs
@@ -144,6 +150,27 @@ public final class Relay {
   }
 
   /**
+   * A replica that would wait has missed a commit, which a fresh round must hold. One that would
+   * not is polling, for what only members know.
+   */
+  private CompletableFuture<byte[]> commits(LookUp.OfCommits lookUp) {
+    Supplier<CompletableFuture<byte[]>> ofMembers =
+        () -> passOn(lookUp, reply -> bytesOf(Codec.commits(reply)));
+    if (lookUp.waitMillis() == 0 || network.level() < Release.SECOND_LEVEL) {
+      return ofMembers.get();
+    }
+    return passOn(new LookUp.OfHeld(), reply -> HeldVersions.decode(reply).toBytes())
+        .thenCombine(
+            snapshots.takeUnlessBehind(),
+            (held, _) ->
+                links.after(lookUp.shard(), lookUp.after(), HeldVersions.decode(new Decoder(held))))
+        .thenCompose(
+            own ->
+                own.map(commits -> CompletableFuture.completedFuture(bytesOf(commits)))
+                    .orElseGet(ofMembers));
+  }
+
+  /**
    * Equal look-ups share one request, so all nodes that wait for a new layout cost the same as one.
    */
   private CompletableFuture<byte[]> passOn(LookUp lookUp, Function<Decoder, byte[]> reader) {
@@ -166,8 +193,8 @@ public final class Relay {
     return own;
   }
 
-  private static byte[] commits(Decoder reply) {
-    return Codec.commits(new Encoder(), Codec.commits(reply)).toBytes();
+  private static byte[] bytesOf(ShardCommits commits) {
+    return Codec.commits(new Encoder(), commits).toBytes();
   }
 
   private static byte[] layout(Decoder reply) {

@@ -117,6 +117,11 @@ public final class LedgerState {
         books.shards.unstaged.after(shard, afterVersion));
   }
 
+  /** The shard's last commit that a majority of its voters is known to have synced. */
+  public long confirmed(int shard) {
+    return books.shards.get(shard).confirmed();
+  }
+
   /** Runs one command of the entry with this index. */
   public Outcome execute(Command command, long index) {
     // To go on by an earlier level's rules would make this member differ from the others.

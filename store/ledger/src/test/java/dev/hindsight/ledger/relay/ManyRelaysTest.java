@@ -1,6 +1,7 @@
 package dev.hindsight.ledger.relay;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -9,6 +10,7 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
@@ -66,7 +68,9 @@ final class ManyRelaysTest {
   }
 
   private void startRelay(String name) {
-    Relay.start(watched(ledger.networks.start(name), fromRelays), ledger.names, 1);
+    Network network = ledger.networks.start(name);
+    network.learnLevel(Release.SECOND_LEVEL);
+    Relay.start(watched(network, fromRelays), ledger.names, 1);
   }
 
   private LedgerClient node(List<String> relays) {
@@ -140,7 +144,7 @@ final class ManyRelaysTest {
   }
 
   @Test
-  void aRelayGivesTheMembersLinks() {
+  void aRelayGivesTheMembersLinksWithoutAskingForThem() {
     startRelay("r0");
     LedgerClient node = node(RELAYS);
     List<Command.Holder> holders = incarnate(node);
@@ -155,6 +159,8 @@ final class ManyRelaysTest {
       assertEquals(last, given.lastCommit());
       TestLedger.await(() -> commitsAfter(ledger.client, after, 0).links().equals(given.links()));
     }
+    TestLedger.await(() -> commitsAfter(node, first, 100).held() >= last);
+    assertFalse(fromRelays.contains(LedgerRequest.COMMITS));
     assertEquals(List.of(), List.copyOf(fromNode));
   }
 

@@ -20,6 +20,10 @@ final class ForcedStarts {
   private static final Pattern LISTED_WRITE =
       Pattern.compile("(?:, to|went to) ([\\w-]+(?:(?: and|,(?! in )) [\\w-]+)*)");
 
+  /** What a discard says if, and only if, a lost write went to the store itself. */
+  private static final Pattern LOST_WRITE =
+      Pattern.compile("only this store's part of|that leave service added|That side lacks");
+
   private final LedgerLosses ledger;
   private final Status status;
   private final Cluster cluster;
@@ -153,11 +157,16 @@ final class ForcedStarts {
     Nemesis.await(cluster, late::contains, node -> !node.state().equals("unreachable"));
     for (String store : without(stores, status.storesSilencedBy(late))) {
       List<String> unheard = status.keepers(store).stream().filter(late::contains).toList();
-      if (!unheard.isEmpty()
-          && wasFenced(salvage(store, "--discard"))
-          && (heardAQuorum || earlier.containsAll(logsSetAside(unheard)))) {
+      if (unheard.isEmpty()) {
+        continue;
+      }
+      String said = salvage(store, "--discard");
+      if (wasFenced(said)
+          && (heardAQuorum
+              || earlier.containsAll(logsSetAside(unheard))
+              || !LOST_WRITE.matcher(said).find())) {
         throw new IOException(
-            store + " was fenced, though " + unheard + " had no write that took effect");
+            store + " was fenced, though " + unheard + " had no write to it that took effect");
       }
     }
   }
