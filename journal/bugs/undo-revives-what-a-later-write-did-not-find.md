@@ -1,9 +1,10 @@
-# Undoing a delete revives what a later write meant to remove, but did not find
+# Undoing a delete revived what a later write meant to remove, but did not find
 
-Status: open
+Status: fixed
 
 - **Found by** the work on [the runbook](undo-runbook-revives-replaced-data.md).
-- **How it showed.** After the bad write, a `DELETE DATA` with no graph names one of its triples. The runbook brings that triple back. By reading, so it does after the drop or replacement of a graph whose prefix the bad write had released.
-- **Cause.** Such a removal reaches no shard, so the change stream has no trace of it.
-- **Fix.** None, and none has been tried. The names of cleared graphs are kept by replicas, which never hear of these. The write would have to send its triples to every store that might have had them.
-- **Test.** `UndoRunbookTest.aTripleThatALaterWriteDeletedFromEveryGraphStaysAway`, expected to fail.
+- **How it showed.** After the bad write, a delete with no graph named one of its triples, and the runbook brought that triple back. So it did after a drop, a replacement, a delete or a `CLEAR NAMED` in graphs whose prefix the bad write had released.
+- **Cause.** Such a removal reaches no shard, so the change stream had no trace of it.
+- **Fix.** From level 2, [the ledger keeps a digest of each](../unplaced-deletes.md), and the repair leaves out the quads that they cover. It also reads the later writes twice, and not three times.
+- **Test.** `UndoRunbookTest`, each way of the runbook.
+- **Limit.** Past 250,000 such triples in one write, or 8 MiB of digests, `changes` prints the patch, names the last version that it cannot vouch for, and exits 1.

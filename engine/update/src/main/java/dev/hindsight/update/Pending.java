@@ -9,6 +9,7 @@ import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.UnplacedDeletes;
 import dev.hindsight.query.Transaction;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.Write;
@@ -35,6 +36,7 @@ public final class Pending implements Transaction, AutoCloseable {
   private final QuadSet inserts = new QuadSet();
   private final Map<Term, String> homes = new HashMap<>();
   private final Set<Region> reads = new LinkedHashSet<>();
+  private final UnplacedDeletes.Builder unplaced = new UnplacedDeletes.Builder();
   private long emptiedStores;
   private GraphHomes emptiedHomes = GraphHomes.EMPTY;
   private long storesRead;
@@ -181,6 +183,11 @@ public final class Pending implements Transaction, AutoCloseable {
 
   public Map<Term, String> homes() {
     return homes;
+  }
+
+  /** What it has asked to remove from whichever graph has it. */
+  public UnplacedDeletes.Builder unplaced() {
+    return unplaced;
   }
 
   public Write toWrite() {

@@ -67,6 +67,9 @@ final class UpdateRun {
   void apply(DataUpdates.Operation operation) {
     for (Quad quad : operation.quads()) {
       pending.hold(quad);
+      if (!operation.insert() && Template.NO_GRAPH.equals(quad.graph())) {
+        noteSought(quad.subject(), quad.predicate(), quad.object());
+      }
       pace();
     }
     if (operation.insert()) {
@@ -158,16 +161,24 @@ final class UpdateRun {
         .distinct()
         .forEach(pseudoGraphs::check);
     anywhere.forEach(
-        (predicate, pairs) ->
-            context.quadsOf(
-                predicate,
-                List.copyOf(pairs),
-                quad -> {
-                  if (!(onlyRemoves && isSpared(quad.graph()))) {
-                    found.add(pending.hold(quad));
-                  }
-                }));
+        (predicate, pairs) -> {
+          context.quadsOf(
+              predicate,
+              List.copyOf(pairs),
+              quad -> {
+                pairs.remove(List.of(quad.subject(), quad.object()));
+                if (!(onlyRemoves && isSpared(quad.graph()))) {
+                  found.add(pending.hold(quad));
+                }
+              });
+          // A pattern may match millions, so only those that are nowhere are noted.
+          pairs.forEach(pair -> noteSought(pair.getFirst(), predicate, pair.getLast()));
+        });
     return found;
+  }
+
+  private void noteSought(Term subject, Term predicate, Term object) {
+    pending.unplaced().triple(subject.hash(), predicate.hash(), object.hash());
   }
 
   private void pace() {
@@ -265,6 +276,7 @@ final class UpdateRun {
     }
     long stores = context.readableStores() & (namesStore ? store.mask() : Query.ALL_STORES);
     GraphHomes homes = context.graphNames(stores);
+    pending.unplaced().namedGraphs();
     long unlisted = homes.claimants() & stores;
     Set<Term> graphs = new LinkedHashSet<>();
     if (target.isAllNamed()

@@ -1,5 +1,7 @@
 package dev.hindsight.copy;
 
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Store;
 import java.util.List;
@@ -21,18 +23,22 @@ public record CopySettings(long limitBytes, Set<String> uncopied) {
     return limitBytes > 0 && !uncopied.contains(store.name());
   }
 
+  /** As this gateway was configured. The ledger may list more stores. */
+  public Confinement confinement() {
+    return new Confinement(List.copyOf(uncopied));
+  }
+
   /** The mask of the stores whose data no gateway may keep. */
-  public long uncopiedStores(Layout layout) {
-    return layout.stores().stream()
-        .filter(store -> uncopied.contains(store.name()))
-        .mapToLong(Store::mask)
-        .sum();
+  public long uncopiedStores(Catalog catalog) {
+    return confinement().asOf(catalog).mask(catalog.layout());
   }
 
   /** The mask of the stores that may be copied. It has later ones too, if none can be excepted. */
-  public long copiedStores(Layout layout) {
-    List<Store> excepted = layout.stores().stream().filter(store -> !mayCopy(store)).toList();
-    return (excepted.size() >= uncopied.size() ? -1L : layout.allStores())
-        & ~excepted.stream().mapToLong(Store::mask).sum();
+  public long copiedStores(Catalog catalog) {
+    Layout layout = catalog.layout();
+    Confinement confined = confinement().asOf(catalog);
+    long excepted = limitBytes > 0 ? confined.mask(layout) : layout.allStores();
+    return (Long.bitCount(excepted) >= confined.stores().size() ? -1L : layout.allStores())
+        & ~excepted;
   }
 }

@@ -37,7 +37,7 @@ final class LoadNotices implements CopyHolders {
 
   @Override
   public Confinement confinement() {
-    return new Confinement(List.copyOf(settings.uncopied()));
+    return settings.confinement();
   }
 
   @Override

@@ -18,7 +18,7 @@ public interface ScopeAssigner {
   /** Everything that may be copied, in every gateway, if that fits. */
   static ScopeAssigner everything(CopySettings settings, List<String> gateways) {
     return (catalog, sizes) -> {
-      CopyScope whole = CopyScope.whole(settings.copiedStores(catalog.layout()));
+      CopyScope whole = CopyScope.whole(settings.copiedStores(catalog));
       return settings.limitBytes() > 0 && sizes.bytes(catalog, whole) <= settings.limitBytes()
           ? new Assignment(whole, gateways, "everything fits")
           : new Assignment(CopyScope.NOTHING, gateways, "the data does not fit");

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.Layout;
 import dev.hindsight.compact.CompactStore;
 import dev.hindsight.copy.HeldCopies.Kept;
 import dev.hindsight.core.Folders;
@@ -198,8 +197,8 @@ final class Upkeep implements AutoCloseable {
     if (left == null || bookmark == null) {
       return;
     }
-    Layout layout = requireNonNull(ledger.latest()).layout();
-    if ((bookmark.scope().anyStores() & ~settings.copiedStores(layout)) != 0
+    if ((bookmark.scope().anyStores() & ~settings.copiedStores(requireNonNull(ledger.latest())))
+            != 0
         || CopyFiles.bytesIn(left) > settings.limitBytes()) {
       Folders.delete(left);
       return;

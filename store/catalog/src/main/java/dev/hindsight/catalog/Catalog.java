@@ -369,7 +369,7 @@ public final class Catalog {
   /** A standby that has lost a store no longer holds any version of its primary. */
   private Catalog after(LayoutChange change) {
     Standby standby = change instanceof LayoutChange.DropStore ? Standby.of(this) : null;
-    return standby == null || !standby.following() || standby.equals(Standby.RETIRED)
+    return standby == null || !standby.following() || standby.isRetired()
         ? this
         : edited(
             draft ->

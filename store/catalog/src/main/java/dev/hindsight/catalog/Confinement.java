@@ -15,7 +15,7 @@ public record Confinement(List<String> stores) {
   /** With those that the ledger lists at a snapshot. */
   public Confinement asOf(Catalog catalog) {
     String listed = catalog.settings().get(SETTING);
-    return listed == null
+    return listed == null || listed.isEmpty()
         ? this
         : new Confinement(
             Stream.concat(stores.stream(), Stream.of(listed.split(" "))).distinct().toList());

@@ -31,6 +31,9 @@ public record Standby(boolean following, long era, long version, long keysThroug
   /** The state of a primary whose standby takes its place. It refuses writes as a standby does. */
   public static final Standby RETIRED = new Standby(true, -1, NOTHING, NOTHING, 0);
 
+  /** The same once it has handed over its last writes. Balancers must then pass it over. */
+  public static final Standby HANDED_OVER = new Standby(true, -2, NOTHING, NOTHING, 0);
+
   public static final String RETIREMENT =
       "this cluster was retired by 'hindsight promote' on its standby, and takes no writes";
 
@@ -61,12 +64,22 @@ public record Standby(boolean following, long era, long version, long keysThroug
   public static @Nullable String objection(Catalog catalog, @Nullable Step step) {
     Standby now = of(catalog);
     if (step == null) {
-      return now == null || !now.following ? null : now.equals(RETIRED) ? RETIREMENT : REFUSAL;
+      return now == null || !now.following ? null : now.isRetired() ? RETIREMENT : REFUSAL;
     }
     if (now != null && !now.following && !(step.to.equals(RETIRED) && catalog.level() >= LEVEL)) {
       return "this cluster has been promoted, and follows no backup any more";
     }
     return Objects.equals(now, step.from) ? null : "the standby is not where this step begins";
+  }
+
+  /** Whether another cluster takes its place, so that its newest version may be out of date. */
+  public boolean isRetired() {
+    return following && era < 0;
+  }
+
+  /** The same for a cluster. Every query asks, so nothing is parsed. */
+  public static boolean isRetired(Catalog catalog) {
+    return catalog.settings().getOrDefault(SETTING, "").startsWith("following -");
   }
 
   /** Whether it has given up data that it held, and waits to be given a whole version. */

@@ -40,7 +40,8 @@ public sealed interface Command {
       List<Holder> holders,
       @Nullable ReadSet reads,
       String idempotencyKey,
-      List<Term> homeless)
+      List<Term> homeless,
+      UnplacedDeletes unplaced)
       implements Command {
     /** Parts a key from others, under which an earlier try may have been recorded. */
     public static final String ALIAS = "|";
@@ -63,7 +64,7 @@ public sealed interface Command {
         List<Holder> holders,
         @Nullable ReadSet reads,
         String idempotencyKey) {
-      this(record, epoch, holders, reads, idempotencyKey, List.of());
+      this(record, epoch, holders, reads, idempotencyKey, List.of(), UnplacedDeletes.NONE);
     }
 
     /** Whether no replica holds the write yet, and its record carries every shard's batch. */

@@ -69,6 +69,12 @@ public interface LedgerClient extends AutoCloseable {
     throw new UnsupportedOperationException("this client serves no change stream");
   }
 
+  /** What the writes in such a range would have removed from a store. It fails likewise. */
+  default CompletableFuture<UnplacedDeletes.Recalled> unplacedDeletes(
+      long history, int store, long after, long through) {
+    throw new UnsupportedOperationException("this client serves no change stream");
+  }
+
   /** From the next snapshot on, changes are heard within a moment, even if no other is taken. */
   void listen(CommitListener listener);
 

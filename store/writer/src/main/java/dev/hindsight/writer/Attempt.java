@@ -253,7 +253,8 @@ final class Attempt {
         holders,
         write.reads(),
         write.idempotencyKey(),
-        split.homeless(shared.copies));
+        split.homeless(shared.copies),
+        split.unplacedDeletes());
   }
 
   private void submit(Round round) {

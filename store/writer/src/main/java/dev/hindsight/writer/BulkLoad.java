@@ -189,6 +189,7 @@ public final class BulkLoad {
       split.describe(contents::describe);
       descriptions.forEach(split::describe);
       segments.homeless().forEach(split::requireHomeless);
+      split.unplaced.addAll(segments.unplaced.build());
       split.loaded(quads);
     };
   }

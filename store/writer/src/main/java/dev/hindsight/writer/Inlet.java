@@ -65,6 +65,7 @@ public final class Inlet implements AutoCloseable {
       enter(graph.toTerm());
     }
     if (lastStore == Homes.NONE) {
+      segments.unplaced.quad(subject.hash(), predicate.hash(), object.hash(), graph.hash());
       return;
     }
     count(predicate);

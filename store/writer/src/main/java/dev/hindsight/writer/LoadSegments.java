@@ -6,6 +6,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.UnplacedDeletes;
 import dev.hindsight.storage.LoadStatistics;
 import dev.hindsight.storage.SegmentBuilder;
 import dev.hindsight.wire.Fiber;
@@ -61,6 +62,7 @@ final class LoadSegments {
   private final Semaphore runSlots;
   private final Map<LaneKey, Lane> lanes = new ConcurrentHashMap<>();
   private final Set<Term> homeless = ConcurrentHashMap.newKeySet();
+  final UnplacedDeletes.Builder unplaced = new UnplacedDeletes.Builder();
   private final Set<CompletableFuture<Void>> building = ConcurrentHashMap.newKeySet();
   private final AtomicInteger runs = new AtomicInteger();
   private final AtomicLong keptQuads = new AtomicLong();

@@ -13,6 +13,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.UnplacedDeletes;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.writer.protocol.BulkMark;
 import dev.hindsight.writer.protocol.SegmentFile;
@@ -76,6 +77,7 @@ final class SplitWrite {
   private final CommitRecordBuilder record = CommitRecord.builder();
   private final Map<Integer, Draft> drafts = new TreeMap<>();
   private final Set<Term> homeless = new LinkedHashSet<>();
+  final UnplacedDeletes.Builder unplaced = new UnplacedDeletes.Builder();
 
   /** The mask of the stores of which it clears a number of quads that it does not know. */
   private long uncounted;
@@ -85,6 +87,7 @@ final class SplitWrite {
     layout = catalog.layout();
     homes = new Homes(catalog, write);
     stores = write.stores();
+    unplaced.addAll(stores.unplaced());
     homes.assigned().forEach((graph, store) -> record.graph(graph, relyOn(graph, allowed(store))));
     if (write.step() != null) {
       record.step(write.step());
@@ -96,6 +99,9 @@ final class SplitWrite {
     boolean listed = cleared.stream().mapToLong(Catalog::bytes).sum() <= LoadContents.LISTED_BYTES;
     for (Term graph : cleared) {
       int store = relyOn(graph, homes.forRemoval(graph));
+      if (catalog.home(graph) == Homes.NONE && mayHaveFreedNames()) {
+        unplaced.graph(graph);
+      }
       if (store == Homes.NONE) {
         homeless.add(graph);
       } else {
@@ -140,6 +146,11 @@ final class SplitWrite {
       int store = relyOn(quad.graph(), homes.forRemoval(quad.graph()));
       if (store == Homes.NONE) {
         homeless.add(quad.graph());
+        unplaced.quad(
+            quad.subject().hash(),
+            quad.predicate().hash(),
+            quad.object().hash(),
+            quad.graph().hash());
       } else {
         Shard shard = layout.shardFor(store, quad.subject().hash());
         record
@@ -157,6 +168,11 @@ final class SplitWrite {
         || (clearedStores | write.emptiedStores()) != 0) {
       markLargeChanges(Map.of());
     }
+  }
+
+  /** A graph loses its home only when its store is emptied. Otherwise one with none is new. */
+  private boolean mayHaveFreedNames() {
+    return storesIn(layout.allStores()).anyMatch(store -> catalog.emptiedVersion(store) > 0);
   }
 
   /** Notes that a graph is taken to live in a store, and returns that. */
@@ -305,6 +321,13 @@ final class SplitWrite {
   /** Graphs from which nothing is removed because they have no home. The ledger checks that. */
   List<Term> homeless(CopyHolders holders) {
     return homeless.stream().map(new Concealment(catalog, confined(holders))::ofHomeless).toList();
+  }
+
+  UnplacedDeletes unplacedDeletes() {
+    Store named = stores.named() == null ? null : layout.store(stores.named());
+    return catalog.level() < UnplacedDeletes.LEVEL
+        ? UnplacedDeletes.NONE
+        : unplaced.build().in(named == null ? stores.allowed() : named.mask());
   }
 
   long history() {

@@ -8,6 +8,7 @@ import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.UnplacedDeletes;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -55,6 +56,7 @@ public record Write(
    *     With no count, a store of one shard makes its own, and any other takes it for a bulk write
    * @param allowed the mask of those that it may change. Any other is {@code FORBIDDEN}
    * @param newHomes gives the id of a new graph's store if none is named, or -1 for the default
+   * @param unplaced what it has looked for in every graph. The writer adds what has no home
    */
   public record Stores(
       @Nullable String named,
@@ -63,7 +65,8 @@ public record Write(
       Map<Integer, Long> cleared,
       long allowed,
       Repair repair,
-      ToIntFunction<Term> newHomes) {}
+      ToIntFunction<Term> newHomes,
+      UnplacedDeletes unplaced) {}
 
   /**
    * What only the repair of stray graphs does.
@@ -83,7 +86,7 @@ public record Write(
         deletes,
         inserts,
         Map.of(),
-        new Stores(null, 0, 0, Map.of(), -1, Repair.NONE, _ -> Homes.NONE),
+        new Stores(null, 0, 0, Map.of(), -1, Repair.NONE, _ -> Homes.NONE, UnplacedDeletes.NONE),
         null,
         "",
         () -> false,
@@ -109,7 +112,8 @@ public record Write(
             stores.cleared,
             stores.allowed,
             stores.repair,
-            stores.newHomes));
+            stores.newHomes,
+            stores.unplaced));
   }
 
   public Write withNewGraphStore(@Nullable String store) {
@@ -121,7 +125,8 @@ public record Write(
             stores.cleared,
             stores.allowed,
             stores.repair,
-            stores.newHomes));
+            stores.newHomes,
+            stores.unplaced));
   }
 
   public Write bulkIn(long mask) {
@@ -133,7 +138,8 @@ public record Write(
             stores.cleared,
             stores.allowed,
             stores.repair,
-            stores.newHomes));
+            stores.newHomes,
+            stores.unplaced));
   }
 
   public Write clearing(Map<Integer, Long> quads) {
@@ -145,7 +151,8 @@ public record Write(
             quads,
             stores.allowed,
             stores.repair,
-            stores.newHomes));
+            stores.newHomes,
+            stores.unplaced));
   }
 
   public Write allowedIn(long mask) {
@@ -157,7 +164,8 @@ public record Write(
             stores.cleared,
             mask,
             stores.repair,
-            stores.newHomes));
+            stores.newHomes,
+            stores.unplaced));
   }
 
   public Write repairing(Repair repair) {
@@ -169,7 +177,8 @@ public record Write(
             stores.cleared,
             stores.allowed,
             repair,
-            stores.newHomes));
+            stores.newHomes,
+            stores.unplaced));
   }
 
   public Write withNewHomes(ToIntFunction<Term> homes) {
@@ -181,7 +190,21 @@ public record Write(
             stores.cleared,
             stores.allowed,
             stores.repair,
-            homes));
+            homes,
+            stores.unplaced));
+  }
+
+  public Write withUnplaced(UnplacedDeletes unplaced) {
+    return with(
+        new Stores(
+            stores.named,
+            stores.emptied,
+            stores.bulk,
+            stores.cleared,
+            stores.allowed,
+            stores.repair,
+            stores.newHomes,
+            unplaced));
   }
 
   private Write with(Stores other) {

@@ -8,7 +8,6 @@ import dev.hindsight.algebra.Dataset;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
-import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Summary;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.MemoryAccount;
@@ -145,7 +144,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
   }
 
   private final QueryRunner next;
-  private final ToLongFunction<Layout> barred;
+  private final ToLongFunction<Catalog> barred;
   private final VisibleWrites writes = new VisibleWrites();
   private final Cache<Key, Entry> entries =
       Caffeine.newBuilder()
@@ -175,7 +174,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
   private volatile Consumer<Query> hitListener = _ -> {};
 
   /** {@code barred} gives the mask of the stores from which nothing may be kept. */
-  public ResultCache(QueryRunner next, ToLongFunction<Layout> barred) {
+  public ResultCache(QueryRunner next, ToLongFunction<Catalog> barred) {
     this.barred = barred;
     this.next = next;
     for (Miss miss : Miss.values()) {
@@ -337,8 +336,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
         || (dependence != null && read.isTooLarge())
         || key.bytes() > MAX_ENTRY_BYTES) {
       tooLarge.increment();
-    } else if (dependence != null
-        && (footprint.asked() & barred.applyAsLong(catalog.layout())) == 0) {
+    } else if (dependence != null && (footprint.asked() & barred.applyAsLong(catalog)) == 0) {
       entries.put(key, new Entry(recorder, read.regions(), catalog, dependence));
       weigh();
       MemoryAccount.PROCESS.trimCaches();

@@ -56,12 +56,13 @@ record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> 
 
   private Backup save(Path data) throws IOException {
     JsonNode before = listing(client);
+    Long last = before.path("retired").asBoolean() ? before.path("version").asLong() : null;
     long askedMillis = System.currentTimeMillis();
     Backup manifest;
     // The file comes first, so that a disk which refuses it costs the cluster no export.
     try (OutputStream out =
             new Gzip(Channels.newOutputStream(BackupFolder.openPrivate(data).truncate(0)));
-        Export export = Transfers.remote(() -> new Export(client, store));
+        Export export = Transfers.remote(() -> new Export(client, store, last));
         Progress progress = new Progress()) {
       // Beside the data, which may take hours, while the cluster still knows all about the version.
       FutureTask<Backup> description =

@@ -31,6 +31,7 @@ final class Follower {
   private final StandbySteps steps;
   private @Nullable ChainReader reader;
   private @Nullable Origin given;
+  private @Nullable String noted;
 
   /** The standby's version at the last look. */
   private long heldVersion;
@@ -107,8 +108,7 @@ final class Follower {
       }
     }
     Standby state = standby.status().required();
-    Usage.require(
-        !state.equals(Standby.RETIRED), Standby.RETIREMENT + "; only a new one can be a standby");
+    Usage.require(!state.isRetired(), Standby.RETIREMENT + "; only a new one can be a standby");
     Usage.require(
         state.following(), "this cluster has been promoted; only a new one can be a standby");
     requireSamePrimary(state);
@@ -145,13 +145,16 @@ final class Follower {
           status.requireAvailable();
           Standby state = status.required();
           heldVersion = state.version();
-          if (origin != null && !origin.equals(given) && state.era() != 0) {
+          if (origin != null && !origin.equals(given)) {
             requireSamePrimary(state);
-            origin.giveGraphBases(client);
+            origin.giveSettings(client);
+            given = origin;
+          }
+          if (origin != null && state.era() != 0 && !origin.url().equals(noted)) {
             if (!origin.url().equals(status.primary())) {
               standby.notePrimary(state, origin.url());
             }
-            given = origin;
+            noted = origin.url();
           }
           return step(state, goal);
         });

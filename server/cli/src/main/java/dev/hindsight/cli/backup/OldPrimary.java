@@ -45,7 +45,7 @@ final class OldPrimary {
     if (standby.status().required().following()) {
       Restore.requireAll(
           Backup.stores(client, null).keySet(), Backup.stores(standby.client(), null).keySet());
-      Origin.of(client).giveGraphBases(standby.client());
+      Origin.of(client).giveSettings(standby.client());
     }
     StandbyClient own = new StandbyClient(client);
     Standby state = own.status().state();
@@ -71,6 +71,11 @@ final class OldPrimary {
         throw gap;
       }
       handOverWhole(standby);
+    }
+    // Not before, since this client may reach it through a balancer.
+    StandbyClient own = new StandbyClient(client);
+    if (Standby.RETIRED.equals(own.status().state())) {
+      own.move(Standby.RETIRED, Standby.HANDED_OVER);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.hindsight.cli.backup;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -9,7 +10,9 @@ import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +20,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param url the gateway's address, at which a promotion looks for the old primary
  * @param graphBases those under which that cluster has named the graphs of paths
+ * @param noCopy the stores whose data must stay on their own nodes
  */
-record Origin(String url, List<String> graphBases) {
+record Origin(String url, List<String> graphBases, List<String> noCopy) {
   private static final SealedFile FILE = new SealedFile("backup origin", 1);
   private static final String NAME = "origin";
 
   static Origin of(GatewayClient client) {
-    return new Origin(client.url(), Backup.texts(BaseBackup.listing(client).path("graphBases")));
+    JsonNode listing = BaseBackup.listing(client);
+    Map<String, JsonNode> stores = Backup.readable(listing);
+    stores.values().removeIf(store -> !store.path("noCopy").asBoolean());
+    return new Origin(
+        client.url(), Backup.texts(listing.path("graphBases")), List.copyOf(stores.keySet()));
   }
 
   /** Null for a backup of release 0.4.0 or before. */
@@ -33,29 +41,47 @@ record Origin(String url, List<String> graphBases) {
     }
     try {
       Decoder in = FILE.read(folder.resolve(NAME));
-      return new Origin(in.string(), in.list(Decoder::string));
+      return new Origin(in.string(), in.list(Decoder::string), in.list(Decoder::string));
     } catch (IOException failure) {
       throw new Damaged(
           Usage.describe(failure)
-              + "; it holds no data, so delete it, and give this cluster the old one's --graph-base",
+              + "; it holds no data, so delete it, and give this cluster the old one's --graph-base and --no-copy",
           -1);
     }
   }
 
   void write(Path folder) throws IOException {
-    FILE.write(folder.resolve(NAME), out -> out.string(url).list(graphBases, Encoder::string));
+    FILE.write(
+        folder.resolve(NAME),
+        out -> out.string(url).list(graphBases, Encoder::string).list(noCopy, Encoder::string));
   }
 
   /** Has another cluster's paths reach the same graphs. */
   void giveGraphBases(GatewayClient client) throws IOException {
-    List<String> known = of(client).graphBases;
-    for (String base : graphBases) {
-      if (!known.contains(base)) {
+    give(client, "base", graphBases, of(client).graphBases);
+  }
+
+  /** Keeps some stores of another cluster on their nodes too. Do so before they get data. */
+  void giveNoCopy(GatewayClient client, Collection<String> stores) throws IOException {
+    give(client, "no-copy", noCopy.stream().filter(stores::contains).toList(), of(client).noCopy);
+  }
+
+  /** Gives a standby both. It fails until the standby has each {@code --no-copy} store. */
+  void giveSettings(GatewayClient client) throws IOException {
+    giveNoCopy(client, noCopy);
+    giveGraphBases(client);
+  }
+
+  private static void give(
+      GatewayClient client, String setting, List<String> values, List<String> known)
+      throws IOException {
+    for (String value : values) {
+      if (!known.contains(value)) {
         client.json(
             client
-                .request("/claim/base")
+                .request("/claim/" + setting)
                 .header("Content-Type", "text/plain")
-                .POST(HttpRequest.BodyPublishers.ofString(base)));
+                .POST(HttpRequest.BodyPublishers.ofString(value)));
       }
     }
   }

@@ -86,8 +86,7 @@ public final class PromoteCommand implements Callable<Integer> {
   private Standby promote(StandbyClient standby) throws IOException {
     Standby first = standby.status().required();
     if (!force) {
-      Usage.require(
-          !first.equals(Standby.RETIRED), Standby.RETIREMENT + "; --force lets it take them again");
+      Usage.require(!first.isRetired(), Standby.RETIREMENT + "; --force lets it take them again");
       if (first.following()) {
         catchUp(standby);
       }

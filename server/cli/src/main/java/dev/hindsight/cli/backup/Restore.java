@@ -6,7 +6,7 @@ import dev.hindsight.cli.client.Progress;
 import dev.hindsight.cli.client.Upload;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.KeyTable;
+import dev.hindsight.gateway.write.ReturningKeys;
 import dev.hindsight.node.config.Usage;
 import java.io.IOException;
 import java.net.http.HttpRequest;
@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * @param store the one that is replaced, or null for all
  */
 record Restore(GatewayClient client, @Nullable String store, Progress progress) {
-  private static final int KEY_BYTES_AT_ONCE = 16_384 * KeyTable.BARE_KEY_BYTES;
 
   /** A packed file to load. */
   record Data(Upload.Part file, long bytes) {}
@@ -130,6 +129,15 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress) 
         });
   }
 
+  void noCopy(@Nullable Origin origin, Backup backup) throws IOException {
+    if (origin != null) {
+      ifAllowed(
+          "--no-copy settings",
+          () ->
+              origin.giveNoCopy(client, store == null ? backup.graphs().keySet() : Set.of(store)));
+    }
+  }
+
   void graphBases(@Nullable Origin origin) throws IOException {
     if (origin != null) {
       ifAllowed("graph bases", () -> origin.giveGraphBases(client));
@@ -160,14 +168,12 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress) 
 
   private void post(byte[] keys, List<String> stores) throws IOException {
     Object[] parameters = stores.stream().flatMap(name -> Stream.of("store", name)).toArray();
-    for (int from = 0; from < keys.length; from += KEY_BYTES_AT_ONCE) {
+    for (byte[] part : ReturningKeys.inParts(keys)) {
       client.json(
           client
               .request("/keys", parameters)
               .header("Content-Type", "application/octet-stream")
-              .POST(
-                  HttpRequest.BodyPublishers.ofByteArray(
-                      keys, from, Math.min(KEY_BYTES_AT_ONCE, keys.length - from))));
+              .POST(HttpRequest.BodyPublishers.ofByteArray(part)));
     }
   }
 }

@@ -123,10 +123,12 @@ public final class RestoreCommand implements Callable<Integer> {
       throws IOException {
     Backup backup = saved.manifest();
     restore.requireStores(backup.graphs().keySet());
-    if (store == null && restore.findsData()) {
-      Usage.require(
-          UnfinishedRestore.isIn(restore.client(), saved),
-          "the cluster is not empty; --store replaces one store");
+    boolean begun = store == null && restore.findsData();
+    Usage.require(
+        !begun || UnfinishedRestore.isIn(restore.client(), saved),
+        "the cluster is not empty; --store replaces one store");
+    restore.noCopy(origin, backup);
+    if (begun) {
       new RestoredHomes(backup, restore.client(), null, restore.progress()).give();
       restore.graphBases(origin);
       restore.keys(backup);

@@ -24,7 +24,7 @@ public final class StandbyCommand implements Callable<Integer> {
       System.out.println(
           state == null
               ? "This cluster is no standby."
-              : state.equals(Standby.RETIRED)
+              : state.isRetired()
                   ? "This cluster was retired when its standby was promoted."
                   : (state.following()
                           ? "This standby holds "

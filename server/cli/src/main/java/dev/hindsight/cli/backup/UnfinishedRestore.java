@@ -33,7 +33,7 @@ final class UnfinishedRestore {
     AtomicReference<Sum> sum = new AtomicReference<>(Sum.NONE);
     saved.quads(line -> sum.accumulateAndGet(Sum.of(line), Sum::plus));
     Sum wanted = requireNonNull(sum.get());
-    try (Export present = new Export(client, null)) {
+    try (Export present = new Export(client, null, null)) {
       return wanted.equals(
           Gzip.reader(present)
               .lines()

@@ -35,6 +35,7 @@ public record ChangeLine(Kind kind, String text) {
     REVERTED("H reverted "),
     CLEARED("H cleared "),
     EMPTIED("H emptied "),
+    UNRECORDED("H unrecorded "),
     /** One that is cut short, or of a later release. */
     UNKNOWN("");
 

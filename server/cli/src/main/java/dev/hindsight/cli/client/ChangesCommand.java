@@ -119,12 +119,16 @@ public final class ChangesCommand implements Callable<Integer> {
         !follow && until == null && era == null,
         "--follow, --until and --era go only with --since");
     Consumer<String> out = line -> add(ChangeLine.of(line), since);
+    RepairPatch patch =
+        new RepairPatch(
+            client, store, undelete != null ? undelete : requireNonNull(replayAfter), out);
     if (undelete != null) {
-      new RepairPatch(client, store, undelete, out).undelete();
+      patch.undelete();
     } else {
-      new RepairPatch(client, store, requireNonNull(replayAfter), out).replay();
+      patch.replay();
     }
     print(whole);
+    patch.requireExact();
   }
 
   /** An answer from another era than the last is taken only if the gateway has checked that. */

@@ -20,12 +20,16 @@ public final class Export extends InputStream {
   private boolean atLineStart = true;
   private boolean ended;
 
-  /** Of one store, or for null of all. */
-  public Export(GatewayClient client, @Nullable String store) throws IOException {
+  /**
+   * @param store the only one, or null for all
+   * @param version null for the newest
+   */
+  public Export(GatewayClient client, @Nullable String store, @Nullable Long version)
+      throws IOException {
     response =
         client.send(
             client
-                .request("/data", "end-mark", true, "only-store", store)
+                .request("/data", "end-mark", true, "only-store", store, "version", version)
                 .header("Accept", "application/n-quads"));
   }
 

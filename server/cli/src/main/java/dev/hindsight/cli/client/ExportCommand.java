@@ -14,7 +14,7 @@ public final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (GatewayClient client = gateway.connect();
-        InputStream body = new Export(client, null)) {
+        InputStream body = new Export(client, null, null)) {
       QueryCommand.copy(body);
     }
     return 0;

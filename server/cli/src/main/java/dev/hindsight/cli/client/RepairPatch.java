@@ -3,24 +3,25 @@ package dev.hindsight.cli.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.core.Slice;
+import dev.hindsight.gateway.write.ReturningKeys;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.rdf.LastRows;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The patches that undo a bad write and keep the later ones.
  *
- * <p>The stream spells a later clear as the quads that were then present, which leaves out those
- * that the bad write had deleted. They must not come back.
+ * <p>The stream spells a later removal as the quads that were then present, which leaves out those
+ * that the bad write had deleted. They must not come back. The later writes are read twice, since
+ * only the last of them tells which have been undone.
  */
 final class RepairPatch {
   /** The rank of a quad that stays away. Any other has the place of its store. */
@@ -30,12 +31,12 @@ final class RepairPatch {
   private final @Nullable String store;
   private final long bad;
   private final Consumer<String> out;
-  private final UndoneWrites writes;
-  private final Set<String> clearedGraphs = new HashSet<>();
-  private final Set<String> emptiedStores = new HashSet<>();
+  private final LaterWrites later;
 
-  /** By store, the headers of prefixes that it gave up while the deleted graphs were empty. */
-  private final Map<String, List<String>> laterReleases = new HashMap<>();
+  /** The last of the later writes, and the last whose removals are not all known, or 0. */
+  private long through;
+
+  private long lastUnrecorded;
 
   /** That of the last answer, so that all are of one history. */
   private @Nullable Long era;
@@ -50,42 +51,51 @@ final class RepairPatch {
     this.store = store;
     this.bad = bad;
     this.out = out;
-    writes = new UndoneWrites(bad);
+    later = new LaterWrites(bad);
   }
 
   /** Adds the quads that the bad write deleted, if no later write has named or cleared them. */
   void undelete() throws IOException {
+    through = read(store, bad, null, List.of("clears", true), later::learn);
     try (LastRows rows = new LastRows(Path.of(System.getProperty("java.io.tmpdir")))) {
-      readLater(line -> add(rows, line, OVERRIDDEN));
-
-      readCleared(line -> add(rows, line, OVERRIDDEN));
-      List<List<ChangeLine>> stores = headersByStore();
+      readLater(
+          line -> {
+            if (later.stands(line) && line.isQuad()) {
+              add(rows, line, OVERRIDDEN);
+            }
+          });
+      List<String> stores = storesOfBad();
       for (int place = 0; place < stores.size(); place++) {
         int own = place;
-        readDeleted(stores.get(own).getFirst().value(), line -> add(rows, line, own));
-      }
-      for (int place = 0; place < stores.size(); place++) {
-        stores.get(place).forEach(header -> out.accept(header.text()));
-        laterReleases.getOrDefault(stores.get(place).getFirst().value(), List.of()).forEach(out);
-        printAdditions(rows, place);
+        readMissed(stores.get(own), line -> add(rows, line, OVERRIDDEN));
+        readBad(
+            stores.get(own),
+            List.of(),
+            line -> {
+              switch (line.kind()) {
+                // By these, a graph that has lost its home goes back to its store.
+                case STORE, RELEASED -> out.accept(line.text());
+                case DELETE -> add(rows, line, own);
+                default -> {}
+              }
+            });
+        later.releasesOf(stores.get(own)).forEach(out);
+        printAdditions(rows, own);
       }
     }
   }
 
-  /** Those of the bad write by which a graph that has lost its home goes back to its store. */
-  private List<List<ChangeLine>> headersByStore() throws IOException {
-    List<List<ChangeLine>> stores = new ArrayList<>();
-    read(
-        store,
-        bad - 1,
-        bad,
-        line -> {
-          switch (line.kind()) {
-            case STORE -> stores.add(new ArrayList<>(List.of(line)));
-            case RELEASED -> stores.getLast().add(line);
-            default -> {}
-          }
-        });
+  private List<String> storesOfBad() throws IOException {
+    List<String> stores = new ArrayList<>();
+    try (ChangesAnswer stream = ask(store, bad - 1, bad, List.of())) {
+      for (ChangeLine line = stream.nextLine();
+          line != null && !line.isQuad();
+          line = stream.nextLine()) {
+        if (line.kind() == ChangeLine.Kind.STORE) {
+          stores.add(line.value());
+        }
+      }
+    }
     return stores;
   }
 
@@ -107,114 +117,95 @@ final class RepairPatch {
     rows.add(new Slice().set(bytes, 1, bytes.length - 1), rank);
   }
 
-  /** Deletes what the later writes' clears did not find, and then makes those writes again. */
+  /** Deletes what the later writes did not find, and then makes those writes again. */
   void replay() throws IOException {
-    long through = readLater(_ -> {});
+    through = read(store, bad, null, List.of("clears", true), later::learn);
+    out.accept("H %s \"%d\" .".formatted(ReturningKeys.REPLAY, bad));
     out.accept("TX .");
-    readCleared(line -> out.accept(line.text()));
+    for (String each : storesOfBad()) {
+      readMissed(each, line -> out.accept(line.text()));
+    }
     out.accept("TC .");
-    read(
-        store,
-        bad,
-        through,
+    readLater(
         line -> {
           // Of several stores' rows some undone ones may stand, and then need their rollback's too.
-          if (!writes.stands(line) && line.isQuad() && store != null) {
-            return;
-          }
-          switch (line.kind()) {
-            case CLEARED, EMPTIED, REVERTED -> {}
-
-            default -> out.accept(line.text());
+          if (later.stands(line) || !line.isQuad() || store == null) {
+            out.accept(line.text());
           }
         });
+  }
+
+  /** Fails if the patch that was given may bring back what a later write has deleted. */
+  void requireExact() {
+    Usage.require(
+        lastUnrecorded == 0,
+        "the patch is whole, but may bring back too much: writes up to version %d deleted more triples with no graph than the cluster remembers. Repeat those deletes after you load it"
+            .formatted(lastUnrecorded));
   }
 
   /**
-   * Notes the clears of the later writes that stand, passes on their rows, and gives the last
-   * version.
+   * The bad write's deletions from a store that a later write would have made, had it found them.
    */
-  private long readLater(Consumer<ChangeLine> rows) throws IOException {
-
-    long through =
-        read(
-            store,
-            bad,
-            null,
-            line -> {
-              writes.learn(line);
-              if (line.kind() == ChangeLine.Kind.RELEASED) {
-                laterReleases
-                    .computeIfAbsent(writes.store(), _ -> new ArrayList<>())
-                    .add(line.text());
-              }
-            });
-    return read(
-        store,
-        bad,
-        through,
-        line -> {
-          if (writes.stands(line)) {
-            switch (line.kind()) {
-              case CLEARED -> clearedGraphs.add(line.value());
-              case EMPTIED -> emptiedStores.add(line.value());
-              case ADD, DELETE -> rows.accept(line);
-              default -> {}
-            }
-          }
-        });
-  }
-
-  /** The bad write's deletions from what was cleared later. */
-  private void readCleared(Consumer<ChangeLine> rows) throws IOException {
-    for (String emptied : emptiedStores) {
-      readDeleted(emptied, rows);
-    }
-    if (!clearedGraphs.isEmpty()) {
-      readDeleted(
-          store,
+  private void readMissed(String from, Consumer<ChangeLine> rows) throws IOException {
+    boolean emptied = later.named(ChangeLine.Kind.EMPTIED, from).contains(from);
+    Set<String> cleared = later.named(ChangeLine.Kind.CLEARED, from);
+    if (emptied || !cleared.isEmpty()) {
+      readBad(
+          from,
+          List.of(),
           line -> {
-            if (clearedGraphs.contains(line.graph())) {
+            if (line.kind() == ChangeLine.Kind.DELETE
+                && (emptied || cleared.contains(line.graph()))) {
               rows.accept(line);
+            }
+          });
+    }
+    List<String> runs = later.standing(from, through);
+    if (!emptied && !runs.isEmpty()) {
+      readBad(
+          from,
+          runs.stream().flatMap(run -> Stream.of("missed-by", run)).toList(),
+          line -> {
+            switch (line.kind()) {
+              case DELETE -> rows.accept(line);
+              case UNRECORDED -> lastUnrecorded = Math.max(lastUnrecorded, line.version());
+              default -> {}
             }
           });
     }
   }
 
-  private void readDeleted(@Nullable String from, Consumer<ChangeLine> rows) throws IOException {
-    read(
-        from,
-        bad - 1,
-        bad,
-        line -> {
-          if (line.kind() == ChangeLine.Kind.DELETE) {
-            rows.accept(line);
-          }
-        });
+  private void readBad(String from, List<?> options, Consumer<ChangeLine> lines)
+      throws IOException {
+    read(from, bad - 1, bad, options, lines);
+  }
+
+  private void readLater(Consumer<ChangeLine> lines) throws IOException {
+    read(store, bad, through, List.of(), lines);
   }
 
   /** Gives the version that it has reached. */
   private long read(
-      @Nullable String only, long since, @Nullable Long until, Consumer<ChangeLine> lines)
+      @Nullable String only,
+      long since,
+      @Nullable Long until,
+      List<?> options,
+      Consumer<ChangeLine> lines)
       throws IOException {
-    try (ChangesAnswer stream =
-        new ChangesAnswer(
-            client,
-            "since",
-            since,
-            "era",
-            era,
-            "until",
-            until,
-            "store",
-            only,
-            "clears",
-            since == bad)) {
-      era = stream.era();
+    try (ChangesAnswer stream = ask(only, since, until, options)) {
       for (ChangeLine line = stream.nextLine(); line != null; line = stream.nextLine()) {
         lines.accept(line);
       }
       return stream.through();
     }
+  }
+
+  private ChangesAnswer ask(
+      @Nullable String only, long since, @Nullable Long until, List<?> options) {
+    List<@Nullable Object> parameters = new ArrayList<>(options);
+    parameters.addAll(Arrays.asList("since", since, "era", era, "until", until, "store", only));
+    ChangesAnswer stream = new ChangesAnswer(client, parameters.toArray());
+    era = stream.era();
+    return stream;
   }
 }

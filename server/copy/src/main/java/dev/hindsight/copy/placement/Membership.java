@@ -114,6 +114,6 @@ public final class Membership implements ScopeAssigner {
 
   /** A placement outlives a restart, which may have changed what can be copied. */
   private boolean isAllowed(CopyScope scope, Catalog catalog) {
-    return wantsCopies() && (scope.anyStores() & ~settings.copiedStores(catalog.layout())) == 0;
+    return wantsCopies() && (scope.anyStores() & ~settings.copiedStores(catalog)) == 0;
   }
 }

@@ -106,7 +106,7 @@ public final class Reporter {
     }
     ServingCopies.Status status = copies.status();
     Sizes sizes = copies.sizes();
-    long stores = settings.copiedStores(catalog.layout());
+    long stores = settings.copiedStores(catalog);
     return new CopyReport(
         settings.limitBytes(),
         stores,

@@ -42,6 +42,16 @@ public record OutageGate(QueryRunner next) implements QueryRunner {
     return query;
   }
 
+  /** Fails in a retired primary, which cannot tell what the newest data is. */
+  public static void requireCurrent(Catalog catalog) {
+    if (Standby.isRetired(catalog)) {
+      throw new HindsightException(
+          ErrorCode.STANDBY,
+          "%s; use the promoted cluster, or read what this one last held with version=%d"
+              .formatted(Standby.RETIREMENT, catalog.version()));
+    }
+  }
+
   /** Fails, with its name, if any store in a mask is waived or fenced. */
   public static void requireInService(Catalog catalog, long stores) {
     long out = stores & catalog.outages().stores();

@@ -11,6 +11,7 @@ import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.call.OutageGate;
 import dev.hindsight.gateway.call.ReadScope;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Parameters;
@@ -31,7 +32,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class ChangeStream {
   private static final List<String> PARAMETERS =
       List.of(
-          "since", "era", "clears", "until", "store", "all-stores", "wait", "end-mark", "timeout");
+          "since",
+          "era",
+          "clears",
+          "missed-by",
+          "until",
+          "store",
+          "all-stores",
+          "wait",
+          "end-mark",
+          "timeout");
   private static final long LONGEST_WAIT_MILLIS = 300_000;
 
   /** A reader who waits is answered no more often, so that each answer has many writes. */
@@ -67,6 +77,9 @@ public final class ChangeStream {
         Admission.Kind.LIGHT, "GET " + exchange.target(), UploadedFiles.USUAL_TIMEOUT_MILLIS);
 
     Range first = range(call, since, until);
+    if (waitMillis > 0 && since == first.catalog().version()) {
+      OutageGate.requireCurrent(first.catalog());
+    }
     recent.want();
     if (!listening.getAndSet(true)) {
       ledger.listen(recent);
@@ -149,7 +162,8 @@ public final class ChangeStream {
       Map<Integer, List<LoggedChange>> atHand = recent.of(range, pages);
       // From here on each cursor books its own.
       pages.resize(0);
-      for (Shard shard : range.shards()) {
+      boolean hasRows = MissedQuads.narrow(exchange, ledger, range, answer, pages);
+      for (Shard shard : hasRows ? range.shards() : List.<Shard>of()) {
         cursors.add(new ShardCursor(replicas, exchange, range, shard, pages));
         if (atHand.containsKey(shard.id())) {
           cursors.getLast().take(new LoggedChange.Page(range.through(), atHand.remove(shard.id())));

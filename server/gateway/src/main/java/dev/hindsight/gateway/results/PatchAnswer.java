@@ -7,6 +7,7 @@ import dev.hindsight.core.Terms;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Response;
 import dev.hindsight.rdf.EndMark;
+import java.util.function.Predicate;
 
 /** Writes, as RDF Patch text. */
 public final class PatchAnswer extends Answer {
@@ -19,6 +20,7 @@ public final class PatchAnswer extends Answer {
   private final long through;
   private final long era;
   private final String endMark;
+  private Predicate<Slice[]> wanted = _ -> true;
 
   public PatchAnswer(Exchange exchange, long through, long era) {
     super(exchange, "application/rdf-patch");
@@ -40,7 +42,15 @@ public final class PatchAnswer extends Answer {
     output().put(BEGIN);
   }
 
+  /** Leaves out the quads that fail a test. */
+  public void keepOnly(Predicate<Slice[]> test) {
+    wanted = test;
+  }
+
   public void quad(boolean added, Slice[] terms) {
+    if (!wanted.test(terms)) {
+      return;
+    }
     Output out = output().put(added ? 'A' : 'D').put(' ');
     for (Slice term : terms) {
       term(out, term);

@@ -1,6 +1,7 @@
 package dev.hindsight.gateway.routes;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.copy.CopyScope;
 import dev.hindsight.copy.CopySettings;
@@ -64,6 +65,10 @@ public record CopyRoutes(
     exchange.response().json(200, content(catalog, groups.all().get(number - 1)));
   }
 
+  Confinement confinement() {
+    return settings.confinement();
+  }
+
   private Map<String, Object> overview(
       Catalog catalog, Groups groups, Map<String, CopyReport> reports) {
     Map<String, Object> answers = new LinkedHashMap<>();
@@ -74,7 +79,7 @@ public record CopyRoutes(
         "why",
         groups.all().isEmpty() ? whyNoGroups() : groups.reason(),
         "neverCopied",
-        new TreeSet<>(settings.uncopied()),
+        new TreeSet<>(confinement().asOf(catalog).stores()),
         "answers",
         answers,
         "percentWithNoStore",
@@ -241,7 +246,7 @@ public record CopyRoutes(
     }
     Catalog catalog = query.catalog();
     ShapeDemand demand = demands.of(query.shape(), query.stores(), catalog);
-    long barred = demand.needs().anyStores() & ~settings.copiedStores(catalog.layout());
+    long barred = demand.needs().anyStores() & ~settings.copiedStores(catalog);
     if (barred != 0) {
       return "it reads what may not be copied: " + names(stores(catalog, barred));
     }

@@ -34,6 +34,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToLongBiFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -102,11 +103,11 @@ final class GraphRoutes {
   void claim(Call call) {
     Exchange exchange = call.exchange();
     if (exchange.path().equals("/claim/base")) {
-      WriteKind.OTHER_ADMINISTRATION.check(exchange);
-      String base = new String(exchange.bytes(), UTF_8);
-      long version = Inheritance.addGraphBase(call, base);
-      exchange.notes().put("base", base);
-      exchange.response().json(200, Map.of("version", version));
+      inherit(call, "base", Inheritance::addGraphBase);
+      return;
+    }
+    if (exchange.path().equals("/claim/no-copy")) {
+      inherit(call, "no-copy", Inheritance::confine);
       return;
     }
     Route.segments(exchange, 0);
@@ -133,6 +134,16 @@ final class GraphRoutes {
         prefix == null
             ? GraphClaim.run(call, commits, blank(label))
             : commits.claim(GraphPrefix.parse(prefix));
+    exchange.response().json(200, Map.of("version", version));
+  }
+
+  /** Takes over one setting of a backup's cluster, whose value is the body. */
+  private static void inherit(Call call, String name, ToLongBiFunction<Call, String> setting) {
+    Exchange exchange = call.exchange();
+    WriteKind.OTHER_ADMINISTRATION.check(exchange);
+    String value = new String(exchange.bytes(), UTF_8);
+    long version = setting.applyAsLong(call, value);
+    exchange.notes().put(name, value);
     exchange.response().json(200, Map.of("version", version));
   }
 

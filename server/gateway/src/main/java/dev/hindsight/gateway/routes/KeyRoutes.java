@@ -10,13 +10,10 @@ import dev.hindsight.gateway.access.KeySalts;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.write.Inheritance;
+import dev.hindsight.gateway.write.ReturningKeys;
 import dev.hindsight.gateway.write.StandbyGate;
-import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.KeyTable;
-import dev.hindsight.ledger.Outcome;
-import dev.hindsight.ledger.RestoredKeys;
 import dev.hindsight.ledger.SharedKeys;
-import dev.hindsight.wire.Fiber;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -114,15 +111,6 @@ final class KeyRoutes {
     }
     Inheritance.separateKeys(call);
     call.exchange().outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
-    Outcome outcome =
-        Fiber.await(
-            call.backend()
-                .ledger()
-                .submit(new Command.Remember(RestoredKeys.ofBare(keys, stores))));
-    if (outcome instanceof Outcome.Refused refused) {
-      call.exchange().outcomeIfFailed(ErrorCode.WRITE_NOT_APPLIED);
-      throw new HindsightException(ErrorCode.WRITE_NOT_APPLIED, refused.message());
-    }
-    return Map.of("version", ((Outcome.Committed) outcome).version());
+    return Map.of("version", ReturningKeys.remember(call, keys, stores));
   }
 }

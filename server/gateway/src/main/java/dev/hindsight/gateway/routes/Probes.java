@@ -2,6 +2,7 @@ package dev.hindsight.gateway.routes;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.ShardingSettings;
+import dev.hindsight.catalog.Standby;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.Rights;
@@ -107,6 +108,9 @@ public final class Probes {
     if (catalog != null && new ShardingSettings(catalog).isRemoved(self)) {
       throw new HindsightException(
           ErrorCode.NOT_READY, "this node has been removed from the cluster");
+    }
+    if (catalog != null && Standby.HANDED_OVER.equals(Standby.of(catalog))) {
+      throw new HindsightException(ErrorCode.NOT_READY, Standby.RETIREMENT);
     }
     if (down.contains(self)
         && (allRoles || (ifSpare && survey.servesAny() && Fiber.await(canBeSpared())))) {

@@ -3,9 +3,11 @@ package dev.hindsight.gateway.routes;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.ErrorCode;
@@ -209,7 +211,7 @@ public final class Readiness {
     return catalog != null && catalog.version() < version ? Fiber.await(exact.current()) : shared;
   }
 
-  void serveStores(Call call, List<String> graphBases) {
+  void serveStores(Call call, List<String> graphBases, Confinement confinement) {
     Route.segments(call.exchange(), 0);
     call.exchange().allow("GET", "HEAD");
     Rights rights = call.rights();
@@ -235,6 +237,8 @@ public final class Readiness {
                             .filter(claim -> claim.store() == store.id())
                             .map(claim -> claim.prefix().toString())
                             .toList(),
+                        "noCopy",
+                        confinement.asOf(catalog).stores().contains(store.name()),
                         "emptied",
                         catalog.emptiedVersion(store.id()),
                         "readable",
@@ -261,6 +265,8 @@ public final class Readiness {
                     .collect(Collectors.toMap(History.Era::number, History.Era::after)),
                 "graphBases",
                 graphBases,
+                "retired",
+                Standby.isRetired(catalog),
                 "lastDrop",
                 catalog.layout().shards().stream()
                     .filter(shard -> shard.isDropped() && rights.canRead(shard.store()))

@@ -171,7 +171,7 @@ public final class Router implements Consumer<Exchange> {
       case SHAPES -> admin.shapes(call);
       case QUERIES -> running.serve(call);
       case TOKENS -> admin.tokens(call);
-      case STORES -> readiness.serveStores(call, graphs.bases(call));
+      case STORES -> readiness.serveStores(call, graphs.bases(call), copies.confinement());
       case CALLER -> describeCaller(call);
       case PREDICATES -> admin.predicates(call);
       case NODES -> probes.nodes(call);

@@ -341,6 +341,7 @@ public final class Commits {
     return write
         .unless(() -> call.deadline().isCancelled() || call.stopIfAccessEnded())
         .ifRepeated(() -> repeat = true)
+        .withUnplaced(pending.unplaced().build())
         .withHomes(homes)
         .withReads(pending.hasRead() || isGuarded() ? readsOf(pending) : null);
   }
@@ -461,6 +462,7 @@ public final class Commits {
           ErrorCode.CONFLICT,
           "what replaces store %s has a graph that now lives in another".formatted(store.name()));
     }
+    pending.unplaced().namedGraphs();
     // Nothing can be read of a fenced store. The ledger knows whether it is being salvaged.
     Write rest =
         (call.catalog().outages().fenced() & store.mask()) != 0

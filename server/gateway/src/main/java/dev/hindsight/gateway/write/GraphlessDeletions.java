@@ -6,6 +6,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.ReadScope;
+import dev.hindsight.ledger.UnplacedDeletes;
 import dev.hindsight.rdf.LastRows;
 import dev.hindsight.rdf.QuadRows;
 import dev.hindsight.rdf.QuadSink;
@@ -33,6 +34,7 @@ final class GraphlessDeletions implements AutoCloseable {
   private final LastRows found;
 
   private final QuadRows rows = new QuadRows();
+  private final UnplacedDeletes.Builder sought = new UnplacedDeletes.Builder();
   private long rank = Integer.MAX_VALUE;
   private long count;
 
@@ -46,6 +48,7 @@ final class GraphlessDeletions implements AutoCloseable {
   /** Any thread may call it, before the first search. It blocks. */
   synchronized void add(Slice subject, Slice predicate, Slice object) {
     triples.add(rows.of(subject, predicate, object, null), 0);
+    sought.triple(subject.hash(), predicate.hash(), object.hash());
     count++;
   }
 
@@ -68,6 +71,7 @@ final class GraphlessDeletions implements AutoCloseable {
     FiberErrands.during(
         call.backend().workers(),
         fiber -> {
+          pending.unplaced().addAll(sought.build());
           Batch batch = new Batch(reads, fiber);
           QuadSink finder =
               sole == null

@@ -2,7 +2,9 @@ package dev.hindsight.gateway.write;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Standby;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.rdf.TermRules;
@@ -51,6 +53,13 @@ public final class Inheritance {
         Stream.concat(graphBases(call.catalog()).stream(), Stream.of(TermRules.iri(base).text()))
             .distinct()
             .collect(Collectors.joining("\n")));
+  }
+
+  /** Makes a store {@code --no-copy}, and returns the version. */
+  public static long confine(Call call, String name) {
+    Store store = call.rights().writableStore(call.catalog().layout(), name);
+    Change.Setting all = new Confinement(List.of(store.name())).asOf(call.catalog()).asSetting();
+    return set(call, all.key(), all.value());
   }
 
   private static long set(Call call, String key, String value) {

@@ -48,6 +48,7 @@ final class LoadIntake {
   private final Rights rights;
   private final Catalog catalog;
   private final PatchHomes patchHomes;
+  final ReturningKeys keys;
   private final List<Sink> sinks = new ArrayList<>();
   private final List<Sink> forParsers;
   private @Nullable BulkLoad bulk;
@@ -81,7 +82,8 @@ final class LoadIntake {
     this.mode = mode;
     rights = call.rights();
     catalog = call.catalog();
-    patchHomes = new PatchHomes(catalog, rights);
+    keys = new ReturningKeys(rights);
+    patchHomes = new PatchHomes(catalog, rights, keys);
     this.rest = rest.withNewHomes(patchHomes::home);
     // A request that names no graph may have no statement for the store's own.
     if (mode != UploadedFiles.Mode.ADD_FORM
@@ -251,6 +253,7 @@ final class LoadIntake {
   /** Frees what it holds, and ends the load unless that has committed. */
   void abort() {
     patchHomes.close();
+    keys.close();
     if (patch != null) {
       patch.close();
     }

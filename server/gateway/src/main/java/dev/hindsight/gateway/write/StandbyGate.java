@@ -107,7 +107,7 @@ public final class StandbyGate {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST, "use 'hindsight restore --follow' or 'hindsight promote'");
     }
-    if (step.from() == null && !step.to().equals(Standby.RETIRED)) {
+    if (step.from() == null && !step.to().isRetired()) {
       Inheritance.separateKeys(call);
     }
     exchange.notes().put("standby", Standby.text(step.to()));

@@ -220,6 +220,7 @@ public final class UploadedFiles {
                         }
                         return intake.commit(pending);
                       }));
+      intake.keys.remember(call);
       Map<String, Object> report =
           Json.object(
               "version",

@@ -12,6 +12,7 @@ import dev.hindsight.ledger.CommitNotes;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.ledger.UnplacedDeletes;
 import dev.hindsight.ledger.protocol.AnyMemberRequest;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Limits;
@@ -168,6 +169,19 @@ public final class RemoteLedger implements LedgerClient {
     return askMembers(
         LedgerRequest.NOTES.begin().number(history).number(after).number(through),
         CommitNotes::decode);
+  }
+
+  @Override
+  public CompletableFuture<UnplacedDeletes.Recalled> unplacedDeletes(
+      long history, int store, long after, long through) {
+    return askMembers(
+        LedgerRequest.UNPLACED_DELETES
+            .begin()
+            .number(history)
+            .number(store)
+            .number(after)
+            .number(through),
+        UnplacedDeletes.Recalled::decode);
   }
 
   private <T> CompletableFuture<T> askMembers(Encoder request, Function<Decoder, T> reader) {

@@ -33,7 +33,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * A trusted member's answers to readers, from its own memory and on the loop that read the request.
@@ -211,11 +213,22 @@ final class ReadService {
   }
 
   CompletableFuture<byte[]> notes(long history, long after, long through) {
+    return onceReached(through, state -> state.notes(history, after, through)::toBytes);
+  }
+
+  CompletableFuture<byte[]> unplacedDeletes(long history, int store, long after, long through) {
+    return onceReached(
+        through, state -> state.unplacedDeletes(history, store, after, through)::toBytes);
+  }
+
+  /** The reader gives an encoder of its answer, which runs while the state goes on. */
+  private CompletableFuture<byte[]> onceReached(
+      long through, Function<LedgerState, Supplier<byte[]>> reader) {
     return watch(() -> machine.catalog().version() >= through, EXECUTION_WAIT_MILLIS)
         .thenApplyAsync(
             _ -> {
               requireReached(through);
-              return machine.read(state -> state.notes(history, after, through)).toBytes();
+              return machine.read(reader).get();
             },
             setup.aside());
   }

@@ -72,6 +72,8 @@ final class Tenure {
       case FEED -> answering(true).blocks(in);
       case KEYS -> answering(true).keys(in.number());
       case NOTES -> answering(true).notes(in.number(), in.number(), in.number());
+      case UNPLACED_DELETES ->
+          answering(true).unplacedDeletes(in.number(), in.natural(), in.number(), in.number());
       case COMMITS -> answering(!cutOff).commits(in);
       case HELD -> answering(!cutOff).held();
       case LAYOUT -> answering(!cutOff).layout(in);

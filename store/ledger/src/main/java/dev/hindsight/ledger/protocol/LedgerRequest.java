@@ -70,7 +70,9 @@ public enum LedgerRequest {
    */
   ENROL,
   /** From level 2. Gives {@link HeldVersions}. */
-  HELD;
+  HELD,
+  /** From level 2: a history, a store and a range of versions. Gives their unplaced deletes. */
+  UNPLACED_DELETES;
 
   private static final LedgerRequest[] ALL = values();
 

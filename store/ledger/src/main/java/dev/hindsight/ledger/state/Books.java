@@ -17,6 +17,7 @@ final class Books {
   final RecentWrites recent;
   final CommitTimes times = new CommitTimes();
   final HomeChanges homeChanges = new HomeChanges();
+  final UnplacedDeleteLog unplaced = new UnplacedDeleteLog();
   Catalog catalog;
   Keeping keeping;
 

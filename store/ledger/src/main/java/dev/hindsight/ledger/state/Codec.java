@@ -15,6 +15,7 @@ import dev.hindsight.ledger.Coverage;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.ledger.UnplacedDeletes;
 import dev.hindsight.ledger.log.Lineage;
 import dev.hindsight.ledger.log.Position;
 import java.util.ArrayList;
@@ -28,6 +29,9 @@ public final class Codec {
   private static final Outcome.Reason[] REASONS = Outcome.Reason.values();
 
   private static final int COMMIT_TAG = 20;
+
+  /** Added to the form of a commit's reads if it ends with {@link UnplacedDeletes}. */
+  private static final int HAS_UNPLACED = 4;
 
   private Codec() {}
 
@@ -145,7 +149,9 @@ public final class Codec {
     ReadSet reads = commit.reads();
     out.number(commit.epoch())
         .list(commit.holders(), Codec::holder)
-        .number(reads == null ? 0 : reads.hasAccess() ? 3 : 2);
+        .number(
+            (reads == null ? 0 : reads.hasAccess() ? 3 : 2)
+                + (commit.unplaced().isEmpty() ? 0 : HAS_UNPLACED));
     if (reads != null) {
       reads.encode(out);
       if (reads.hasAccess()) {
@@ -153,21 +159,28 @@ public final class Codec {
       }
     }
     out.string(commit.idempotencyKey()).list(commit.homeless(), Encoder::term);
+    if (!commit.unplaced().isEmpty()) {
+      commit.unplaced().encode(out);
+    }
   }
 
   static Command.Commit commit(byte[] carried, CommitRecord record, Decoder in) {
+    long epoch = in.number();
+    List<Command.Holder> holders = in.list(Codec::holder);
+    int form = in.below(2 * HAS_UNPLACED);
     return new Command.Commit(
         record.carrying(carried),
-        in.number(),
-        in.list(Codec::holder),
-        switch (in.below(4)) {
+        epoch,
+        holders,
+        switch (form % HAS_UNPLACED) {
           case 0 -> null;
           case 1 -> ReadSet.decodeFirstForm(in);
           case 2 -> ReadSet.decode(in);
           default -> ReadSet.decode(in).decodeAccess(in);
         },
         in.string(),
-        in.list(Decoder::term));
+        in.list(Decoder::term),
+        form < HAS_UNPLACED ? UnplacedDeletes.NONE : UnplacedDeletes.decode(in));
   }
 
   /** Those up to the end of the input. */

@@ -16,6 +16,7 @@ import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.CommitNotes;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.ledger.UnplacedDeletes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -78,16 +79,28 @@ public final class LedgerState {
   void stamp(long versionBefore, long millis) {
     books.times.add(versionBefore, catalog().version(), millis);
     books.homeChanges.dropWhile(version -> !books.times.covers(version - 1));
+    books.unplaced.dropWhile(version -> !books.times.covers(version - 1));
   }
 
-  /** Of the first versions in a range that is not empty. It may fail as {@code VERSION_GONE}. */
-  public CommitNotes notes(long history, long after, long through) {
+  private void requireChanges(long history, long after) {
     if (history != catalog().history().name()
         || !books.times.covers(after)
         || !books.homeChanges.covers(after)) {
       throw new HindsightException(
           ErrorCode.VERSION_GONE, "the ledger does not have the changes after version " + after);
     }
+  }
+
+  /** Of the writes in a range that is not empty. It may fail as {@code VERSION_GONE}. */
+  public UnplacedDeletes.Recalled unplacedDeletes(
+      long history, int store, long after, long through) {
+    requireChanges(history, after);
+    return books.unplaced.between(store, after, through);
+  }
+
+  /** Of the first versions in a range that is not empty. It may fail as {@code VERSION_GONE}. */
+  public CommitNotes notes(long history, long after, long through) {
+    requireChanges(history, after);
     long limit =
         Math.min(
             books.homeChanges.limit(after, through, NOTES_PER_REPLY),
@@ -195,7 +208,15 @@ public final class LedgerState {
     books.keeping.encode(out);
     books.times.encode(out);
     books.homeChanges.encode(out);
+    int before = out.size();
     books.settled.expired.encode(out);
+    if (!books.unplaced.isUnused()) {
+      if (out.size() == before) {
+        // An empty list may be left out only at the end.
+        out.number(0);
+      }
+      books.unplaced.encode(out);
+    }
   }
 
   public static LedgerState decode(Decoder in) {
@@ -208,6 +229,9 @@ public final class LedgerState {
       books.times.decode(in);
       books.homeChanges.decode(in);
       books.settled.expired.decode(in);
+    }
+    if (in.hasMore()) {
+      books.unplaced.decode(in);
     }
     if (in.hasMore()) {
       throw Decoder.malformed("the ledger's state goes on past its end");

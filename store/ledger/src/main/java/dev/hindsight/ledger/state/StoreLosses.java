@@ -63,7 +63,7 @@ final class StoreLosses {
           && from != null
           && from.version() != to.version()
           && to.keysThrough() == Standby.NOTHING
-          && !to.equals(Standby.RETIRED)) {
+          && !to.isRetired()) {
         // It leaves a history that its primary may have lost.
         books.settled.forgetKeys();
       }

@@ -157,6 +157,7 @@ final class WriteRules {
       }
     }
     books.recent.add(version, record);
+    books.unplaced.add(version, commit.unplaced());
     losses.after(record);
     long written = next.layout().storesOf(record.shards());
     books.settled.committed(record.id(), commit.idempotencyKey(), version, written);

@@ -26,6 +26,7 @@ import dev.hindsight.ledger.Command.Holder;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Outcome.Reason;
 import dev.hindsight.ledger.ShardCommits.Link;
+import dev.hindsight.ledger.UnplacedDeletes;
 import dev.hindsight.ledger.Writes;
 import java.util.ArrayList;
 import java.util.List;
@@ -202,7 +203,13 @@ class LedgerStateTest {
         Reason.GRAPH_HOME,
         execute(
             new Command.Commit(
-                write().record(), LAYOUT.epoch(), holders, null, "", List.of(iri("g")))));
+                write().record(),
+                LAYOUT.epoch(),
+                holders,
+                null,
+                "",
+                List.of(iri("g")),
+                UnplacedDeletes.NONE)));
   }
 
   @Test

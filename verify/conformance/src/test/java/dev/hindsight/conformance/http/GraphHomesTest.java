@@ -174,8 +174,7 @@ class GraphHomesTest {
     Catalog catalog = ledger.snapshot().join();
     CommitRecord record =
         CommitRecord.builder().empty(1).build(new WriteId(catalog.version(), 7, 7));
-    Command commit =
-        new Command.Commit(record, catalog.layout().epoch(), List.of(), null, "", List.of());
+    Command commit = new Command.Commit(record, catalog.layout().epoch(), List.of(), null, "");
     assertInstanceOf(Outcome.Committed.class, ledger.submit(commit).join());
   }
 

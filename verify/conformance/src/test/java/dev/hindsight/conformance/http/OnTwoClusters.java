@@ -72,9 +72,13 @@ abstract class OnTwoClusters {
   }
 
   static List<String> export(Client client) {
+    return export(client, "/data");
+  }
+
+  static List<String> export(Client client, String target) {
     return client
         .with("Accept", "application/n-quads")
-        .get("/data")
+        .get(target)
         .ok()
         .body()
         .lines()

@@ -2,9 +2,9 @@ package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.core.Term;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,7 +13,6 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A promotion leaves one cluster that takes writes, and that one has them all. */
 class PromotionTest extends OnTwoClusters {
@@ -38,7 +37,7 @@ class PromotionTest extends OnTwoClusters {
     writer.join();
     assertEquals("409 STANDBY", write(primary, -1).problem());
     write(other, 0).ok();
-    assertEquals(export(primary), export(other));
+    assertEquals(lastExport(), export(other));
     assertSameHomes();
 
     assertEquals(1, run(primary, "promote"));
@@ -58,7 +57,7 @@ class PromotionTest extends OnTwoClusters {
     assertEquals("409 STANDBY", write(other, 2).problem());
     Path token = Files.writeString(folder.resolve("token"), "root-token");
     assertEquals(0, run(other, "promote", guarded, "--primary-token-file", token));
-    assertEquals(export(primary), export(other));
+    assertEquals(lastExport(), export(other));
   }
 
   @Test
@@ -156,11 +155,50 @@ class PromotionTest extends OnTwoClusters {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aRetiredPrimaryGivesNoOldAnswers() throws Exception {
     attach();
+    for (int cached = 0; cached < 3; cached++) {
+      primary.query("ASK { ?s ?p ?o }").ok();
+    }
     assertEquals(0, run(other, "promote"));
     write(other, 0).ok();
-    assertNotEquals(200, primary.query("ASK { ?s ?p ?o }").status());
+    assertEquals("409 STANDBY", primary.query("ASK { ?s ?p ?o }").problem());
+    for (String read : List.of("/data", "/data?graph=urn:g", "/changes?wait=1&since=" + newest())) {
+      assertEquals("409 STANDBY", primary.get(read).problem());
+    }
+    assertEquals("503 NOT_READY", primary.get("/ready?stores=any").problem());
+    assertEquals(0, run(primary, "backup", folder.resolve("last")));
+
+    assertEquals(0, run(primary, "promote", "--force"));
+    primary.query("ASK { ?s ?p ?o }").ok();
+    SmallCluster.await(() -> primary.get("/ready?stores=any").status() == 200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStoreThatMayNotBeCopiedStaysSoInAnotherCluster(boolean restored) throws Exception {
+    primary = first.gatewayNotCopying("b");
+    insert(primary, "b", "urn:patient:ann").ok();
+    if (restored) {
+      save();
+      assertEquals(0, run(other, "restore", saved));
+    } else {
+      attach();
+    }
+    assertEquals(export(primary), export(other));
+    assertFalse(
+        second
+            .ledger()
+            .snapshot()
+            .join()
+            .homes()
+            .listed()
+            .containsKey(Term.iri("urn:patient:ann")));
+    assertEquals("[\"b\"]", other.get("/copies").json().get("neverCopied").toString());
+  }
+
+  /** A retired primary answers only reads that name their version. */
+  private List<String> lastExport() {
+    return export(primary, "/data?version=" + newest());
   }
 }

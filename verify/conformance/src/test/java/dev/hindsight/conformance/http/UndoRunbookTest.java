@@ -1,6 +1,7 @@
 package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.conformance.Shell;
 import java.io.IOException;
@@ -11,13 +12,17 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the commands of docs/runbooks/undo-delete.md as they are printed. */
 class UndoRunbookTest extends OnTwoClusters {
   private static final List<String> GRAPHS =
       List.of("urn:put", "urn:dropped", "urn:cleared", "urn:copied", "urn:kept");
+
+  static final List<String> WAYS =
+      List.of(
+          "Add the deleted quads again", "Roll the store back", "Restore the store from a backup");
 
   private static void fill(Client client) {
     StringBuilder quads = new StringBuilder("<urn:s> <urn:note> \"n\" <urn:source> .\n");
@@ -87,12 +92,7 @@ class UndoRunbookTest extends OnTwoClusters {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "Add the deleted quads again",
-        "Roll the store back",
-        "Restore the store from a backup"
-      })
+  @FieldSource("WAYS")
   void whatLaterWritesHaveClearedStaysAway(String heading) throws IOException {
     assertUndone(heading, UndoRunbookTest::writeLater);
     assertUndone(
@@ -167,21 +167,92 @@ class UndoRunbookTest extends OnTwoClusters {
     assertEquals(4, export(primary).size());
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aTripleThatALaterWriteDeletedFromEveryGraphStaysAway() throws IOException {
+  @ParameterizedTest
+  @FieldSource("WAYS")
+  void aTripleThatALaterWriteDeletedFromEveryGraphStaysAway(String heading) throws IOException {
     assertUndone(
-        "Roll the store back",
-        client -> client.update("DELETE DATA { <urn:drug:1> <urn:dose> 'old' }").ok());
+        heading,
+        client -> {
+          client.update("DELETE DATA { <urn:drug:1> <urn:dose> 'old' }").ok();
+          client.update("DELETE { <urn:drug:2> <urn:dose> 'old' } WHERE {}").ok();
+          client.send("POST", "/load", PATCH, "D <urn:drug:3> <urn:dose> \"old\" .\n").ok();
+          String many = OnSmallCluster.numbered(3000) + "<urn:drug:4> <urn:dose> \"old\" .";
+          client.send("POST", "/load?delete=true", "text/turtle", many).ok();
+          // This one is found in one of its graphs.
+          client.update("INSERT DATA { GRAPH <urn:kept> { <urn:drug:5> <urn:dose> 'old' } }").ok();
+          client.update("DELETE DATA { <urn:drug:5> <urn:dose> 'old' }").ok();
+          // This one was never meant for the store, and the last comes back.
+          client.send("POST", "/load?store=b", PATCH, "D <urn:drug:6> <urn:dose> \"old\" .\n").ok();
+          client.update("INSERT DATA { GRAPH <urn:kept> { <urn:drug:1> <urn:dose> 'old' } }").ok();
+        });
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "Add the deleted quads again",
-        "Roll the store back",
-        "Restore the store from a backup"
-      })
+  @FieldSource("WAYS")
+  void whatWasRemovedFromAGraphWithNoHomeStaysAway(String heading) throws IOException {
+    for (Client client : List.of(primary, other)) {
+      client.send("POST", "/claim?store=a&prefix=urn:").ok();
+      fill(client);
+    }
+    for (boolean all : List.of(false, true)) {
+      save();
+      long bad = version(primary.update("DROP ALL"));
+      for (Client client : List.of(primary, other)) {
+        String many =
+            OnSmallCluster.numbered(3000) + "<urn:drug:4> <urn:dose> \"old\" <urn:kept> .";
+        client.send("POST", "/load?delete=true", "application/n-quads", many).ok();
+        client.update("DELETE DATA { GRAPH <urn:kept> { <urn:drug:1> <urn:dose> 'old' } }").ok();
+        client.update(all ? "CLEAR NAMED" : "DROP SILENT GRAPH <urn:dropped>").ok();
+        client.send("PUT", "/data?graph=urn:put", "text/turtle", "<urn:s> <urn:p> 1 .").ok();
+      }
+      runSection(heading, "a", bad);
+      assertEquals(export(other).size(), export(primary).size());
+      assertEquals(export(other), export(primary));
+      primary.send("POST", "/claim?store=a&prefix=urn:").ok();
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("WAYS")
+  void aLaterWriteIsStillAcknowledgedOnceWhenItIsRepeated(String heading) throws IOException {
+    Consumer<Client> later =
+        client -> {
+          write(client, 1).ok();
+          insert(client.with("Idempotency-Key", "a"), "a", "urn:kept").ok();
+        };
+    fill(primary);
+    save();
+    long bad = version(primary.update("DELETE WHERE { ?drug <urn:dose> ?dose }"));
+    later.accept(primary);
+    runSection(heading, "a", bad);
+    List<String> repaired = export(primary);
+    save();
+    assertEquals(0, run(other, "restore", saved));
+    for (Client cluster : List.of(primary, other)) {
+      later.accept(cluster);
+      assertEquals(repaired, export(cluster));
+    }
+  }
+
+  @Test
+  void aRepairThatCannotKnowALaterDeleteSaysSo() {
+    fill(primary);
+    long bad = version(primary.update("DELETE WHERE { ?s <urn:note> ?o }"));
+    long large =
+        version(
+            primary.send(
+                "POST",
+                "/load?delete=true&store=a",
+                "text/turtle",
+                OnSmallCluster.numbered(250_001)));
+    Shell repair = Shell.run("changes", "--undelete", bad, "--url", primary.url());
+    assertEquals(1, repair.status());
+    assertTrue(repair.error().contains("version " + large), repair::error);
+    assertEquals(6, repair.out().lines().filter(line -> line.startsWith("A ")).count());
+  }
+
+  @ParameterizedTest
+  @FieldSource("WAYS")
   void laterWritesThatWereRolledBackKeepNothingAway(String heading) throws IOException {
     assertUndone(
         heading,
@@ -190,6 +261,7 @@ class UndoRunbookTest extends OnTwoClusters {
               version(client.send("POST", "/load", "text/turtle", OnSmallCluster.numbered(3000)));
           client.update("DROP GRAPH <urn:dropped>").ok();
           client.update("INSERT DATA { GRAPH <urn:kept> { <urn:drug:1> <urn:dose> 'old' } }").ok();
+          client.update("DELETE DATA { <urn:drug:2> <urn:dose> 'old' }").ok();
           client.send("POST", "/rollback?store=a&to=" + (junk - 1)).ok();
         });
   }

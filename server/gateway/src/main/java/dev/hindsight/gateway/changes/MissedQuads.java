@@ -1,0 +1,78 @@
+package dev.hindsight.gateway.changes;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.results.PatchAnswer;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.UnplacedDeletes;
+import dev.hindsight.wire.Fiber;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Serves {@code missed-by}, which asks only for the quads that some later writes would have removed
+ * had they found them. Their digests stay in the gateway, since they may tell of hidden stores.
+ */
+final class MissedQuads {
+  private static final Pattern SPAN = Pattern.compile("(\\d{1,18})-(\\d{1,18})");
+
+  private MissedQuads() {}
+
+  /** Narrows an answer if its request asks for that, and says whether it may still have quads. */
+  static boolean narrow(
+      Exchange exchange,
+      LedgerClient ledger,
+      Range range,
+      PatchAnswer answer,
+      MemoryAccount.Holding memory) {
+    List<String> spans = exchange.parameters().all("missed-by");
+    if (spans.isEmpty()) {
+      return true;
+    }
+    List<UnplacedDeletes> parts = new ArrayList<>();
+    long lastUnknown = 0;
+    for (String text : spans) {
+      UnplacedDeletes.Recalled part = recall(exchange, ledger, range, text);
+      memory.add(2 * part.known().stream().mapToLong(UnplacedDeletes::bytes).sum());
+      parts.addAll(part.known());
+      lastUnknown = Math.max(lastUnknown, part.lastUnknown());
+    }
+
+    if (lastUnknown > 0) {
+      answer.header("unrecorded", Long.toString(lastUnknown));
+    }
+    UnplacedDeletes all =
+        Fiber.inOneGo(
+            parts.stream().mapToInt(part -> part.digests().length).sum(),
+            () -> UnplacedDeletes.union(parts));
+    answer.keepOnly(all::cover);
+    return !all.isEmpty();
+  }
+
+  private static UnplacedDeletes.Recalled recall(
+      Exchange exchange, LedgerClient ledger, Range range, String text) {
+    Matcher span = SPAN.matcher(text);
+    long first = span.matches() ? Long.parseLong(span.group(1)) : 0;
+    long last = first == 0 ? 0 : Long.parseLong(span.group(2));
+    if (first <= range.through()
+        || last < first
+        || last > range.catalog().version()
+        || Long.bitCount(range.stores()) != 1) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          "'missed-by' needs a store, and versions FIRST-LAST after 'until'");
+    }
+    return range.catalog().level() < UnplacedDeletes.LEVEL
+        ? new UnplacedDeletes.Recalled(List.of(), last)
+        : exchange.await(
+            ledger.unplacedDeletes(
+                range.catalog().history().name(),
+                Long.numberOfTrailingZeros(range.stores()),
+                first - 1,
+                last));
+  }
+}
