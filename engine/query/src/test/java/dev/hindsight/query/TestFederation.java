@@ -162,8 +162,21 @@ public final class TestFederation implements Network, AutoCloseable {
     write(store, Set.copyOf(inserted.getOrDefault(store, List.of())), false, false);
   }
 
+  /** Takes a predicate that a store has no triples of out of the catalog. */
+  public void forget(int store, Term predicate) {
+    write(store, List.of(), false, true, CommitRecord.builder().forget(store, List.of(predicate)));
+  }
+
   private void write(int store, Collection<Quad> quads, boolean insert, boolean listed) {
-    CommitRecordBuilder builder = CommitRecord.builder();
+    write(store, quads, insert, listed, CommitRecord.builder());
+  }
+
+  private void write(
+      int store,
+      Collection<Quad> quads,
+      boolean insert,
+      boolean listed,
+      CommitRecordBuilder builder) {
     Map<Shard, List<Quad>> byShard =
         quads.stream()
             .collect(

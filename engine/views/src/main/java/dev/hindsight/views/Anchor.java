@@ -159,20 +159,19 @@ final class Anchor {
   /**
    * The values that some commits bear on. Null if they may bear on any.
    *
-   * @param later the catalog after the commits
    * @param at runs queries at the version before the commits, or after them
    * @param other runs them at the other version
    * @throws TooLarge if there are more than so many
    */
   @Nullable Set<Term> affectedBy(
-      List<ChangeLog.Commit> commits, Catalog later, int most, Runner at, Runner other) {
+      List<ChangeLog.Commit> commits, int most, Runner at, Runner other) {
     List<Set<Term>> values = new ArrayList<>(stops.size());
     stops.forEach(_ -> values.add(new HashSet<>()));
     List<Quad> changed = new ArrayList<>();
     Map<Term, List<Quad>> doubtful = new HashMap<>();
     for (ChangeLog.Commit commit : commits) {
       List<Quad> quads = commit.quads();
-      if (quads == null && isReachedBy(commit, later)) {
+      if (quads == null && isReachedBy(commit)) {
         return null;
       }
       for (Quad quad : quads == null ? List.<Quad>of() : quads) {
@@ -208,9 +207,8 @@ final class Anchor {
     return values.getFirst();
   }
 
-  private boolean isReachedBy(ChangeLog.Commit unlisted, Catalog at) {
-    return !ofAnyPredicate.isEmpty()
-        || watches.keySet().stream().anyMatch(it -> unlisted.mayChange(it, at));
+  private boolean isReachedBy(ChangeLog.Commit unlisted) {
+    return !ofAnyPredicate.isEmpty() || watches.keySet().stream().anyMatch(unlisted::mayChange);
   }
 
   private boolean note(List<Quad> quads, List<Set<Term>> values) {

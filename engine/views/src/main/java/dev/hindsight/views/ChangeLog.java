@@ -4,6 +4,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Summary;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
@@ -30,12 +31,17 @@ final class ChangeLog {
   static final class Commit {
     private final long version;
     private final @Nullable CommitRecord record;
+
+    /** Of a commit that does not list its predicates. A later summary may have forgotten them. */
+    private final @Nullable Summary summary;
+
     private volatile @Nullable List<Quad> quads;
     private volatile boolean decoded;
 
     private Commit(Catalog after, @Nullable CommitRecord record) {
       version = after.version();
       this.record = record;
+      summary = record == null || record.wholeStores() == 0 ? null : after.summary();
     }
 
     /** All that it inserted or deleted, whether or not that changed anything. Null if unknown. */
@@ -47,10 +53,10 @@ final class ChangeLog {
       return quads;
     }
 
-    /** Whether it may have changed a predicate's triples, by a catalog from after it. */
-    boolean mayChange(Term predicate, Catalog catalog) {
+    /** Whether it may have changed a predicate's triples. */
+    boolean mayChange(Term predicate) {
       return record != null
-          && ((record.wholeStores() & catalog.summary().stores(predicate)) != 0
+          && ((summary != null && (record.wholeStores() & summary.stores(predicate)) != 0)
               || record.effects().stream()
                   .anyMatch(effect -> !effect.among(Set.of(predicate)).isEmpty()));
     }

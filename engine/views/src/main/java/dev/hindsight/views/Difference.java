@@ -66,12 +66,7 @@ final class Difference {
     try {
       int most = Math.clamp(worthNanos / ANCHOR_NANOS, LEAST_ANCHORS, MOST_ANCHORS);
       Set<Term> anchors =
-          commits == null
-              ? null
-              : definition
-                  .anchor()
-                  .affectedBy(
-                      commits, to.version() > from.version() ? to : from, most, after, before);
+          commits == null ? null : definition.anchor().affectedBy(commits, most, after, before);
       if (anchors == null) {
         return null;
       }
