@@ -1,6 +1,7 @@
 package dev.hindsight.learning;
 
 import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.PlanComparison;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.wire.Fiber;

@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.learning.history.Decision;
 import dev.hindsight.learning.log.LogClient;
+import dev.hindsight.query.plan.PlanComparison;
 import dev.hindsight.query.run.PreparedPlan;
 import java.util.ArrayList;
 import java.util.Comparator;

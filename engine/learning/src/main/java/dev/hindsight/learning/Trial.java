@@ -11,6 +11,7 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.RunStats;
 import dev.hindsight.query.ServingCopy;
+import dev.hindsight.query.plan.PlanComparison;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.run.Budget;
 import dev.hindsight.query.run.PreparedPlan;

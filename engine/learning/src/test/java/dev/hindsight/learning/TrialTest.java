@@ -15,6 +15,7 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.PlanComparison;
 import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;

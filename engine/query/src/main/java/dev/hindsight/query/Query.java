@@ -115,6 +115,12 @@ public record Query(
         waits);
   }
 
+  /** The same as with {@code planner=baseline}, for no request. */
+  public Query asBaseline(Deadline newDeadline) {
+    return new Query(shape, parameters, dataset, catalog, stores, newDeadline, true, false, null)
+        .on(copy);
+  }
+
   /** The same constants on another snapshot, as a trial needs. */
   public Query replay(Catalog snapshot, Deadline newDeadline) {
     return new Query(

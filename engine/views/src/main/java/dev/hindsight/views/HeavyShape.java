@@ -22,6 +22,7 @@ final class HeavyShape {
   private final Shared shared;
   private final ChangeLog log;
   private final Term[] firstParameters;
+  private final ViewGuard guard;
   private final Map<Integer, Rest> rests = new ConcurrentHashMap<>();
   private final LongAdder heavyNanos = new LongAdder();
   private final AtomicInteger heavyRuns = new AtomicInteger();
@@ -40,10 +41,15 @@ final class HeavyShape {
     firstParameters = first.parameters();
     this.shared = shared;
     this.log = log;
+    guard = new ViewGuard(shared);
   }
 
   Shape shape() {
     return shape;
+  }
+
+  ViewGuard guard() {
+    return guard;
   }
 
   long askedAtNanos() {
@@ -71,16 +77,22 @@ final class HeavyShape {
   /** The rewrite that is in use, if it suits a query. */
   @Nullable Rewrite rewriteFor(Query query) {
     State known = state;
-    return fits(known, query) && isReadable(query) ? known.rewrite : null;
+    return fits(known, query) && maySuit(query) ? known.rewrite : null;
   }
 
   /** Answers a query from views if it can, and says whether it did. */
   boolean answer(Query query, ResultSink sink) {
     State known = hear(query);
-    return known.rewrite != null
-        && !known.rewrite.keepsNothing()
-        && isReadable(query)
-        && known.rewrite.answer(query, sink);
+    Rewrite rewrite = known.rewrite;
+    if (rewrite == null || rewrite.keepsNothing() || !maySuit(query)) {
+      return false;
+    }
+    boolean timed = guard.wantsAnswer() && !rewrite.ready(query).isEmpty();
+    return rewrite.answer(query, sink, timed ? nanos -> guard.answered(query, nanos) : _ -> {});
+  }
+
+  private boolean maySuit(Query query) {
+    return isReadable(query) && !guard.leavesOut(query);
   }
 
   private State hear(Query query) {

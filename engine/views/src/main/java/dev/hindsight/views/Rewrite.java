@@ -13,6 +13,7 @@ import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.Served;
+import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -123,8 +126,14 @@ final class Rewrite {
     return waited;
   }
 
-  /** Answers a query if any view helps it, and says whether it did. */
-  boolean answer(Query query, ResultSink sink) {
+  /**
+   * Answers a query if any view helps it, and says whether it did.
+   *
+   * @param timing hears the answer's computing time, without the sink's
+   */
+  boolean answer(Query query, ResultSink sink, LongConsumer timing) {
+    long start = Fiber.computingNanos();
+    Relabelled relabelled = new Relabelled(sink, new AtomicLong());
     Term[] parameters = parametersOf(query);
     Runner runner = new Runner(shared.engine(), query, parameters);
     Term[] withTables = parameters.clone();
@@ -147,7 +156,8 @@ final class Rewrite {
       sink.plan(query.shown(Views.PLAN), PlanSource.LEARNED);
       remainders
           .computeIfAbsent(sizes, this::remainder)
-          .run(new Runner(shared.engine(), query, withTables), new Relabelled(sink));
+          .run(new Runner(shared.engine(), query, withTables), relabelled);
+      timing.accept(Fiber.computingNanos() - start - relabelled.nanos.get());
       return true;
     }
   }
@@ -241,7 +251,7 @@ final class Rewrite {
     return Rewriting.withOperands(algebra, operand -> withTables(operand, sizes));
   }
 
-  private record Relabelled(ResultSink sink) implements ResultSink {
+  private record Relabelled(ResultSink sink, AtomicLong nanos) implements ResultSink {
     @Override
     public void served(Served by) {
       sink.served(Served.VIEW);
@@ -249,7 +259,9 @@ final class Rewrite {
 
     @Override
     public void rows(int[][] columns, int count, Terms terms) {
+      long start = Fiber.computingNanos();
       sink.rows(columns, count, terms);
+      nanos.addAndGet(Fiber.computingNanos() - start);
     }
 
     @Override

@@ -216,6 +216,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
         tend(each, time);
         Fiber.breathe();
       }
+      now.shapes.values().forEach(shape -> shape.guard().advance(next));
       weigh();
       shed(bytes - shared.settings().limitBytes());
       MemoryAccount.PROCESS.trimCaches();

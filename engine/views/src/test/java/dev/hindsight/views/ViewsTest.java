@@ -76,6 +76,15 @@ final class ViewsTest {
   }
 
   @Test
+  void aClearCountsThoughTheCatalogHasSinceForgottenItsPredicate() {
+    insert(quad(0, "r", "drug", iri("d")), quad(0, "r", "other", iri("d")));
+    keep(COUNT);
+    federation.stores.clear(0);
+    federation.stores.forget(0, iri("drug"));
+    assertEquals(rowOf(Term.integer(0)), federation.ask(COUNT).rows());
+  }
+
+  @Test
   void theMaximumAndAGroupsLastRowCanBeDeleted() {
     String text = "SELECT ?g (MAX(?v) AS ?most) { ?r :in ?g ; :value ?v } GROUP BY ?g";
     insert(
@@ -385,7 +394,6 @@ final class ViewsTest {
 
   /** This view begins with as much credit as earlier savings can give one. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aViewThatTakesLongerToBringUpToDateThanItsQueryToRunIsSoonLeftOut() {
     String text = "SELECT (COUNT(*) AS ?n) { ?r :drug :d ; :value ?v }";
     insert(quad(0, "r", "drug", iri("d")), quad(0, "r", "value", Term.integer(0)));

@@ -1,4 +1,4 @@
-package dev.hindsight.learning;
+package dev.hindsight.query.plan;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;

@@ -1,14 +1,14 @@
-package dev.hindsight.learning;
+package dev.hindsight.query.plan;
 
 /**
- * Whether a learned plan's median latency is no worse than the baseline's: a sign test on pairs of
- * runs, which stops as soon as it is clear.
+ * Whether the median latency of a learned plan or a view is no worse than the baseline's: a sign
+ * test on pairs of runs, which stops as soon as it is clear.
  *
  * <p>A pair that met a stalled replica is not timed, but compared by work. Such pairs may keep a
  * plan in use, as they must on a saturated machine, but no plan changes on their word.
  */
-final class PlanComparison {
-  enum Verdict {
+public final class PlanComparison {
+  public enum Verdict {
     HOLDS,
     FAILS,
     UNDECIDED
@@ -41,51 +41,51 @@ final class PlanComparison {
   }
 
   /** Short, because nearly all are won. Losing it only leads to {@link #forRevocation}. */
-  static PlanComparison forRenewal() {
+  public static PlanComparison forRenewal() {
     return new PlanComparison(TOLERANCE, 2, 5, 14, 0);
   }
 
   /** Long, so that neither noise nor a lucky start decides. */
-  static PlanComparison forRevocation() {
+  public static PlanComparison forRevocation() {
     return new PlanComparison(TOLERANCE, 8, 12, 60, 0);
   }
 
   /**
    * Harder to win than the duel that keeps a plan, so that one on the edge does not come and go.
    */
-  static PlanComparison forEntry() {
+  public static PlanComparison forEntry() {
     return new PlanComparison(1, 7, 4, 24, 6);
   }
 
   /** A turn in which neither run finishes gives no pair. */
-  int maxTurns() {
+  public int maxTurns() {
     return maxPairs + SPARE_TURNS;
   }
 
   /** Lets the pairs so far decide, if there are any. */
-  void endEarly() {
+  public void endEarly() {
     endedEarly = pairs > 0;
   }
 
-  void add(long learnedNanos, long baselineNanos, boolean timed) {
+  public void add(long learnedNanos, long baselineNanos, boolean timed) {
     score(learnedNanos <= baselineNanos * tolerance ? 1 : -1, timed);
   }
 
   /** The baseline had done twice the work, had taken longer, and had still not finished. */
-  void addRout(boolean timed) {
+  public void addRout(boolean timed) {
     score(ROUT_POINTS, timed);
   }
 
-  int timedPairs() {
+  public int timedPairs() {
     return timedPairs;
   }
 
-  Verdict verdict() {
+  public Verdict verdict() {
     return verdict(pairs, lead);
   }
 
   /** Whether at least half the pairs were timed, and give the same verdict by themselves. */
-  boolean isBorneOut() {
+  public boolean isBorneOut() {
     return 2 * timedPairs >= pairs && verdict(timedPairs, timedLead) == verdict();
   }
 

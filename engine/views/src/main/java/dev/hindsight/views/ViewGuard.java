@@ -1,0 +1,99 @@
+package dev.hindsight.views;
+
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.operators.Deadline;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.QueryRunner;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.plan.PlanComparison;
+import dev.hindsight.wire.Fiber;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a shape's views to the test that learned plans must pass. Some real answers are timed, with
+ * the upkeep that they had to do, and each is paired with a run of its baseline plan. If the views
+ * lose, they are left out for queries that are as cheap as those that lost; dearer ones keep them.
+ *
+ * <p>It compares computing time. Waits would speak against a view just when it is needed most.
+ */
+final class ViewGuard {
+  private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** A shape that is seldom asked is judged by the pairs that it has by then. */
+  private static final long LONGEST_TRIAL_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  /** The predictions of one query vary by about so much. */
+  private static final double MARGIN = 1.5;
+
+  private record Answer(Query query, long nanos) {}
+
+  private final Shared shared;
+  private final Rest rest = new Rest();
+  private volatile double leftOutMicros;
+  private volatile long dueNanos = System.nanoTime();
+  private volatile @Nullable Answer untried;
+  private PlanComparison trial = PlanComparison.forRenewal();
+  private double lostMicros;
+
+  ViewGuard(Shared shared) {
+    this.shared = shared;
+  }
+
+  boolean leavesOut(Query query) {
+    return !rest.isOver() && shared.predictedMicros().applyAsDouble(query) <= leftOutMicros;
+  }
+
+  boolean wantsAnswer() {
+    return untried == null && System.nanoTime() - dueNanos >= 0;
+  }
+
+  void answered(Query query, long computingNanos) {
+    untried = new Answer(query, computingNanos);
+  }
+
+  /** Runs one pair, if an answer awaits it. For one fiber at a time. */
+  void advance(QueryRunner withoutViews) {
+    Answer answer = untried;
+    if (answer == null) {
+      return;
+    }
+    if (trial.timedPairs() == 0) {
+      dueNanos = System.nanoTime();
+    }
+    pair(answer, withoutViews);
+    if (System.nanoTime() - dueNanos > LONGEST_TRIAL_NANOS) {
+      trial.endEarly();
+    }
+    PlanComparison.Verdict verdict = trial.verdict();
+    if (verdict == PlanComparison.Verdict.FAILS) {
+      leftOutMicros = MARGIN * lostMicros;
+      rest.begin();
+    }
+    if (verdict != PlanComparison.Verdict.UNDECIDED) {
+      trial = PlanComparison.forRenewal();
+      lostMicros = 0;
+      dueNanos = System.nanoTime() + PAUSE_NANOS;
+    }
+    untried = null;
+  }
+
+  /** The baseline is stopped once it has clearly lost, so a trial costs about as much as a read. */
+  private void pair(Answer answer, QueryRunner withoutViews) {
+    Deadline deadline = Deadline.afterMillis(2 + TimeUnit.NANOSECONDS.toMillis(2 * answer.nanos));
+    long start = Fiber.computingNanos();
+    boolean finished = true;
+    try {
+      withoutViews.run(answer.query.asBaseline(deadline), ResultSink.DISCARD);
+    } catch (HindsightException _) {
+      finished = false;
+    }
+    long nanos = Fiber.computingNanos() - start;
+    if (nanos >= answer.nanos || finished) {
+      trial.add(answer.nanos, nanos, true);
+    }
+    if (nanos < answer.nanos && finished) {
+      lostMicros = Math.max(lostMicros, shared.predictedMicros().applyAsDouble(answer.query));
+    }
+  }
+}
