@@ -1,9 +1,9 @@
-# A failed load with very many new graphs leaves homes or prefixes behind
+# A failed load of very many graphs kept the prefixes that it had claimed
 
-Status: open
+Status: fixed
 
 - **Found by** a tester of the core under faults.
-- **How it showed.** A load with over 9 MiB of new graph names keeps the homes of the rest when it fails. One that fills the catalog's list of graphs keeps the prefixes that it claimed.
-- **Cause.** An entry of the ledger holds 15 MiB, and a load forgets the names under a prefix once that is claimed.
-- **What was tried.** Names up to 9 MiB [now commit with the load](refused-load-gives-graphs-homes.md). Claiming only at the commit is unsafe as it stands: a rival may meanwhile make one of the forgotten graphs in another store. It needs reservations in the ledger that end with their load.
-- **Test.** `GraphHomesTest.norDoesOneWithMoreThanNineMebibytesOfNewNames`, expected to fail.
+- **How it showed.** A load of 260,000 graphs that ended in a syntax error loaded nothing, but every new graph under its prefix then belonged to its store.
+- **Cause.** A load forgets the names under a claimed prefix, to bound its memory, and so it committed the claim as soon as the list was full.
+- **Fix.** `PlannedClaims` keeps the claims until the load's own commit. A rival may meanwhile make one of the forgotten graphs in another store, so a Bloom filter of them is checked against each later catalog, and the ledger refuses a commit whose catalog has missed such a graph. Failing at any rival under the prefix was rejected, since `urn:uuid:` is everybody's. Cost: 8 MiB for such a load, and it now fails with `CONFLICT` where the rival's graph went to its store. Claims are still made at once below cluster level 2, and where committed names alone have filled the catalog, since the next write would need those anyway.
+- **Test.** `WideDataTest.aLoadThatFailsClaimsNoPrefix`; `WritesTest` and `LedgerStateTest` have the rival.

@@ -42,7 +42,12 @@ public final class GraphHomes {
   /** A store's own graph is always listed, and a name that looks like one has no other home. */
   private static final GraphPrefix RESERVED = GraphPrefix.parse(Store.GRAPH_PREFIX);
 
-  public record Claim(GraphPrefix prefix, int store) implements StoreOperation {}
+  public record Claim(GraphPrefix prefix, int store) implements StoreOperation {
+    /** Whether a name or a digest that is listed for another store may lie under the prefix. */
+    public boolean mayContest(Term listed, int home) {
+      return home != store && (Digests.isDigest(listed) || prefix.covers(listed));
+    }
+  }
 
   private final PMap<Term, Integer> listed;
 

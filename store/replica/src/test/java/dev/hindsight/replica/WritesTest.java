@@ -28,12 +28,15 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WritesTest {
   private static final Term OTHER = Term.iri("http://example.org/graph");
@@ -221,5 +224,25 @@ class WritesTest {
     load.commit().join();
 
     assertContent(both(quads(LEFT, 0, 100), quads(RIGHT, 0, 1)));
+  }
+
+  /** The names fill the catalog, so the load plans a claim and forgets them. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, -1})
+  void aRivalsGraphUnderALoadsNewPrefixFailsItOnlyIfItIsOneOfItsOwn(int rivals) {
+    cluster.raiseLevel();
+    IntFunction<Quad> quad =
+        i -> new Quad(OTHER, OTHER, OTHER, Term.iri("urn:long:" + i + "x".repeat(4000)));
+    BulkLoad load = loadOf(IntStream.range(0, 11_000).mapToObj(quad).toList());
+    assertEquals(List.of(), cluster.ledger.latest().homes().claims());
+    cluster.write(insert(List.of(quad.apply(rivals))).withNewGraphStore("right"));
+    if (rivals < 0) {
+      load.commit().join();
+    } else {
+      assertEquals(
+          ErrorCode.CONFLICT,
+          assertThrows(HindsightException.class, () -> Fiber.await(load.commit())).code());
+    }
+    assertEquals(rivals < 0 ? 1 : 0, cluster.ledger.latest().homes().claims().size());
   }
 }

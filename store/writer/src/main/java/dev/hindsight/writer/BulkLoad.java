@@ -186,7 +186,7 @@ public final class BulkLoad {
     return split -> {
       uploads.addTo(split);
       graphs.place(split);
-      split.describe(contents::describe);
+      split.describe((now, record) -> contents.describe(graphs.withClaims(now), record));
       descriptions.forEach(split::describe);
       segments.homeless().forEach(split::requireHomeless);
       split.unplaced.addAll(segments.unplaced.build());
@@ -200,7 +200,7 @@ public final class BulkLoad {
   }
 
   private void declare(LoadContents contents) {
-    var declarations = contents.declarations(committer.catalogs().latest());
+    var declarations = contents.declarations(graphs.withClaims(committer.catalogs().latest()));
     for (Consumer<CommitRecordBuilder> names : declarations) {
       committer.describe(Write.EMPTY, names, workshop.waiters()).join();
     }

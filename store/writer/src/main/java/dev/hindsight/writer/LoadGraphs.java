@@ -5,8 +5,8 @@ import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
-import dev.hindsight.wire.Fiber;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,7 +16,7 @@ import java.util.Set;
 
 /**
  * Routes the graphs of a load, in bounded memory. It keeps their names until the catalog has no
- * room for them. Then it has prefixes claimed, and forgets the names under those: a claim lasts
+ * room for them. Then it plans to claim prefixes, and forgets the names under those: a claim lasts
  * until its store is emptied, which the commit checks.
  */
 final class LoadGraphs {
@@ -31,6 +31,11 @@ final class LoadGraphs {
   private final Set<Term> unfilled = new HashSet<>();
 
   private final Set<GraphHomes.Claim> relied = new HashSet<>();
+  private final PlannedClaims planned = new PlannedClaims();
+
+  /** The last one that it has seen, and the same with the planned claims. */
+  private Catalog seen;
+
   private Catalog catalog;
   private Homes homes;
   private long nameBytes;
@@ -41,7 +46,7 @@ final class LoadGraphs {
 
   LoadGraphs(PrefixClaims claims, Catalog catalog, Write rest) {
     this.claims = claims;
-    this.catalog = catalog;
+    this.catalog = seen = catalog;
     this.rest = rest;
     beganVersion = catalog.version();
     homes = new Homes(catalog, rest);
@@ -57,9 +62,7 @@ final class LoadGraphs {
     if (homes.moves(graph)) {
       return store;
     }
-    GraphHomes.Claim claim = catalog.homes().claimOn(graph);
-    if (claim != null && nameBytes > LoadContents.LISTED_BYTES) {
-      relied.add(claim);
+    if (nameBytes > LoadContents.LISTED_BYTES && relyOnClaim(graph)) {
       complete = false;
     } else if (names.putIfAbsent(graph, store) == null) {
       if (deleting) {
@@ -67,9 +70,8 @@ final class LoadGraphs {
       }
       nameBytes += Catalog.bytes(graph);
       countIfNew(graph);
-      if (EarlyClaims.areDue(catalog, newNames)
-          && Fiber.await(claims.claimEarly(graph, store, catalog))) {
-        follow(claims.makeRoom(names, otherBytes));
+      if (EarlyClaims.areDue(catalog, newNames)) {
+        plan(claims.early(graph, store, catalog));
       }
       makeRoomIfShort();
     } else if (!deleting) {
@@ -93,9 +95,29 @@ final class LoadGraphs {
 
   private void makeRoomIfShort() {
     if (!LoadLimits.hasRoom(catalog, newNames, newBytes + otherBytes)) {
-      follow(claims.makeRoom(names, otherBytes));
+      // A catalog that is full without the load's graphs needs claims whatever becomes of it. Below
+      // the second level, the ledger cannot check planned ones.
+      boolean plans = catalog.level() >= Release.SECOND_LEVEL;
+      follow(claims.makeRoom(plans ? Map.of() : names, otherBytes));
+      while (plans) {
+        plans = plan(PrefixClaims.needed(catalog, names, otherBytes));
+      }
       LoadLimits.requireRoom(catalog, newNames, newBytes + otherBytes);
     }
+  }
+
+  /** Says whether there were any. */
+  private boolean plan(List<GraphHomes.Claim> more) {
+    if (!more.isEmpty()) {
+      planned.add(more);
+      follow(seen);
+    }
+    return !more.isEmpty();
+  }
+
+  /** A catalog as the load's claims will leave it. */
+  synchronized Catalog withClaims(Catalog now) {
+    return planned.madeIn(now);
   }
 
   /** For the end of the load, since others may have taken the room meanwhile. It may block. */
@@ -105,7 +127,9 @@ final class LoadGraphs {
   }
 
   private void follow(Catalog later) {
-    catalog = later;
+    planned.requireNoRival(seen.homes(), later.homes());
+    seen = later;
+    catalog = planned.madeIn(later);
     homes = new Homes(catalog, rest);
     newNames = 0;
     newBytes = 0;
@@ -123,6 +147,7 @@ final class LoadGraphs {
     GraphHomes.Claim claim = catalog.homes().claimOn(graph);
     if (claim != null) {
       relied.add(claim);
+      planned.forget(graph);
     }
     return claim != null;
   }
@@ -150,7 +175,12 @@ final class LoadGraphs {
             "graph %s got another home during the load; load again".formatted(graph));
       }
     }
-    split.describe(this::renewClaims);
+    split.describe(
+        (now, record) -> {
+          planned.requireNoRival(seen.homes(), now.homes());
+          planned.addTo(record);
+          renewClaims(now, record);
+        });
   }
 
   /** The load itself may empty their store. */

@@ -29,21 +29,20 @@ final class PrefixClaims {
     early = new EarlyClaims(committer.copies);
   }
 
-  /** Makes the {@link EarlyClaims} that a new graph leads to, and says whether there were any. */
-  CompletableFuture<Boolean> claimEarly(Term graph, int store, Catalog catalog) {
-    List<GraphHomes.Claim> claims = early.after(graph, store, catalog);
-    // If they fail, the next sample leads to them again.
-    return claims.isEmpty()
-        ? CompletableFuture.completedFuture(false)
-        : claim(claims, Write.EMPTY).handle((_, failure) -> failure == null);
+  /** The {@link EarlyClaims} that a new graph leads to. */
+  List<GraphHomes.Claim> early(Term graph, int store, Catalog catalog) {
+    return early.after(graph, store, catalog);
   }
 
-  /** The same for each graph of a write that has committed, and a catalog from before it. */
+  /** Makes those for each graph of a write that has committed, given a catalog from before it. */
   CompletableFuture<?> claimEarly(Write write, Catalog before) {
     return CompletableFuture.allOf(
         Stream.concat(write.homes().keySet().stream(), write.inserts().stream().map(Quad::graph))
             .distinct()
-            .map(graph -> claimEarly(graph, write.likelyHome(graph, before), before))
+            .map(graph -> early(graph, write.likelyHome(graph, before), before))
+            .filter(claims -> !claims.isEmpty())
+            // If they fail, the next sample leads to them again.
+            .map(claims -> claim(claims, Write.EMPTY).exceptionally(_ -> 0L))
             .toArray(CompletableFuture<?>[]::new));
   }
 
@@ -57,20 +56,26 @@ final class PrefixClaims {
   synchronized Catalog makeRoom(Map<Term, Integer> graphs, long otherBytes) {
     while (true) {
       Catalog catalog = Fiber.await(committer.catalogs().snapshot());
-      GraphHomes homes = catalog.homes();
-      List<Term> coming =
-          graphs.keySet().stream().filter(graph -> homes.home(graph) == GraphHomes.NONE).toList();
-      long bytes = coming.stream().mapToLong(Catalog::bytes).sum();
-      boolean full =
-          homes.listed().size() + coming.size() > GraphHomes.MAX_LISTED
-              || (catalog.contentBytes() + bytes + otherBytes > LedgerState.MAX_CONTENT_BYTES
-                  && homes.bytes() + bytes > LEAST_NAME_BYTES);
-      List<GraphHomes.Claim> claims = full ? homes.proposals(graphs) : List.of();
+      List<GraphHomes.Claim> claims = needed(catalog, graphs, otherBytes);
       if (claims.isEmpty()) {
         return catalog;
       }
       Fiber.await(claim(claims, Write.EMPTY));
     }
+  }
+
+  /** The next claims toward room for the same, if a catalog lacks it. */
+  static List<GraphHomes.Claim> needed(
+      Catalog catalog, Map<Term, Integer> graphs, long otherBytes) {
+    GraphHomes homes = catalog.homes();
+    List<Term> coming =
+        graphs.keySet().stream().filter(graph -> homes.home(graph) == GraphHomes.NONE).toList();
+    long bytes = coming.stream().mapToLong(Catalog::bytes).sum();
+    boolean full =
+        homes.listed().size() + coming.size() > GraphHomes.MAX_LISTED
+            || (catalog.contentBytes() + bytes + otherBytes > LedgerState.MAX_CONTENT_BYTES
+                && homes.bytes() + bytes > LEAST_NAME_BYTES);
+    return full ? homes.proposals(graphs) : List.of();
   }
 
   /** Commits some claims with a write of no quads, and gives the version. */

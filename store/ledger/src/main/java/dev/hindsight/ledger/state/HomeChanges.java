@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The versions at which graphs and prefixes got their homes. The catalog has only the result. */
@@ -58,12 +59,29 @@ final class HomeChanges {
    */
   boolean mayHavePlaced(Set<Term> digests, long after) {
     return !digests.isEmpty()
-        && (!covers(after)
-            || between(after, Long.MAX_VALUE).stream()
-                .anyMatch(
-                    change ->
-                        change.kind() != HomeChange.Kind.GRAPH
-                            || digests.contains(Digests.fullOf(change.name()))));
+        && mayHaveAny(
+            after,
+            change ->
+                change.kind() != HomeChange.Kind.GRAPH
+                    || digests.contains(Digests.fullOf(change.name())));
+  }
+
+  /**
+   * Whether another store may have got a graph under one of these claims after a version. A load
+   * that makes them does not list its graphs under them, and has ruled out all earlier homes.
+   */
+  boolean mayContest(List<GraphHomes.Claim> claims, long after) {
+    return !claims.isEmpty()
+        && mayHaveAny(
+            after,
+            change ->
+                change.kind() == HomeChange.Kind.GRAPH
+                    && claims.stream()
+                        .anyMatch(claim -> claim.mayContest(change.name(), change.store())));
+  }
+
+  private boolean mayHaveAny(long after, Predicate<HomeChange> test) {
+    return !covers(after) || between(after, Long.MAX_VALUE).stream().anyMatch(test);
   }
 
   /** Notes that a dropped store is back, with the names and prefixes that were reserved for it. */

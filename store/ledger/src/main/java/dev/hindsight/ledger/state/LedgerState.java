@@ -206,6 +206,9 @@ public final class LedgerState {
     books.settled.encodeStores(out);
     books.recent.encode(out);
     books.keeping.encode(out);
+    if (catalog().level() >= Release.SECOND_LEVEL) {
+      books.recent.encodeByStore(out);
+    }
     books.times.encode(out);
     books.homeChanges.encode(out);
     int before = out.size();
@@ -225,6 +228,9 @@ public final class LedgerState {
     SettledWrites settled = SettledWrites.decode(in);
     settled.decodeStores(in);
     Books books = new Books(catalog, shards, settled, RecentWrites.decode(in), Keeping.decode(in));
+    if (catalog.level() >= Release.SECOND_LEVEL) {
+      books.recent.decodeByStore(in);
+    }
     if (in.hasMore()) {
       books.times.decode(in);
       books.homeChanges.decode(in);

@@ -38,6 +38,7 @@ final class RecentWrites {
 
   private final ArrayDeque<Written> window = new ArrayDeque<>();
   private final long[] changedByPredicate = new long[PREDICATE_BUCKETS];
+  private ChangedPredicates byStore = new ChangedPredicates(0);
   private long forgottenThrough;
   private long everythingChanged;
   private long weight;
@@ -67,6 +68,7 @@ final class RecentWrites {
     if (record.wholeStores() != 0) {
       everythingChanged = version;
     }
+    byStore.add(version, record);
     remember(version, record);
     while (weight > WINDOW_WEIGHT) {
       Written oldest = window.removeFirst();
@@ -86,6 +88,20 @@ final class RecentWrites {
     forgottenThrough = version;
     everythingChanged = version;
     places = places == null ? null : new ChangedPlaces(version);
+    restartByStore(version);
+  }
+
+  /** Snapshots have that table from the second level on, so all members start it anew there. */
+  void restartByStore(long version) {
+    byStore = new ChangedPredicates(version);
+  }
+
+  void encodeByStore(Encoder out) {
+    byStore.encode(out);
+  }
+
+  void decodeByStore(Decoder in) {
+    byStore = ChangedPredicates.decode(in);
   }
 
   void addGraph(long version) {
@@ -155,7 +171,7 @@ final class RecentWrites {
       return false;
     }
     if (reads.version() < forgottenThrough) {
-      return true;
+      return !reads.hasAccess() || byStore.mayHaveChanged(reads);
     }
     return since(reads.version()).anyMatch(reads.overlap());
   }

@@ -14,6 +14,7 @@ import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
@@ -75,7 +76,8 @@ final class WriteRules {
       return Refused.invalid(objection);
     }
     if (commit.homeless().stream().anyMatch(graph -> books.catalog.home(graph) >= 0)
-        || books.homeChanges.mayHavePlaced(newDigests(commit), record.id().begin())) {
+        || books.homeChanges.mayHavePlaced(newDigests(commit), record.id().begin())
+        || books.homeChanges.mayContest(newClaims(record), record.id().begin())) {
       return new Refused(Reason.GRAPH_HOME, "a graph that the write names has just been made");
     }
     if (books.catalog.hasWithdrawn(record)) {
@@ -165,6 +167,19 @@ final class WriteRules {
       books.keep(draft -> Store.idsIn(written).forEach(draft.fenced::remove));
     }
     return new Outcome.Committed(version, previous);
+  }
+
+  /** Those that a load makes along with graphs that it does not list. */
+  private List<GraphHomes.Claim> newClaims(CommitRecord record) {
+    if (!record.isVague() || books.catalog.level() < Release.SECOND_LEVEL) {
+      return List.of();
+    }
+    Set<GraphHomes.Claim> held = Set.copyOf(books.catalog.homes().claims());
+    return record.operations().stream()
+        .filter(GraphHomes.Claim.class::isInstance)
+        .map(GraphHomes.Claim.class::cast)
+        .filter(claim -> !held.contains(claim))
+        .toList();
   }
 
   private Set<Term> newDigests(Command.Commit commit) {
@@ -269,6 +284,9 @@ final class WriteRules {
     }
     if (change instanceof LayoutChange.DropStore) {
       books.recent.changeEverything(next.version());
+    }
+    if (change instanceof Change.RaiseLevel) {
+      books.recent.restartByStore(next.version());
     }
     Layout before = books.catalog.layout();
     advanceTo(next);

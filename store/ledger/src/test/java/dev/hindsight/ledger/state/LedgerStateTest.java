@@ -472,4 +472,17 @@ class LedgerStateTest {
     assertCommitted(amend(drop));
     assertTrue(Standby.awaitsRefill(state.catalog()));
   }
+
+  @Test
+  void aLoadThatClaimsAPrefixHearsOfARivalsGraphUnderIt() {
+    assertCommitted(amend(new Change.RaiseLevel(2)));
+    state.stamp(0, 1);
+    CommitRecordBuilder load =
+        CommitRecord.builder().vague(1).claim(new GraphHomes.Claim(GraphPrefix.parse("urn:d:"), 1));
+    CommitRecord unaware = load.build(Writes.id(version()));
+    CommitRecordBuilder rival = CommitRecord.builder().graph(Term.iri("urn:d:1"), 0);
+    assertCommitted(execute(Writes.commit(rival.build(Writes.id(version())), List.of())));
+    assertRefused(Reason.GRAPH_HOME, execute(Writes.commit(unaware, List.of())));
+    assertCommitted(execute(Writes.commit(load.build(Writes.id(version())), List.of())));
+  }
 }

@@ -21,7 +21,6 @@ import dev.hindsight.core.Term;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes to other graphs and stores do not conflict with a read, however many there are. */
 class RecentWritesTest {
@@ -78,7 +77,6 @@ class RecentWritesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aReadOlderThanTheWindowIgnoresHiddenStores() {
     add(CommitRecord.builder().graph(MINE, 0).deleteMany(0, Term.iri("urn:unread"), 1));
     for (int i = 0; i < RecentWrites.WINDOW_WEIGHT / 2; i++) {
@@ -86,6 +84,14 @@ class RecentWritesTest {
     }
 
     assertFalse(
+        recent.changed(
+            new ReadSet(1, List.of(Region.of(null, VALUE, null)), 1).under(1, List.of())));
+    Encoder saved = new Encoder();
+    add(write(MINE, 0));
+    recent.encodeByStore(saved);
+    recent = RecentWrites.decode(new Decoder(encoded()));
+    recent.decodeByStore(new Decoder(saved.toBytes()));
+    assertTrue(
         recent.changed(
             new ReadSet(1, List.of(Region.of(null, VALUE, null)), 1).under(1, List.of())));
   }

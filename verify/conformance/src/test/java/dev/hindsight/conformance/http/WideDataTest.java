@@ -219,4 +219,12 @@ class WideDataTest extends OnSmallCluster {
         "[[\"urn:m:\"], [\"urn:n:\"]]",
         client.get("/stores").json().findValues("prefixes").toString());
   }
+
+  @Test
+  void aLoadThatFailsClaimsNoPrefix() {
+    String quads = lines(260_000, i -> "<urn:s> <urn:p> <urn:o> <urn:failed:" + i + ">");
+    assertEquals("400 BAD_DATA", loadQuads(client, quads + "<urn:cut").problem());
+    assertEquals("[[], []]", client.get("/stores").json().findValues("prefixes").toString());
+    client.send("PUT", "/data?graph=urn:failed:7&store=a", "text/turtle", "[] a [] .").ok();
+  }
 }

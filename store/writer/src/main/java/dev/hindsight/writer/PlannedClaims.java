@@ -1,0 +1,82 @@
+package dev.hindsight.writer;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.CommitRecordBuilder;
+import dev.hindsight.catalog.Digests;
+import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The prefixes that a load will claim with its own commit, so that a load which fails claims none.
+ *
+ * <p>The load forgets the names under them, while another write may still give one of those a home
+ * elsewhere. So it keeps them in a Bloom filter, against which each later catalog's new names are
+ * checked. The ledger checks the last stretch, from the catalog of the commit onward.
+ */
+final class PlannedClaims {
+  /** 8 MiB, with which one check in 10,000 fails needlessly after a million names. */
+  private static final int FILTER_BITS = 1 << 26;
+
+  private static final int PROBES = 3;
+
+  private final List<GraphHomes.Claim> claims = new ArrayList<>();
+  private final BitSet forgotten = new BitSet();
+
+  void add(List<GraphHomes.Claim> more) {
+    claims.addAll(more);
+  }
+
+  /** A catalog as it will be. It fails as {@code CONFLICT} if another store has such a prefix. */
+  Catalog madeIn(Catalog catalog) {
+    if (claims.isEmpty()) {
+      return catalog;
+    }
+    CommitRecordBuilder record = CommitRecord.builder();
+    addTo(record);
+    return catalog.apply(record.build(new WriteId(0, 0, 0)));
+  }
+
+  void addTo(CommitRecordBuilder record) {
+    claims.forEach(record::claim);
+  }
+
+  /** Notes a graph of the load whose name is not kept. */
+  void forget(Term graph) {
+    if (!claims.isEmpty()) {
+      bitsOf(graph).forEach(forgotten::set);
+    }
+  }
+
+  /** Fails if a forgotten graph may have got a home in another store between two catalogs. */
+  void requireNoRival(GraphHomes earlier, GraphHomes later) {
+    if (forgotten.isEmpty() || earlier == later) {
+      return;
+    }
+    later
+        .listed()
+        .forEach(
+            (graph, store) -> {
+              if (!store.equals(earlier.listed().get(graph))
+                  && bitsOf(graph).allMatch(forgotten::get)
+                  && claims.stream().anyMatch(claim -> claim.mayContest(graph, store))) {
+                throw new HindsightException(
+                    ErrorCode.CONFLICT,
+                    "a graph of the load got its home in another store meanwhile; load again");
+              }
+            });
+  }
+
+  private static IntStream bitsOf(Term graph) {
+    long hash = Digests.hashOf(graph);
+    return IntStream.range(0, PROBES)
+        .map(probe -> (int) (hash + probe * (hash >>> 32 | 1)) & (FILTER_BITS - 1));
+  }
+}
