@@ -230,6 +230,7 @@ public final class Catalog {
                       StoreOperation.Tidy _,
                       StoreOperation.Survey _,
                       StoreOperation.Rewind _,
+                      StoreOperation.Replay _,
                       StoreOperation.Forget _,
                       Standby.Step _ ->
                       false;

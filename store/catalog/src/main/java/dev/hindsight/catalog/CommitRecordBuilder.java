@@ -131,6 +131,11 @@ public final class CommitRecordBuilder {
     return this;
   }
 
+  public CommitRecordBuilder replay(int store, long after, long through) {
+    operations.add(new StoreOperation.Replay(store, after, through));
+    return this;
+  }
+
   /** Notes that a store has no quad of some predicates. The write's reads must prove that. */
   public CommitRecordBuilder forget(int store, List<Term> predicates) {
     operations.add(new StoreOperation.Forget(store, List.copyOf(predicates)));

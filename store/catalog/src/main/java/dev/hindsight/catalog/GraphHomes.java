@@ -271,6 +271,7 @@ public final class GraphHomes {
             StoreOperation.RelyOnHomes _,
             StoreOperation.RelyOnDrop _,
             StoreOperation.Rewind _,
+            StoreOperation.Replay _,
             StoreOperation.Forget _,
             Standby.Step _ -> {}
       }

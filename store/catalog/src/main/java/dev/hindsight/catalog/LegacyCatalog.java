@@ -32,7 +32,10 @@ public final class LegacyCatalog {
       case StoreOperation.RelyOnDrop _ -> Term.of(TermKind.INTEGER, "1");
       case StoreOperation.Tidy _ -> Term.of(TermKind.INTEGER, "2");
       case GraphHomes.Claim claim -> Term.string(claim.prefix().toString());
-      case Standby.Step _, StoreOperation.Rewind _, StoreOperation.Forget _ ->
+      case Standby.Step _,
+          StoreOperation.Rewind _,
+          StoreOperation.Replay _,
+          StoreOperation.Forget _ ->
           throw new IllegalArgumentException("earlier releases had no " + operation);
     };
   }

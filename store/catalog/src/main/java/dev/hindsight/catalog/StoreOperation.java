@@ -17,6 +17,7 @@ public sealed interface StoreOperation
         StoreOperation.RelyOnHomes,
         StoreOperation.RelyOnDrop,
         StoreOperation.Rewind,
+        StoreOperation.Replay,
         StoreOperation.Forget {
   int store();
 
@@ -44,6 +45,9 @@ public sealed interface StoreOperation
     public static final int LEVEL = 2;
   }
 
+  /** Its writes after one version, through another, are made again. From {@link Rewind#LEVEL}. */
+  record Replay(int store, long after, long through) implements StoreOperation {}
+
   /**
    * It has no quad of these predicates, so the catalog drops what it knew of them. From level 2.
    */
@@ -54,6 +58,7 @@ public sealed interface StoreOperation
     out.number(operation.store());
     return switch (operation) {
       case Forget forget -> out.number(8).list(forget.predicates(), Encoder::term);
+      case Replay replay -> out.number(12).number(replay.after).number(replay.through);
       case Empty _ -> out.number(0);
       case Tidy _ -> out.number(1);
       case Survey _ -> out.number(2);
@@ -79,6 +84,7 @@ public sealed interface StoreOperation
           new Standby.Step(Standby.parse(in.string()), requireNonNull(Standby.parse(in.string())));
       case 7 -> new Rewind(store, in.number(), in.bool());
       case 8 -> new Forget(store, in.list(Decoder::term));
+      case 12 -> new Replay(store, in.number(), in.number());
       default -> throw Decoder.malformed("unknown operation on a store");
     };
   }

@@ -31,7 +31,9 @@ public record CommitNotes(long through, List<Time> times, List<HomeChange> homes
       /** Its keys of writes after the version that is the name have ended. From level 2 on. */
       REWOUND,
       /** It has been taken back to the version that is the name. From level 2 on. */
-      REVERTED
+      REVERTED,
+      /** Its writes in the span that is the name have been made again. From level 2 on. */
+      REPLAYED
     }
 
     public void encode(Encoder out) {

@@ -109,7 +109,7 @@ final class ManifestEditor {
       }
       case ADD -> requireHome(line.graph());
       case COMMIT -> endWrite();
-      case VERSION, TIME, REVERTED, CLEARED, EMPTIED, UNRECORDED, BEGIN, DELETE -> {}
+      case VERSION, TIME, REVERTED, REPLAYED, CLEARED, EMPTIED, UNRECORDED, BEGIN, DELETE -> {}
       case UNKNOWN ->
           throw new HindsightException(
               ErrorCode.TOO_NEW,

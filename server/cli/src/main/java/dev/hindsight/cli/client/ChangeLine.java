@@ -33,6 +33,7 @@ public record ChangeLine(Kind kind, String text) {
     RELEASED("H released "),
     REWOUND("H rewound "),
     REVERTED("H reverted "),
+    REPLAYED("H replayed "),
     CLEARED("H cleared "),
     EMPTIED("H emptied "),
     UNRECORDED("H unrecorded "),

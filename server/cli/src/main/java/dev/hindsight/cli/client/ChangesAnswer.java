@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.net.http.HttpResponse;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,12 @@ public final class ChangesAnswer implements AutoCloseable {
   /** That of the cluster which has answered. */
   public long era() {
     return response.headers().firstValueAsLong(PatchAnswer.ERA).orElse(0);
+  }
+
+  void forEachLine(Consumer<ChangeLine> action) {
+    for (ChangeLine line = nextLine(); line != null; line = nextLine()) {
+      action.accept(line);
+    }
   }
 
   /** Null at the end. */

@@ -121,7 +121,7 @@ public final class ChangesCommand implements Callable<Integer> {
     Consumer<String> out = line -> add(ChangeLine.of(line), since);
     RepairPatch patch =
         new RepairPatch(
-            client, store, undelete != null ? undelete : requireNonNull(replayAfter), out);
+            client, store, undelete != null ? undelete : requireNonNull(replayAfter), null, out);
     if (undelete != null) {
       patch.undelete();
     } else {

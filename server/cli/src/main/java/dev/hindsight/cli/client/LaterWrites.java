@@ -1,119 +1,133 @@
 package dev.hindsight.cli.client;
 
+import dev.hindsight.ledger.VersionSpan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
  * What the headers of the writes after a bad one tell: their clears, and which have been undone.
  */
 final class LaterWrites {
-  /** A store's writes after one version cancel out, up to the one that took it back there. */
-  private record Span(String store, long after, long through) {
-    boolean has(String written, long version) {
-      return store.equals(written) && after < version && version <= through;
+  /** A header that says that a write has taken a store back, or has replayed its writes. */
+  private record Repair(String store, long version, ChangeLine header) {
+    boolean isReplay() {
+      return header.kind() == ChangeLine.Kind.REPLAYED;
+    }
+
+    /** A patch from another cluster may name any versions, but only earlier ones can be meant. */
+    VersionSpan replayed() {
+      VersionSpan named = VersionSpan.parse(header.value());
+      return new VersionSpan(named.after(), Math.min(named.through(), version - 1));
     }
   }
 
   private record Clear(long version, ChangeLine header) {}
 
-  private final long bad;
+  final VersionSpan all;
 
-  /** Both lists have the latest first. */
-  private final List<Span> reverts = new ArrayList<>();
+  /** The latest first. */
+  private final List<Repair> repairs = new ArrayList<>();
 
-  private final List<Span> undone = new ArrayList<>();
   private final List<Clear> clears = new ArrayList<>();
   private final Map<String, List<String>> releases = new HashMap<>();
 
-  // Those of the present write.
-  private final List<String> stores = new ArrayList<>();
+  // What the next header is about.
+  private String store = "";
   private long version;
 
-  LaterWrites(long bad) {
-    this.bad = bad;
+  /** Reads all of a stream that begins after the bad write, and names clears. */
+  LaterWrites(long bad, ChangesAnswer stream) {
+    all = new VersionSpan(bad, stream.through());
+    stream.forEachLine(this::learn);
   }
 
-  /** Takes each line of the stream, before anything is asked. */
-  void learn(ChangeLine line) {
-    follow(line);
+  private void learn(ChangeLine line) {
     switch (line.kind()) {
+      case VERSION -> version = line.version();
+      case STORE -> store = line.value();
       case CLEARED, EMPTIED -> clears.add(new Clear(version, line));
-      case RELEASED ->
-          releases.computeIfAbsent(stores.getLast(), _ -> new ArrayList<>()).add(line.text());
-      case REVERTED -> revert(line.version());
+      case RELEASED -> releases.computeIfAbsent(store, _ -> new ArrayList<>()).add(line.text());
+      case REVERTED, REPLAYED -> repairs.addFirst(new Repair(store, version, line));
       default -> {}
     }
   }
 
-  private void revert(long target) {
-    // One that goes back further has replaced the bad write's result too.
-    if (target >= bad) {
-      reverts.addFirst(new Span(stores.getLast(), target, version));
-      undone.clear();
-      for (Span revert : reverts) {
-        if (!isUndone(revert.store, revert.through)) {
-          undone.add(revert);
-        }
-      }
-    }
+  /**
+   * The writes whose rows make up a store's content: those that it has not been taken back from.
+   */
+  List<VersionSpan> applied(String of) {
+    return standing(of, all, false);
   }
 
   /**
-   * Takes each line of the stream again, and says whether it still has its effect. Rows name no
-   * store, so one that stands speaks for all.
+   * The same as clients asked for them. An earlier repair stands for the writes that it replayed.
    */
-  boolean stands(ChangeLine line) {
-    follow(line);
-    return !stores.stream().allMatch(store -> isUndone(store, version));
+  List<VersionSpan> intended(String of) {
+    return standing(of, all, true);
   }
 
-  /** The runs of versions up to one that a store has not been taken back from, as FIRST-LAST. */
-  List<String> standing(String store, long through) {
-    List<String> runs = new ArrayList<>();
-    long last = through;
-    for (Span span : undone) {
-      if (span.store.equals(store)) {
-        addRun(runs, span.through, last);
-        last = span.after;
+  private List<VersionSpan> standing(String of, VersionSpan within, boolean seesThroughRepairs) {
+    List<VersionSpan> spans = new ArrayList<>();
+    long first = Math.max(within.after(), all.after());
+    long last = within.through();
+    for (Repair repair : repairs) {
+      if (!repair.store.equals(of) || !new VersionSpan(first, last).has(repair.version)) {
+        continue;
+      }
+      VersionSpan since = new VersionSpan(repair.version, last);
+      if (repair.isReplay()) {
+        if (seesThroughRepairs) {
+          spans.addAll(standing(of, repair.replayed(), true));
+          last = repair.version - 1;
+        }
+      } else if (repair.header.version() == within.after() - 1) {
+        // An earlier try at the same repair was not meant to end the later writes.
+        last = repair.version - 1;
+      } else if (repair.header.version() >= all.after()
+          || (seesThroughRepairs && isReplayedAfter(repair))) {
+        // Any other that goes back further has replaced the bad write's result, and counts as a
+        // write.
+        last = repair.header.version();
+      }
+      if (last < repair.version) {
+        spans.add(since);
       }
     }
-    addRun(runs, bad, last);
-    return runs;
+    spans.add(new VersionSpan(first, last));
+    spans.removeIf(VersionSpan::isEmpty);
+    return spans;
   }
 
-  private static void addRun(List<String> runs, long after, long last) {
-    if (after < last) {
-      runs.add(after + 1 + "-" + last);
-    }
+  private boolean isReplayedAfter(Repair revert) {
+    return replays().tailMap(revert.version).values().stream()
+        .anyMatch(span -> span.after() == revert.header.version() + 1);
   }
 
-  /** The graphs that were cleared, or the stores that were emptied, as far as a store goes. */
-  Set<String> named(ChangeLine.Kind kind, String store) {
+  /** By the version of each replay, the writes that it has made again. */
+  NavigableMap<Long, VersionSpan> replays() {
+    NavigableMap<Long, VersionSpan> found = new TreeMap<>();
+    repairs.stream()
+        .filter(Repair::isReplay)
+        .forEach(each -> found.put(each.version, each.replayed()));
+    return found;
+  }
+
+  /** The graphs that some writes have cleared, or the stores that they have emptied. */
+  Set<String> named(ChangeLine.Kind kind, List<VersionSpan> writes) {
     return clears.stream()
-        .filter(clear -> clear.header.kind() == kind && !isUndone(store, clear.version))
+        .filter(clear -> clear.header.kind() == kind && VersionSpan.anyHas(writes, clear.version))
         .map(clear -> clear.header.value())
         .collect(Collectors.toSet());
   }
 
   /** The headers of the prefixes that a store has given up. */
-  List<String> releasesOf(String store) {
-    return releases.getOrDefault(store, List.of());
-  }
-
-  private void follow(ChangeLine line) {
-    if (line.kind() == ChangeLine.Kind.VERSION) {
-      version = line.version();
-      stores.clear();
-    } else if (line.kind() == ChangeLine.Kind.STORE) {
-      stores.add(line.value());
-    }
-  }
-
-  private boolean isUndone(String store, long written) {
-    return undone.stream().anyMatch(span -> span.has(store, written));
+  List<String> releasesOf(String of) {
+    return releases.getOrDefault(of, List.of());
   }
 }

@@ -3,17 +3,24 @@ package dev.hindsight.cli.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.core.Slice;
-import dev.hindsight.gateway.write.ReturningKeys;
+import dev.hindsight.gateway.write.PatchReplay;
+import dev.hindsight.ledger.VersionSpan;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.rdf.LastRows;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +40,7 @@ final class RepairPatch {
   private final Consumer<String> out;
   private final LaterWrites later;
 
-  /** The last of the later writes, and the last whose removals are not all known, or 0. */
-  private long through;
-
+  /** The last write whose removals are not all known, or 0. */
   private long lastUnrecorded;
 
   /** That of the last answer, so that all are of one history. */
@@ -43,31 +48,42 @@ final class RepairPatch {
 
   /**
    * @param store the only one, or null for all
+   * @param through the last of the later writes, or null for the newest
    * @param out takes the patch's lines
    */
-  RepairPatch(GatewayClient client, @Nullable String store, long bad, Consumer<String> out) {
+  RepairPatch(
+      GatewayClient client,
+      @Nullable String store,
+      long bad,
+      @Nullable Long through,
+      Consumer<String> out)
+      throws IOException {
     Usage.require(bad > 0, "a write's version is at least 1");
     this.client = client;
     this.store = store;
     this.bad = bad;
     this.out = out;
-    later = new LaterWrites(bad);
+    try (ChangesAnswer stream = ask(store, bad, through, List.of("clears", true))) {
+      later = new LaterWrites(bad, stream);
+    }
   }
 
   /** Adds the quads that the bad write deleted, if no later write has named or cleared them. */
   void undelete() throws IOException {
-    through = read(store, bad, null, List.of("clears", true), later::learn);
     try (LastRows rows = new LastRows(Path.of(System.getProperty("java.io.tmpdir")))) {
-      readLater(
+      readStanding(
+          later.all,
+          later::intended,
           line -> {
-            if (later.stands(line) && line.isQuad()) {
+            if (line.isQuad()) {
               add(rows, line, OVERRIDDEN);
             }
           });
       List<String> stores = storesOfBad();
       for (int place = 0; place < stores.size(); place++) {
         int own = place;
-        readMissed(stores.get(own), line -> add(rows, line, OVERRIDDEN));
+        readMissed(
+            stores.get(own), later.intended(stores.get(own)), line -> add(rows, line, OVERRIDDEN));
         readBad(
             stores.get(own),
             List.of(),
@@ -119,20 +135,63 @@ final class RepairPatch {
 
   /** Deletes what the later writes did not find, and then makes those writes again. */
   void replay() throws IOException {
-    through = read(store, bad, null, List.of("clears", true), later::learn);
-    out.accept("H %s \"%d\" .".formatted(ReturningKeys.REPLAY, bad));
+    out.accept("H %s \"%s\" .".formatted(PatchReplay.HEADER, later.all));
+    replayWithout(Map.of());
+  }
+
+  /** The same without the writes of some other repairs, which are given by their versions. */
+  private void replayWithout(Map<Long, RepairPatch> others) throws IOException {
+    deleteMissed(
+        each ->
+            Stream.concat(later.applied(each).stream(), later.intended(each).stream())
+                .distinct()
+                .toList());
+    Map<Long, RepairPatch> undone = new HashMap<>(others);
+    undone.put(bad, this);
+    NavigableMap<Long, IORunnable> substitutes = new TreeMap<>();
+    others.forEach(
+        (version, other) ->
+            substitutes.put(version, () -> other.deleteMissed(other.later::intended)));
+    // The replay of an earlier repair has made such a write again, so it is worked out anew.
+    later
+        .replays()
+        .forEach(
+            (version, span) -> {
+              if (undone.keySet().stream().anyMatch(span::has)) {
+                substitutes.put(
+                    version,
+                    () ->
+                        new RepairPatch(client, store, span.after(), span.through(), out)
+                            .replayWithout(undone));
+              }
+            });
+    long reached = bad;
+    for (Map.Entry<Long, IORunnable> next :
+        substitutes.subMap(bad, false, later.all.through(), true).entrySet()) {
+      copy(new VersionSpan(reached, next.getKey() - 1));
+      if (storesOfBad().stream()
+          .anyMatch(each -> VersionSpan.anyHas(later.applied(each), next.getKey()))) {
+        next.getValue().run();
+      }
+      reached = next.getKey();
+    }
+    copy(new VersionSpan(reached, later.all.through()));
+  }
+
+  private void copy(VersionSpan writes) throws IOException {
+    // Of several stores' rows some undone ones may stand, and then need their rollback's too.
+    readStanding(
+        writes,
+        each -> store == null ? List.of(writes) : later.applied(each),
+        line -> out.accept(line.text()));
+  }
+
+  private void deleteMissed(Function<String, List<VersionSpan>> writesOf) throws IOException {
     out.accept("TX .");
     for (String each : storesOfBad()) {
-      readMissed(each, line -> out.accept(line.text()));
+      readMissed(each, writesOf.apply(each), line -> out.accept(line.text()));
     }
     out.accept("TC .");
-    readLater(
-        line -> {
-          // Of several stores' rows some undone ones may stand, and then need their rollback's too.
-          if (later.stands(line) || !line.isQuad() || store == null) {
-            out.accept(line.text());
-          }
-        });
   }
 
   /** Fails if the patch that was given may bring back what a later write has deleted. */
@@ -146,9 +205,10 @@ final class RepairPatch {
   /**
    * The bad write's deletions from a store that a later write would have made, had it found them.
    */
-  private void readMissed(String from, Consumer<ChangeLine> rows) throws IOException {
-    boolean emptied = later.named(ChangeLine.Kind.EMPTIED, from).contains(from);
-    Set<String> cleared = later.named(ChangeLine.Kind.CLEARED, from);
+  private void readMissed(String from, List<VersionSpan> writes, Consumer<ChangeLine> rows)
+      throws IOException {
+    boolean emptied = later.named(ChangeLine.Kind.EMPTIED, writes).contains(from);
+    Set<String> cleared = later.named(ChangeLine.Kind.CLEARED, writes);
     if (emptied || !cleared.isEmpty()) {
       readBad(
           from,
@@ -160,11 +220,10 @@ final class RepairPatch {
             }
           });
     }
-    List<String> runs = later.standing(from, through);
-    if (!emptied && !runs.isEmpty()) {
+    if (!emptied && !writes.isEmpty()) {
       readBad(
           from,
-          runs.stream().flatMap(run -> Stream.of("missed-by", run)).toList(),
+          writes.stream().flatMap(span -> Stream.of("missed-by", span.toString())).toList(),
           line -> {
             switch (line.kind()) {
               case DELETE -> rows.accept(line);
@@ -177,26 +236,30 @@ final class RepairPatch {
 
   private void readBad(String from, List<?> options, Consumer<ChangeLine> lines)
       throws IOException {
-    read(from, bad - 1, bad, options, lines);
+    try (ChangesAnswer stream = ask(from, bad - 1, bad, options)) {
+      stream.forEachLine(lines);
+    }
   }
 
-  private void readLater(Consumer<ChangeLine> lines) throws IOException {
-    read(store, bad, through, List.of(), lines);
-  }
-
-  /** Gives the version that it has reached. */
-  private long read(
-      @Nullable String only,
-      long since,
-      @Nullable Long until,
-      List<?> options,
-      Consumer<ChangeLine> lines)
+  /** Leaves out the rows of writes that do not stand. Rows name no store, so one speaks for all. */
+  private void readStanding(
+      VersionSpan writes, Function<String, List<VersionSpan>> standing, Consumer<ChangeLine> lines)
       throws IOException {
-    try (ChangesAnswer stream = ask(only, since, until, options)) {
+    Map<String, List<VersionSpan>> byStore = new HashMap<>();
+    try (ChangesAnswer stream = ask(store, writes.after(), writes.through(), List.of())) {
+      long version = 0;
+      boolean stands = false;
       for (ChangeLine line = stream.nextLine(); line != null; line = stream.nextLine()) {
-        lines.accept(line);
+        if (line.kind() == ChangeLine.Kind.VERSION) {
+          version = line.version();
+          stands = false;
+        } else if (line.kind() == ChangeLine.Kind.STORE) {
+          stands |= VersionSpan.anyHas(byStore.computeIfAbsent(line.value(), standing), version);
+        }
+        if (stands || !line.isQuad()) {
+          lines.accept(line);
+        }
       }
-      return stream.through();
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -34,6 +35,8 @@ final class Headers {
           .toFormatter(Locale.ROOT);
 
   private static final long NOTE_BYTES = 192;
+  private static final Set<HomeChange.Kind> OF_REPAIRS =
+      Set.of(HomeChange.Kind.REVERTED, HomeChange.Kind.REPLAYED);
 
   /** A bare key, and the mask of its write's stores. */
   private record Key(long stores, Term text) {}
@@ -53,7 +56,7 @@ final class Headers {
     this.range = range;
     times = notes.times().iterator();
     for (HomeChange home : notes.homes()) {
-      if (range.covers(home.store()) && (namesClears || home.kind() != HomeChange.Kind.REVERTED)) {
+      if (range.covers(home.store()) && (namesClears || !OF_REPAIRS.contains(home.kind()))) {
         at(home.version()).homes.add(home);
       }
     }
@@ -121,7 +124,7 @@ final class Headers {
             home.kind().name().toLowerCase(Locale.ROOT),
             switch (home.kind()) {
               case GRAPH -> home.name();
-              case REWOUND, REVERTED -> Term.string(home.name().text());
+              case REWOUND, REVERTED, REPLAYED -> Term.string(home.name().text());
               case PREFIX, RELEASED -> Term.string(new GraphPrefix(home.name()).toString());
             });
       }

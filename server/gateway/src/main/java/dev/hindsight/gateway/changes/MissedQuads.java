@@ -7,18 +7,16 @@ import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.results.PatchAnswer;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.UnplacedDeletes;
+import dev.hindsight.ledger.VersionSpan;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Serves {@code missed-by}, which asks only for the quads that some later writes would have removed
  * had they found them. Their digests stay in the gateway, since they may tell of hidden stores.
  */
 final class MissedQuads {
-  private static final Pattern SPAN = Pattern.compile("(\\d{1,18})-(\\d{1,18})");
 
   private MissedQuads() {}
 
@@ -55,24 +53,21 @@ final class MissedQuads {
 
   private static UnplacedDeletes.Recalled recall(
       Exchange exchange, LedgerClient ledger, Range range, String text) {
-    Matcher span = SPAN.matcher(text);
-    long first = span.matches() ? Long.parseLong(span.group(1)) : 0;
-    long last = first == 0 ? 0 : Long.parseLong(span.group(2));
-    if (first <= range.through()
-        || last < first
-        || last > range.catalog().version()
+    VersionSpan span = VersionSpan.parse(text);
+    if (span.after() < range.through()
+        || span.isEmpty()
+        || span.through() > range.catalog().version()
         || Long.bitCount(range.stores()) != 1) {
       throw new HindsightException(
-          ErrorCode.BAD_REQUEST,
-          "'missed-by' needs a store, and versions FIRST-LAST after 'until'");
+          ErrorCode.BAD_REQUEST, "'missed-by' needs a store, and versions  after 'until'");
     }
     return range.catalog().level() < UnplacedDeletes.LEVEL
-        ? new UnplacedDeletes.Recalled(List.of(), last)
+        ? new UnplacedDeletes.Recalled(List.of(), span.through())
         : exchange.await(
             ledger.unplacedDeletes(
                 range.catalog().history().name(),
                 Long.numberOfTrailingZeros(range.stores()),
-                first - 1,
-                last));
+                span.after(),
+                span.through()));
   }
 }

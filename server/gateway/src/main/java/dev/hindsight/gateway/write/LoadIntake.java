@@ -48,7 +48,7 @@ final class LoadIntake {
   private final Rights rights;
   private final Catalog catalog;
   private final PatchHomes patchHomes;
-  final ReturningKeys keys;
+  final PatchReplay replay;
   private final List<Sink> sinks = new ArrayList<>();
   private final List<Sink> forParsers;
   private @Nullable BulkLoad bulk;
@@ -82,8 +82,8 @@ final class LoadIntake {
     this.mode = mode;
     rights = call.rights();
     catalog = call.catalog();
-    keys = new ReturningKeys(rights);
-    patchHomes = new PatchHomes(catalog, rights, keys);
+    replay = new PatchReplay(rights);
+    patchHomes = new PatchHomes(catalog, rights, replay);
     this.rest = rest.withNewHomes(patchHomes::home);
     // A request that names no graph may have no statement for the store's own.
     if (mode != UploadedFiles.Mode.ADD_FORM
@@ -193,7 +193,10 @@ final class LoadIntake {
     }
 
     // However small, a replacement or a restore is a bulk write, so that it can be rolled back.
-    if (bulk != null || rest.stores().bulk() != 0 || mode == UploadedFiles.Mode.REPLACE_STORE) {
+    if (bulk != null
+        || replay.isPresent()
+        || rest.stores().bulk() != 0
+        || mode == UploadedFiles.Mode.REPLACE_STORE) {
       sinks.forEach(Sink::inlet);
     }
   }
@@ -222,6 +225,7 @@ final class LoadIntake {
       if (mode == UploadedFiles.Mode.ADD && call.exchange().header(Rewinds.RESTORES) != null) {
         requireEmptyCluster(pending);
       }
+      replay.describe(bulk, bulk.stores());
       Rewinds.noteRestore(
           call, bulk, mode == UploadedFiles.Mode.REPLACE_STORE ? commits.store() : null);
       return mode == UploadedFiles.Mode.REPLACE_STORE
@@ -253,7 +257,7 @@ final class LoadIntake {
   /** Frees what it holds, and ends the load unless that has committed. */
   void abort() {
     patchHomes.close();
-    keys.close();
+    replay.close();
     if (patch != null) {
       patch.close();
     }

@@ -23,7 +23,7 @@ final class PatchHomes implements Patch.Listener, AutoCloseable {
 
   private final Catalog catalog;
   private final Rights rights;
-  private final ReturningKeys keys;
+  private final PatchReplay replay;
   private final MemoryAccount.Holding memory = MemoryAccount.PROCESS.open();
   private final Map<Term, Integer> names = new HashMap<>();
   private GraphHomes prefixes = GraphHomes.EMPTY;
@@ -34,9 +34,9 @@ final class PatchHomes implements Patch.Listener, AutoCloseable {
   private int stores;
   private GraphHomes released = GraphHomes.EMPTY;
 
-  /** The keys hear of each header too, with its store. */
-  PatchHomes(Catalog catalog, Rights rights, ReturningKeys keys) {
-    this.keys = keys;
+  /** The replay hears of each header too, with its store. */
+  PatchHomes(Catalog catalog, Rights rights, PatchReplay replay) {
+    this.replay = replay;
     this.catalog = catalog;
     this.rights = rights;
   }
@@ -49,7 +49,7 @@ final class PatchHomes implements Patch.Listener, AutoCloseable {
 
   @Override
   public void header(String name, String value) {
-    keys.header(name, value, store);
+    replay.header(name, value, store);
     if (name.equals("store")) {
       // A hidden store and a missing one look alike.
       Store named = catalog.layout().store(value);

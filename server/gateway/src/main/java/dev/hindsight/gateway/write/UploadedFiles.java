@@ -220,7 +220,7 @@ public final class UploadedFiles {
                         }
                         return intake.commit(pending);
                       }));
-      intake.keys.remember(call);
+      intake.replay.returnKeys(call);
       Map<String, Object> report =
           Json.object(
               "version",

@@ -10,6 +10,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.CommitNotes.HomeChange;
+import dev.hindsight.ledger.VersionSpan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -100,6 +101,13 @@ final class HomeChanges {
   /** Notes that a version has undone writes of a store after an earlier one. */
   void addRewind(long version, int store, HomeChange.Kind kind, long earlier) {
     addWithinLimits(List.of(new HomeChange(version, store, kind, Term.integer(earlier))));
+  }
+
+  void addReplay(long version, int store, VersionSpan writes) {
+    addWithinLimits(
+        List.of(
+            new HomeChange(
+                version, store, HomeChange.Kind.REPLAYED, Term.string(writes.toString()))));
   }
 
   private void addWithinLimits(List<HomeChange> changes) {

@@ -7,6 +7,7 @@ import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.StoreOperation;
 import dev.hindsight.ledger.CommitNotes.HomeChange.Kind;
 import dev.hindsight.ledger.Coverage;
+import dev.hindsight.ledger.VersionSpan;
 
 /**
  * The rules for a store that is dropped, added again or taken back to an earlier content. No
@@ -58,6 +59,9 @@ final class StoreLosses {
             && books.settled.rewound(1L << store, liveIn(books.catalog.layout()), version)) {
           books.homeChanges.addRewind(books.catalog.version(), store, Kind.REWOUND, version);
         }
+      } else if (operation instanceof StoreOperation.Replay(int store, long after, long through)) {
+        books.homeChanges.addReplay(
+            books.catalog.version(), store, new VersionSpan(after, through));
       } else if (operation instanceof Standby.Step(Standby from, Standby to)
           && apply()
           && from != null

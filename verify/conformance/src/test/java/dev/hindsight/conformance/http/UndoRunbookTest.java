@@ -234,6 +234,44 @@ class UndoRunbookTest extends OnTwoClusters {
     }
   }
 
+  @ParameterizedTest
+  @FieldSource("WAYS")
+  void twoBadWritesAreUndoneInEitherOrder(String heading) throws IOException {
+    for (boolean olderFirst : List.of(true, false)) {
+      for (Client client : List.of(primary, other)) {
+        fill(client);
+      }
+      save();
+      long older = version(primary.update("DELETE WHERE { ?drug <urn:dose> ?dose }"));
+      for (Client client : List.of(primary, other)) {
+        for (String graph : List.of("urn:kept", "urn:dropped")) {
+          client
+              .send("POST", "/load?graph=" + graph, "text/turtle", OnSmallCluster.numbered(1500))
+              .ok();
+        }
+      }
+      long newer = version(primary.update("DELETE WHERE { ?s <urn:p> ?o }"));
+      List.of(primary, other).forEach(UndoRunbookTest::writeLater);
+      runSection(WAYS.get(olderFirst ? 2 : 1), "a", olderFirst ? older : newer);
+      runSection(heading, "a", olderFirst ? newer : older);
+      assertEquals(export(other).size(), export(primary).size());
+      assertEquals(export(other), export(primary));
+    }
+  }
+
+  @Test
+  void anUndoThatStoppedAfterItsRollbackCanBeRunAgain() throws IOException {
+    assertUndone(
+        "Roll the store back",
+        client -> {
+          long bad = newest();
+          writeLater(client);
+          if (client.equals(primary)) {
+            client.send("POST", "/rollback?store=a&to=" + (bad - 1)).ok();
+          }
+        });
+  }
+
   @Test
   void aRepairThatCannotKnowALaterDeleteSaysSo() {
     fill(primary);
