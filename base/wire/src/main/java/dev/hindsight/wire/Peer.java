@@ -25,6 +25,7 @@ final class Peer {
   private long backOffNanos;
   private long redialAtNanos = System.nanoTime();
   private String lastFailure = "";
+  private boolean refused;
 
   Peer(Switchboard board, String name) {
     this.board = board;
@@ -72,6 +73,7 @@ final class Peer {
     if (System.nanoTime() - redialAtNanos < 0) {
       return null;
     }
+    refused = false;
     NettyNetwork network = board.network();
     Address address = network.addressOf(name);
     if (address == null) {
@@ -97,6 +99,7 @@ final class Peer {
   void lost(Connection closed, String reason) {
     connection = null;
     lastFailure = reason;
+    refused = closed.wasRefused();
     backOffNanos =
         closed.wasGreeted()
             ? 0
@@ -144,6 +147,9 @@ final class Peer {
   }
 
   private HindsightException unreachable(String reason) {
-    return new HindsightException(ErrorCode.NODE_UNREACHABLE, name + " is unreachable: " + reason);
+    return new HindsightException(
+        ErrorCode.NODE_UNREACHABLE,
+        name + " is unreachable: " + reason,
+        refused ? new ConnectionRefused() : null);
   }
 }

@@ -21,7 +21,8 @@ public enum Service {
   HEALTH,
   DISK,
   SHARDING,
-  SHAPES;
+  SHAPES,
+  HIGH_WATER;
 
   /** Whether its callers go in rounds and bunches, and so expect to wait some milliseconds. */
   boolean isPaced() {

@@ -12,6 +12,7 @@ import dev.hindsight.gateway.http.HttpServer;
 import dev.hindsight.learning.log.PlannerServer;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.RemoteLedger;
+import dev.hindsight.ledger.protocol.Safeguards;
 import dev.hindsight.ledger.raft.LedgerServer;
 import dev.hindsight.ledger.relay.Relay;
 import dev.hindsight.node.config.ClusterConfig;
@@ -154,7 +155,10 @@ public final class Node {
     LedgerClient ledger =
         keep(RemoteLedger.connect(network, config.namesWith(Role.LEDGER), config.relaysOf(self)));
     if (self.has(Role.LEDGER)) {
-      startLedger(folder.of(Role.LEDGER), network);
+      startLedger(folder.of(Role.LEDGER), network, venue);
+    }
+    if (self.has(Role.GATEWAY) && venue != Venue.STAGE) {
+      network.serve(Service.HIGH_WATER, keep(new HighWaterFile(data, network, ledger)));
     }
     if (self.has(Role.RELAY)) {
       Relay.start(network, config.namesWith(Role.LEDGER), config.namesWith(Role.RELAY).size());
@@ -234,7 +238,12 @@ public final class Node {
         listenHost != null ? listenHost : named ? "0.0.0.0" : known.host(), known.port());
   }
 
-  private void startLedger(Path folder, NettyNetwork network) {
+  private void startLedger(Path folder, NettyNetwork network, Venue venue) {
+    // A local cluster has one locked folder for each name, so it cannot have a second ledger.
+    Safeguards safeguards =
+        new Safeguards(
+            config.namesWith(Role.GATEWAY),
+            venue == Venue.OWN_MACHINE ? Safeguards.USUAL_LEASE_MILLIS : 0);
     CopyOnWriteArrayList<String> replicaNodes =
         new CopyOnWriteArrayList<>(config.namesWith(Role.REPLICA));
     LedgerServer member =
@@ -246,7 +255,8 @@ public final class Node {
                 config.namesWith(Role.LEDGER),
                 replicaNodes,
                 config.firstLayout(),
-                layouts -> AddressWatch.beforeColdStart(layouts, self, network)));
+                layouts -> AddressWatch.beforeColdStart(layouts, self, network),
+                safeguards));
     meet =
         (node, address) -> {
           if (!member.isServing() && replicaNodes.addIfAbsent(node)) {

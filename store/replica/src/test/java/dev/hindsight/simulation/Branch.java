@@ -56,6 +56,7 @@ final class Branch implements KeptLog.Observer {
   final Map<String, Position> births = new HashMap<>();
 
   private final Map<Integer, List<Link>> links = new HashMap<>();
+  private final Map<String, Integer> applications = new HashMap<>();
   private final Chronicle chronicle;
   private final KeptLog log;
 
@@ -78,8 +79,7 @@ final class Branch implements KeptLog.Observer {
       Entry entry, Command command, Outcome outcome, Catalog before, Catalog after) {
     boolean changed = after.version() > before.version();
     switch (command) {
-      case Command.Commit commit when changed ->
-          add(commit.record(), entry, (Outcome.Committed) outcome);
+      case Command.Commit commit when changed -> add(commit, entry, (Outcome.Committed) outcome);
       case Command.Amend(_, LayoutChange.AddStore added) when changed ->
           births.put(added.name(), entry.position());
       case Command.Amend(_, LayoutChange.DropStore dropped) when changed ->
@@ -92,7 +92,8 @@ final class Branch implements KeptLog.Observer {
     chronicle.executed(this, entry, command, before, after);
   }
 
-  private void add(CommitRecord record, Entry entry, Outcome.Committed done) {
+  private void add(Command.Commit commit, Entry entry, Outcome.Committed done) {
+    CommitRecord record = commit.record();
     List<Shard> shards = IntStream.of(record.shards()).mapToObj(layout()::shard).toList();
     Map<String, Position> stores = new TreeMap<>();
     for (int part = 0; part < shards.size(); part++) {
@@ -113,13 +114,22 @@ final class Branch implements KeptLog.Observer {
     String name = Request.nameIn(record);
     executions.add(written);
     Written earlier = writes.put(name, written);
-    if (earlier != null && (earlier.id.equals(written.id) || !wentWithItsStores(earlier))) {
+    int times = applications.merge(name, 1, Integer::sum);
+    boolean resent = !commit.idempotencyKey().isEmpty() && times <= chronicle.timesSent(name);
+    if (earlier != null
+        && !(resent && !earlier.id.equals(written.id) && wentWithItsStores(earlier))) {
       chronicle.failed(name + " was applied twice");
     }
     chronicle.wrote(name, written);
   }
 
-  /** A key ends when all its write's stores are dropped, so that the write can be sent again. */
+  /** Whether it has executed a write, and then dropped any of its stores. */
+  boolean hasDroppedAStoreOf(Written written) {
+    return executions.contains(written)
+        && !births.entrySet().containsAll(written.stores.entrySet());
+  }
+
+  /** Only then may a client's repeat apply, since no part of the write is there twice. */
   private boolean wentWithItsStores(Written written) {
     return written.stores.entrySet().stream().noneMatch(births.entrySet()::contains);
   }

@@ -213,6 +213,10 @@ final class Chronicle implements SimulatedRaft.Observer, SimulatedNode.Observer 
         .filter(keeper -> hasHeld(keeper, written.position()));
   }
 
+  int timesSent(String name) {
+    return cluster.clients.timesSent.getOrDefault(name, 0);
+  }
+
   void wrote(String name, Written written) {
     byName.computeIfAbsent(name, _ -> new LinkedHashSet<>()).add(written);
     byId.computeIfAbsent(written.id(), _ -> new LinkedHashSet<>()).add(written);

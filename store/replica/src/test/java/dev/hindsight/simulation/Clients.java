@@ -51,6 +51,7 @@ final class Clients {
   }
 
   final List<Request> requests = new ArrayList<>();
+  final Map<String, Integer> timesSent = new HashMap<>();
   final List<Token> issued = new ArrayList<>();
   final List<Token> revoked = new ArrayList<>();
 
@@ -82,12 +83,22 @@ final class Clients {
   }
 
   CompletableFuture<Long> send(String gateway, Request request) {
+    timesSent.merge(request.name(), 1, Integer::sum);
+    Written first = chronicle.newest().writes.get(request.name());
+    boolean gone = first != null && chronicle.newest().hasDroppedAStoreOf(first);
     CompletableFuture<Long> answer = cluster.gateway(gateway).committer().commit(request.write());
     request.tries().add(answer);
     answer.thenAccept(
         version -> {
           cluster.simulator.note(request.name() + " is acknowledged by " + gateway);
           chronicle.count("acknowledged");
+          if (gone
+              && version == first.version()
+              && chronicle.branches.values().stream()
+                  .noneMatch(branch -> mayStillHave(branch, first))) {
+            chronicle.failed(
+                request.name() + " was acknowledged again after its store was dropped");
+          }
           chronicle
               .acknowledged(request.name(), version)
               .map(written -> new Acknowledged(request.name(), written))
@@ -98,6 +109,13 @@ final class Clients {
                   });
         });
     return answer;
+  }
+
+  /** A forced start after a lost ledger may lack the drop. */
+  private boolean mayStillHave(Branch branch, Written written) {
+    return costs.mayLeaveWritesBehind()
+        && branch.outline().lineage().contains(written.position())
+        && !branch.hasDroppedAStoreOf(written);
   }
 
   /** Gives the catalog that it began from, if that history has made the change. */

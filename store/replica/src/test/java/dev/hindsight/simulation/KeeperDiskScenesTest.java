@@ -104,6 +104,7 @@ class KeeperDiskScenesTest extends Scene {
     kill("123ab");
     SimulatedNode.Disk sound = cluster.copyOf("b");
     Folders.delete(folderOf("a"));
+    Folders.sync(folderOf("a").getParent());
     cluster.putBack("b", cluster.copyOf("c"));
     start("ac");
     loseLedger();

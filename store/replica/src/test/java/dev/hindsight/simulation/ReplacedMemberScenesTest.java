@@ -1,10 +1,13 @@
 package dev.hindsight.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Release;
+import dev.hindsight.ledger.protocol.Safeguards;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,6 +15,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Members are started anew on other machines, while their old processes are only cut off. */
 class ReplacedMemberScenesTest extends Scene {
+  @BeforeEach
+  void runOnSeveralMachines() {
+    simulator.leaseMillis = Safeguards.USUAL_LEASE_MILLIS;
+  }
+
   /** The gateway is never told of the new machine. */
   private void replace(String member) {
     cluster.replaceMember(member, List.of(GATEWAY));
@@ -77,7 +85,6 @@ class ReplacedMemberScenesTest extends Scene {
   }
 
   @Test
-  @ExpectedToFail("To the old members, this looks as if the stores were down")
   void norDoesAWholeLedgerThatWasStartedAnewElsewhere() {
     begin("a b c");
     cutOff("123G");
@@ -86,6 +93,46 @@ class ReplacedMemberScenesTest extends Scene {
     write(OPERATOR, "A");
 
     assertFalse(takesASnapshot());
+  }
+
+  @Test
+  void norWhenItLaterFindsTheStoresStopped() {
+    norDoesAWholeLedgerThatWasStartedAnewElsewhere();
+    kill("abc");
+    simulator.mendNetwork();
+    simulator.run(5_000);
+
+    assertFalse(takesASnapshot());
+  }
+
+  @Test
+  @ExpectedToFail("The old members reach most stores, as if only the others were down")
+  void norOneThatWasForcedToStartOnTheOtherStores() {
+    begin("a b c");
+    cutOff("123Gbc");
+    cluster.replaceMembers(cluster.emptyLedger(), List.of(GATEWAY, "b", "c"));
+    assertEquals("", force("BC", ""));
+    assertServes();
+    write(OPERATOR, "A");
+
+    assertFalse(takesASnapshot());
+  }
+
+  @Test
+  void queriesGoOnWhileStoresAreStoppedAndResumeOnceSilentOnesAreBack() {
+    begin("a b c");
+    kill("abc");
+    simulator.run(60_000);
+    assertTrue(takesASnapshot());
+
+    start("abc");
+    cutOff("ab");
+    simulator.run(60_000);
+    assertFalse(takesASnapshot());
+
+    cutOff("a");
+    simulator.run(1_000);
+    assertTrue(takesASnapshot());
   }
 
   @Test

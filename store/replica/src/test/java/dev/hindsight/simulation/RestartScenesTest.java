@@ -86,6 +86,16 @@ class RestartScenesTest extends Scene {
   }
 
   @Test
+  void aNodeThatWasNeverStartedIsNotWaitedForWhileTheStoresRunOn() {
+    begin("abc");
+    kill("p");
+    amend(new SetAddress("p", "somewhere:1"));
+    start("123");
+
+    assertServes();
+  }
+
+  @Test
   void aRemovedNodeThatNeverHeldAShardIsNotWaitedFor() {
     begin("abc");
     amend(

@@ -198,11 +198,11 @@ abstract class Scene {
     Plan.letters(nodes).forEach(node -> cluster.putBack(node, new SimulatedNode.Disk()));
   }
 
-  /** The gateways start again too, so that nobody remembers what came later. */
+  /** The gateways are wiped too, so that nobody remembers what came later. */
   void putBack(Map<String, SimulatedRaft.Disk> ledger) {
     simulator.note("put back the ledger");
     cluster.putBack(ledger);
-    SimulatedCluster.GATEWAYS.forEach(cluster::start);
+    cluster.wipeGateways();
   }
 
   void loseLedger() {

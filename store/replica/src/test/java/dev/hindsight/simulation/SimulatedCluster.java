@@ -1,12 +1,15 @@
 package dev.hindsight.simulation;
 
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.SimulatedClient;
 import dev.hindsight.ledger.keeper.Keeper;
 import dev.hindsight.ledger.leader.Machine;
 import dev.hindsight.ledger.member.Member;
+import dev.hindsight.ledger.protocol.HighWaterMark;
 import dev.hindsight.ledger.protocol.MemberStatus;
+import dev.hindsight.ledger.protocol.Safeguards;
 import dev.hindsight.ledger.protocol.Setup;
 import dev.hindsight.replica.SimulatedNode;
 import dev.hindsight.wire.Service;
@@ -22,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -53,6 +57,7 @@ final class SimulatedCluster {
   final Map<String, SimulatedNode> nodes = new TreeMap<>();
   private final Map<String, Seat> seats = new TreeMap<>();
   private final Map<String, Gateway> gateways = new HashMap<>();
+  private final Map<String, Supplier<HighWaterMark>> marks = new HashMap<>();
   private final List<Seat> replaced = new ArrayList<>();
   private final SimulatedRaft.World rafts;
   private List<String> configured;
@@ -137,6 +142,13 @@ final class SimulatedCluster {
       Simulator.Host host = simulator.boot(name);
       locateMembers(host);
       LedgerClient ledger = new SimulatedClient(host, members, simulator.random).following();
+      HighWaterMark saved = marks.getOrDefault(name, () -> HighWaterMark.NONE).get();
+      Supplier<HighWaterMark> mark =
+          () -> ledger.latest() == null ? saved : HighWaterMark.of(ledger.latest());
+      marks.put(name, mark);
+      host.serve(
+          Service.HIGH_WATER,
+          _ -> CompletableFuture.completedFuture(mark.get().encode(new Encoder()).toBytes()));
       gateways.put(
           name,
           new Gateway(
@@ -148,6 +160,12 @@ final class SimulatedCluster {
                   host.timers(),
                   simulator.random.nextLong())));
     }
+  }
+
+  /** Starts the gateways on empty disks. */
+  void wipeGateways() {
+    marks.clear();
+    GATEWAYS.forEach(this::start);
   }
 
   void revive(String name) {
@@ -181,7 +199,8 @@ final class SimulatedCluster {
             host,
             host::soon,
             () -> simulator.nowMillis() + clockError,
-            simulator.random);
+            simulator.random,
+            new Safeguards(GATEWAYS, simulator.leaseMillis));
     Member member = new Member(setup, raft, plan.cramped() ? 600 : Machine.RECENT_BYTES);
     host.serve(Service.LEDGER, member);
     member.start();

@@ -24,6 +24,10 @@ import java.util.stream.Collectors;
 /** Random requests, faults and commands within the fault model. Each seed has its own mix. */
 final class Storm {
   private static final int STEPS = 200;
+
+  /** Shorter than the usual one, so that leases run out, and are waited out, within a storm. */
+  private static final long LEASE_MILLIS = 1_000;
+
   private static final List<String> LAYOUTS =
       List.of(
           "abc def ghi",
@@ -58,6 +62,7 @@ final class Storm {
     this.busy = busy;
     simulator = new Simulator(seed);
     random = simulator.random;
+    simulator.leaseMillis = LEASE_MILLIS;
     String stores = simulator.pick(LAYOUTS);
     Plan plan =
         new Plan(Plan.of(stores).layout(), oneIn(6) ? 5 : 3, random.nextBoolean(), oneIn(3));

@@ -86,7 +86,13 @@ final class LedgerStart {
   /** Fails with what the ledger waits for, unless it comes to serve. */
   void run(List<String> waived, List<String> nodesOrZones, long history) throws IOException {
     List<String> lost = nodesOrZones.stream().flatMap(this::nodesOf).distinct().toList();
-    List<String> without = lost.stream().filter(config.namesWith(Role.REPLICA)::contains).toList();
+    List<String> without =
+        lost.stream()
+            .filter(
+                node ->
+                    config.node(node).has(Role.REPLICA)
+                        || (config.node(node).has(Role.GATEWAY) && nodesOrZones.contains(node)))
+            .toList();
     StartOrder order = new StartOrder(waived, without, history, List.of());
     if (order.mayForce()) {
       force(order, lost);

@@ -142,6 +142,11 @@ public final class Keeper implements Network.Handler {
         }
         yield CompletableFuture.completedFuture(encode(replicas.serving()));
       }
+      case PROMISE -> {
+        Notes known = notes;
+        yield (known == null ? open() : CompletableFuture.completedFuture(known))
+            .thenApply(own -> new Encoder().number(own.promise()).toBytes());
+      }
       case SURVEY -> survey(Survey.decode(in));
       case READ_LOG -> {
         LogPage.Request page = LogPage.Request.decode(in);

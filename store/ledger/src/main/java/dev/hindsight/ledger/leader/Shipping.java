@@ -276,7 +276,10 @@ final class Shipping {
       return refill(view);
     }
     if (cursor.duty == null) {
-      return new Keep.Retire();
+      // A refill sets aside what this log lacks, and fences its store. Retiring would delete it.
+      return last.era() == era || view.outline().lineage().contains(last)
+          ? new Keep.Retire()
+          : refill(view);
     }
     if (last.era() == era && last.index() >= view.lastIndex()) {
       return Keep.Append.NOTHING;

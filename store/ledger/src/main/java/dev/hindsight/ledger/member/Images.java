@@ -80,9 +80,7 @@ final class Images {
         || setup.home().nowMicros() > endMicros) {
       return serve.get();
     }
-    CompletableFuture<Boolean> rested = new CompletableFuture<>();
-    setup.home().after(POLL_MICROS, () -> rested.complete(true));
-    return rested.thenCompose(_ -> inTurn(request, serve, endMicros));
+    return setup.home().delay(POLL_MICROS).thenCompose(_ -> inTurn(request, serve, endMicros));
   }
 
   private static boolean isFirst(LogPage.Request request) {

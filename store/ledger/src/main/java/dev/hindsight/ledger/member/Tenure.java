@@ -2,6 +2,8 @@ package dev.hindsight.ledger.member;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.leader.Leader;
 import dev.hindsight.ledger.leader.Machine;
 import dev.hindsight.ledger.protocol.LedgerRequest;
@@ -35,11 +37,15 @@ final class Tenure {
    */
   private static final long CUT_OFF_MICROS = 2_000_000;
 
+  private static final String UNCONFIRMED =
+      "waiting for half of the stores to confirm that no other ledger has taken its place";
+
   final long era;
   final Machine machine;
   final Consensus.Group group;
   private final Setup setup;
   private final ReadService reads;
+  private final ReadLease readLease;
   private final Consumer<String> onOvertaken;
   private final LeaseExpiry lease = new LeaseExpiry();
   private @Nullable Leader leader;
@@ -63,12 +69,18 @@ final class Tenure {
     this.onOvertaken = onOvertaken;
     trusted = founder;
     reads = new ReadService(setup, machine);
+    readLease = new ReadLease(setup, era);
     ledMicros = setup.home().nowMicros();
   }
 
   CompletableFuture<byte[]> handle(LedgerRequest kind, Decoder in, byte[] request) {
     return switch (kind) {
-      case READ -> answering(true).read(in);
+      case READ -> {
+        if (serves() && readLease.awaitsStores()) {
+          throw new HindsightException(ErrorCode.STORE_UNREACHABLE, "the ledger is " + UNCONFIRMED);
+        }
+        yield answering(readLease.isHeld()).read(in);
+      }
       case FEED -> answering(true).blocks(in);
       case KEYS -> answering(true).keys(in.number());
       case NOTES -> answering(true).notes(in.number(), in.number(), in.number());
@@ -151,7 +163,7 @@ final class Tenure {
       leader = null;
     }
     long term = group.term();
-    if (leader == null && !closed && group.leads()) {
+    if (leader == null && !closed && group.leads() && !readLease.awaitsEarlier(machine.view())) {
       leader =
           new Leader(
               setup,
@@ -196,7 +208,12 @@ final class Tenure {
       return group.leader().isEmpty() ? "without a leader" : "falling behind";
     }
     if (!serves()) {
-      return "waiting for half of the stores to take its log";
+      return readLease.awaitsEarlier(machine.view())
+          ? "waiting some seconds for any earlier ledger to stop answering"
+          : "waiting for half of the stores to take its log";
+    }
+    if (!readLease.isHeld()) {
+      return UNCONFIRMED;
     }
     if (!canSync()) {
       return "waiting for its disk";
@@ -218,6 +235,7 @@ final class Tenure {
     if (!trusted) {
       catchUp();
     }
+    readLease.tend(machine.view());
     Optional<Leader> leading = leader().filter(_ -> serves());
     lease
         .due(machine.catalog(), TimeUnit.MICROSECONDS.toNanos(nowMicros))

@@ -72,7 +72,13 @@ public enum LedgerRequest {
   /** From level 2. Gives {@link HeldVersions}. */
   HELD,
   /** From level 2: a history, a store and a range of versions. Gives their unplaced deletes. */
-  UNPLACED_DELETES;
+  UNPLACED_DELETES,
+  /**
+   * From level 2, to a keeper. Gives the era that it has promised, without waiting for its disk.
+   */
+  PROMISE,
+  /** From level 2, to a gateway. Gives its {@link HighWaterMark}. */
+  HIGH_WATER;
 
   private static final LedgerRequest[] ALL = values();
 

@@ -1,6 +1,7 @@
 package dev.hindsight.ledger.protocol;
 
 import dev.hindsight.wire.CoreUse;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -10,6 +11,13 @@ public interface Scheduler extends Executor {
   long nowMicros();
 
   void after(long micros, Runnable task);
+
+  /** Completes on its thread. */
+  default CompletableFuture<?> delay(long micros) {
+    CompletableFuture<Boolean> passed = new CompletableFuture<>();
+    after(micros, () -> passed.complete(true));
+    return passed;
+  }
 
   /** How busy its machine's cores are, from 0 to 1. */
   default double coreUse() {

@@ -34,7 +34,8 @@ public record Setup(
     Scheduler home,
     Executor aside,
     LongSupplier timeOfDay,
-    RandomGenerator random) {
+    RandomGenerator random,
+    Safeguards safeguards) {
   public String self() {
     return network.self();
   }

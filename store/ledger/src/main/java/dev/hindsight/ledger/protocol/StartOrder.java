@@ -5,13 +5,15 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.state.Codec;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * An operator's order for a cold start. With any, a majority of the members is enough. One that
  * excuses something, or chooses a history, <i>forces</i> the start.
  *
  * @param waived the stores that are not waited for
- * @param without the replica nodes that are not waited for, or are known to have lost their log
+ * @param without the replica nodes that are not waited for, or are known to have lost their log,
+ *     and the gateways whose word is not taken
  * @param history the name of the one to go on from, or {@link #ANY_HISTORY}
  * @param settings those with which a forced start goes on
  */
@@ -23,6 +25,10 @@ public record StartOrder(
 
   public boolean mayForce() {
     return !waived.isEmpty() || !without.isEmpty() || history != ANY_HISTORY;
+  }
+
+  public StartOrder excusingOnly(Predicate<String> nodes) {
+    return new StartOrder(waived, without.stream().filter(nodes).toList(), history, settings);
   }
 
   public Encoder encode(Encoder out) {

@@ -5,6 +5,7 @@ import dev.hindsight.ledger.leader.Machine;
 import dev.hindsight.ledger.member.Member;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.MemberStatus;
+import dev.hindsight.ledger.protocol.Safeguards;
 import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.ledger.protocol.Setup;
 import dev.hindsight.wire.Network;
@@ -53,7 +54,8 @@ public final class LedgerServer implements AutoCloseable {
       List<String> members,
       List<String> replicaNodes,
       Layout firstLayout,
-      Consumer<List<Layout>> locator) {
+      Consumer<List<Layout>> locator,
+      Safeguards safeguards) {
     Setup setup =
         new Setup(
             network,
@@ -64,8 +66,22 @@ public final class LedgerServer implements AutoCloseable {
             new Scheduler.Loop(loop),
             ASIDE,
             System::currentTimeMillis,
-            new SplittableRandom(new SecureRandom().nextLong()));
+            new SplittableRandom(new SecureRandom().nextLong()),
+            safeguards);
     return new LedgerServer(folder, setup, SnapshotInterval.USUAL, MemberFolder.Room.OF_DISK);
+  }
+
+  /** The same for a cluster within one process, which needs no {@link Safeguards}. */
+  public static LedgerServer start(
+      Path folder,
+      Network network,
+      ScheduledExecutorService loop,
+      List<String> members,
+      List<String> replicaNodes,
+      Layout firstLayout,
+      Consumer<List<Layout>> locator) {
+    return start(
+        folder, network, loop, members, replicaNodes, firstLayout, locator, Safeguards.NONE);
   }
 
   /** Whether it takes reads and writes, leads or follows a leader, and can write its log. */

@@ -9,6 +9,7 @@ import dev.hindsight.ledger.keeper.Report;
 import dev.hindsight.ledger.keeper.Survey;
 import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.log.Position;
+import dev.hindsight.ledger.protocol.HighWaterMark;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.protocol.LogPage;
 import dev.hindsight.ledger.protocol.Setup;
@@ -43,6 +44,7 @@ public final class ColdStart {
 
   private static final long LOOK_MILLIS = 1_500;
   private static final long SEAL_MILLIS = 10_000;
+  private static final long RETRY_MICROS = 200_000;
 
   /** An era is a count and then random bits, so that two members never choose the same. */
   private static final int RANDOM_BITS = 32;
@@ -58,12 +60,14 @@ public final class ColdStart {
 
   private final Setup setup;
   private final Set<String> asked;
+  private final GatewayMarks gateways;
   private @Nullable Fetched fetched;
 
   /** It remembers the best log from one try to the next. */
   public ColdStart(Setup setup) {
     this.setup = setup;
     asked = new TreeSet<>(setup.replicaNodes());
+    gateways = new GatewayMarks(setup);
   }
 
   /** Fails with what must be waited for: as {@code STORE_UNREACHABLE} if that is replica nodes. */
@@ -73,9 +77,7 @@ public final class ColdStart {
             looked -> {
               long era =
                   eraAbove(
-                      looked.heard().reports().mapToLong(Report::era).max().orElse(0),
-                      looked.isForced() ? FORCED_STEP : 1,
-                      setup.random());
+                      looked.highestEra(), looked.isForced() ? FORCED_STEP : 1, setup.random());
               Candidates answering = looked.heard();
               return survey(
                       new Survey(era, null),
@@ -113,7 +115,9 @@ public final class ColdStart {
 
   private CompletableFuture<Hearing> look(
       List<String> members, int leastMembers, StartOrder order) {
-    return survey(Survey.LOOK, members, leastMembers, asked)
+    return gateways
+        .ask()
+        .thenCompose(_ -> survey(Survey.LOOK, members, leastMembers, asked))
         .thenCompose(heard -> hear(heard, Set.of(), order))
         .thenCompose(
             hearing -> {
@@ -121,6 +125,12 @@ public final class ColdStart {
                 return look(members, leastMembers, order);
               }
               hearing.requireEnough();
+              if (hearing.mayMissALaterLog() && gateways.areAwaited()) {
+                return setup
+                    .home()
+                    .delay(RETRY_MICROS)
+                    .thenCompose(_ -> look(members, leastMembers, order));
+              }
               return CompletableFuture.completedFuture(hearing);
             });
   }
@@ -168,14 +178,21 @@ public final class ColdStart {
               setup
                   .locator()
                   .accept(best.stages.stream().map(stage -> stage.catalog().layout()).toList());
+              Map<String, HighWaterMark> ahead =
+                  gateways.past(HighWaterMark.of(best.stages.getLast().catalog()));
               return new Hearing(
                   heard,
                   unwritable,
                   unusedNodes(best.stages.getLast()),
                   best.log.outline(),
                   best.stages,
-                  order);
+                  ahead,
+                  order.excusingOnly(node -> ahead.containsKey(node) || !isOnlyAGateway(node)));
             });
+  }
+
+  private boolean isOnlyAGateway(String node) {
+    return setup.safeguards().gateways().contains(node) && !asked.contains(node);
   }
 
   /** The replica nodes of this member's configuration that a log has neither used nor removed. */
@@ -220,12 +237,13 @@ public final class ColdStart {
             setup.aside()));
   }
 
-  /** Whether a replica has applied a commit past those that a log marks as settled. */
-  private static boolean hasUnsettledCommit(Candidates heard, KeptLog log) {
-    return heard
-        .reports()
-        .flatMap(report -> report.applied().values().stream())
-        .anyMatch(commit -> commit > log.state().catalog().version());
+  /** Whether a replica or a gateway has a commit past those that a log marks as settled. */
+  private boolean hasUnsettledCommit(Candidates heard, KeptLog log) {
+    return !gateways.past(HighWaterMark.of(log.state().catalog())).isEmpty()
+        || heard
+            .reports()
+            .flatMap(report -> report.applied().values().stream())
+            .anyMatch(commit -> commit > log.state().catalog().version());
   }
 
   private CompletableFuture<Seed> seed(Hearing hearing, long era) {

@@ -18,6 +18,7 @@ import dev.hindsight.ledger.keeper.Witnesses;
 import dev.hindsight.ledger.log.Entry;
 import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.log.Position;
+import dev.hindsight.ledger.protocol.HighWaterMark;
 import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.ledger.state.Keeping;
 import dev.hindsight.ledger.state.KeptLog;
@@ -27,7 +28,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,6 +42,7 @@ import java.util.stream.Stream;
  * @param unused replica nodes that the log knows nothing of, so that a later log may have moved
  *     stores to them
  * @param stages what the log leads through, from its last settled entry to its end
+ * @param gatewaysAhead those that have seen the ledger get past that end
  */
 record Hearing(
     Candidates heard,
@@ -46,6 +50,7 @@ record Hearing(
     List<String> unused,
     Outline best,
     List<Stage> stages,
+    Map<String, HighWaterMark> gatewaysAhead,
     StartOrder order) {
   /** A forced start skips so many versions, up to a thousand times, past any that it cannot see. */
   private static final long SKIP = 1_000_000_000;
@@ -71,7 +76,8 @@ record Hearing(
     KeptLog trial =
         log.unsettled().stream()
                 .map(Entry::content)
-                .anyMatch(each -> each.reconfigures() || (withCommits && each.stores() != 0))
+                .anyMatch(
+                    each -> each.reconfigures() || (withCommits && each.commands().length > 0))
             ? KeptLog.of(log.image())
             : log;
     List<Stage> stages =
@@ -91,6 +97,13 @@ record Hearing(
           });
     }
     return stages;
+  }
+
+  long highestEra() {
+    return Stream.concat(
+            heard.reports().map(Report::era),
+            gatewaysAhead.values().stream().map(HighWaterMark::era))
+        .reduce(0L, Math::max);
   }
 
   /** The nodes that must be asked. */
@@ -143,6 +156,7 @@ record Hearing(
     return !order.waived().isEmpty()
         || order.history() != StartOrder.ANY_HISTORY
         || order.without().stream().anyMatch(this::isAhead)
+        || order.without().stream().anyMatch(gatewaysAhead::containsKey)
         || !order.without().stream()
             .allMatch(node -> witnesses().has(node, notes -> notes.standing() != Standing.EMPTY));
   }
@@ -163,7 +177,7 @@ record Hearing(
             .filter(node -> !placed.contains(node))
             .filter(node -> !heard.nodes().containsKey(node) && !order.without().contains(node))
             .toList();
-    if (!strangers.isEmpty()) {
+    if (!strangers.isEmpty() && !isSurelyLatest()) {
       throw new HindsightException(
           ErrorCode.STORE_UNREACHABLE,
           "%s, where %s may have moved: start them, on empty folders if their disks are gone. If they were removed, copy the present cluster.json to the ledger's members and restart those. Only 'cluster ledger-rebuild --without' goes on without them"
@@ -172,6 +186,76 @@ record Hearing(
     }
     if (!isForced()) {
       requireNoLaterData();
+    }
+    if (mayMissALaterLog()) {
+      requireNoGatewayAhead();
+    }
+  }
+
+  /** Whether keepers that have not restarted make a quorum, so that no later entry has settled. */
+  private boolean isSurelyLatest() {
+    Predicate<String> unbroken =
+        node -> witnesses().has(node, notes -> notes.standing() == Standing.CURRENT);
+    return isQuorum((_, keepers) -> Roster.isMajority(keepers, unbroken));
+  }
+
+  private boolean isQuorum(BiPredicate<Store, List<String>> counts) {
+    return stages.stream()
+        .allMatch(
+            stage ->
+                stage
+                    .roster()
+                    .isQuorum(
+                        stage.roster().keepers().entrySet().stream()
+                            .filter(
+                                store ->
+                                    counts.test(
+                                        stage.catalog.layout().store(store.getKey()),
+                                        store.getValue()))
+                            .count()));
+  }
+
+  /**
+   * Whether some replica node is silent, or some keeper has lost its log. If not, and the log is
+   * outdated even so, an operator has put back the whole cluster.
+   */
+  boolean mayMissALaterLog() {
+    Stage last = stages.getLast();
+    return !isYoung()
+        && (Stream.concat(
+                    nodes().stream(),
+                    last.keeping.known().stream().filter(node -> !last.hasRemoved(node)))
+                .anyMatch(node -> !heard.nodes().containsKey(node))
+            || last.roster().keepers().values().stream()
+                .flatMap(List::stream)
+                .anyMatch(this::isEmpty));
+  }
+
+  private boolean isEmpty(String node) {
+    return witnesses().has(node, notes -> notes.standing() == Standing.EMPTY);
+  }
+
+  /**
+   * A forced start knowingly leaves behind other histories, and what only waived stores hold. But
+   * if the stores that it hears are a quorum, they have all that has settled, unless a disk is old.
+   */
+  private void requireNoGatewayAhead() {
+    boolean expectsAll =
+        order.history() == StartOrder.ANY_HISTORY
+            && isQuorum((store, _) -> !order.waived().contains(store.name()));
+    List<String> ahead =
+        gatewaysAhead.entrySet().stream()
+            .filter(
+                mark ->
+                    !isForced()
+                        || (expectsAll && mark.getValue().history() == best.ancestry().name()))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!ahead.isEmpty() && ahead.stream().noneMatch(order.without()::contains)) {
+      throw new HindsightException(
+          ErrorCode.STORE_UNREACHABLE,
+          "a log with the commits that %1$s has seen: start all replica nodes, on their latest disks. If those are gone, add '--without %1$s' to 'cluster ledger-rebuild', which goes on without those commits"
+              .formatted(ahead.getFirst()));
     }
   }
 
@@ -294,7 +378,7 @@ record Hearing(
             .flatMap(store -> keeperSets(store).stream())
             .flatMap(List::stream)
             .distinct()
-            .filter(node -> witnesses().has(node, notes -> notes.standing() == Standing.EMPTY))
+            .filter(this::isEmpty)
             .collect(Collectors.joining(", "));
     return empty.isEmpty() || silent.stream().noneMatch(order.without()::contains)
         ? ""
@@ -315,7 +399,7 @@ record Hearing(
             .flatMap(store -> keeperSets(store).stream())
             .flatMap(List::stream)
             .distinct()
-            .filter(node -> witnesses().has(node, notes -> notes.standing() == Standing.EMPTY))
+            .filter(this::isEmpty)
             .filter(
                 node ->
                     requireNonNull(heard.nodes().get(node)).applied().values().stream()
@@ -412,7 +496,9 @@ record Hearing(
     }
     long furthest =
         Stream.concat(
-                heard.histories().stream().map(Ancestry::firstVersion),
+                Stream.concat(
+                    heard.histories().stream().map(Ancestry::firstVersion),
+                    gatewaysAhead.values().stream().map(HighWaterMark::version)),
                 heard.reports().flatMap(report -> report.applied().values().stream()))
             .reduce(stages.getLast().catalog.version(), Math::max);
     List<Long> replaced =

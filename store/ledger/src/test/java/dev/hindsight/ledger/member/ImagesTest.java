@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.ledger.protocol.LogPage;
+import dev.hindsight.ledger.protocol.Safeguards;
 import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.ledger.protocol.Setup;
 import java.util.ArrayList;
@@ -30,7 +31,8 @@ class ImagesTest implements Scheduler {
               this,
               this,
               () -> 0,
-              new Random(1)));
+              new Random(1),
+              Safeguards.NONE));
   private long nowMicros;
   private int made;
 

@@ -17,6 +17,7 @@ import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.MemberGuard;
 import dev.hindsight.ledger.protocol.MemberIdentity;
 import dev.hindsight.ledger.protocol.MemberStatus;
+import dev.hindsight.ledger.protocol.Safeguards;
 import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.ledger.protocol.Setup;
 import dev.hindsight.wire.Fiber;
@@ -116,7 +117,8 @@ public final class TestLedger implements AutoCloseable {
             new Scheduler.Loop(home),
             Thread::startVirtualThread,
             System::currentTimeMillis,
-            new Random());
+            new Random(),
+            Safeguards.NONE);
     servers.put(
         name,
         new LedgerServer(

@@ -12,6 +12,7 @@ import dev.hindsight.ledger.keeper.Survey;
 import dev.hindsight.ledger.log.LegacyOutlines;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LogPage;
+import dev.hindsight.ledger.protocol.Safeguards;
 import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.ledger.protocol.Setup;
 import dev.hindsight.ledger.protocol.StartOrder;
@@ -67,7 +68,8 @@ class UpgradedStartTest {
               new Scheduler.Loop(network.loops().next()),
               Runnable::run,
               () -> 0,
-              new Random(0));
+              new Random(0),
+              Safeguards.NONE);
 
       ColdStart.Seed seed = new ColdStart(setup).run(members, 1, StartOrder.UNFORCED).join();
 

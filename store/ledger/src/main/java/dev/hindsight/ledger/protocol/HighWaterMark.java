@@ -1,0 +1,36 @@
+package dev.hindsight.ledger.protocol;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.FirstEra;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+
+/**
+ * How far a gateway has seen the ledger get. All of that had settled, so a log that ends earlier is
+ * outdated.
+ *
+ * @param firstEra see {@link FirstEra}
+ * @param history its name
+ */
+public record HighWaterMark(long firstEra, long history, long era, long version) {
+  public static final HighWaterMark NONE = new HighWaterMark(FirstEra.UNKNOWN, 0, 0, 0);
+
+  public static HighWaterMark of(Catalog seen) {
+    return new HighWaterMark(
+        seen.history().firstEra(), seen.history().name(), seen.history().era(), seen.version());
+  }
+
+  /** A mark of an earlier era is not, since a cold start has dealt with it. */
+  public boolean isPast(HighWaterMark other) {
+    return !FirstEra.differ(firstEra, other.firstEra)
+        && (era > other.era || (era == other.era && version > other.version));
+  }
+
+  public Encoder encode(Encoder out) {
+    return out.number(firstEra).number(history).number(era).number(version);
+  }
+
+  public static HighWaterMark decode(Decoder in) {
+    return new HighWaterMark(in.number(), in.number(), in.number(), in.number());
+  }
+}

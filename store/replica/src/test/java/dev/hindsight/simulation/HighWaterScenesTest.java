@@ -1,0 +1,115 @@
+package dev.hindsight.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.LayoutChange.AddFollower;
+import dev.hindsight.catalog.LayoutChange.AddVoter;
+import dev.hindsight.catalog.LayoutChange.DropNode;
+import dev.hindsight.ledger.keeper.Standing;
+import dev.hindsight.replica.SimulatedNode;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/**
+ * So many disks are lost, old or out of reach that only gateways know how far the ledger had got.
+ */
+class HighWaterScenesTest extends Scene {
+  private Request writeAndRead() {
+    Request request = write("A");
+    cluster.await(cluster.clients.snapshot(GATEWAY)).orElseThrow();
+    return request;
+  }
+
+  /** The first shard moves from a to p. Then p is down, and all else is put back to before that. */
+  private Request putBackToBeforeADrain() {
+    begin("a,p");
+    Map<String, SimulatedRaft.Disk> ledger = cluster.copyOfLedger();
+    SimulatedNode.Disk old = cluster.copyOf("a");
+    amend(new AddFollower(0, "p"));
+    simulator.run(3_000);
+    amend(new AddVoter(0, "p"), new DropNode(0, "a"));
+    awaitStanding("a", Standing.RETIRED);
+    Request request = writeAndRead();
+    kill("pG");
+    cluster.putBack("a", old);
+    cluster.putBack(ledger);
+    return request;
+  }
+
+  @Test
+  void aLedgerFromBeforeADrainWaitsForTheNewKeepers() {
+    Request request = putBackToBeforeADrain();
+    kill("SO");
+    simulator.run(3_000);
+    start("G");
+
+    assertWaitsFor("the commits that G has seen");
+    start("p");
+    assertServes();
+    assertTrue(isExecuted(request));
+  }
+
+  @Test
+  void aHistoryThatAForcedStartHasReplacedDoesNotStartAgain() {
+    begin("a b c");
+    kill("bc");
+    waive("BC");
+    Request request = writeAndRead();
+    kill("a");
+    wipe("pqr");
+    cluster.putBack(cluster.emptyLedger());
+    start("bcGSO");
+
+    assertWaitsFor("the commits that G has seen");
+    start("a");
+    assertServes();
+    assertTrue(isExecuted(request));
+  }
+
+  /** Only a and b have the write. Then b dies, a is put back, and the ledger is lost. */
+  private Request loseAWriteToAnOldDisk() {
+    begin("abc");
+    SimulatedNode.Disk old = cluster.copyOf("a");
+    starve("c");
+    Request request = writeAndRead();
+    kill("b");
+    cluster.putBack("a", old);
+    cluster.putBack(cluster.emptyLedger());
+    starve("");
+    return request;
+  }
+
+  @Test
+  void aStartWithoutANodeDoesNotTrustAnOldDisk() {
+    Request request = loseAWriteToAnOldDisk();
+
+    assertContains("--without G", force("", "b"));
+    start("b");
+    assertServes();
+    assertTrue(isExecuted(request));
+  }
+
+  @Test
+  void anOperatorCanGiveUpWhatAGatewayHasSeen() {
+    loseAWriteToAnOldDisk();
+
+    assertEquals("", force("", "bG"));
+    assertServes();
+    start("b");
+    assertFenced("A");
+  }
+
+  @Test
+  void aDeadGatewayHoldsUpNoStartAndExcusingOneThatIsNotAheadForcesNothing() {
+    begin("a b c");
+    writeAndRead();
+    kill("cS");
+    cutPower();
+    assertServes();
+
+    assertEquals("", force("", "G"));
+    assertServes();
+    assertEquals(0, catalog().history().name());
+  }
+}
