@@ -227,6 +227,24 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
     return remains.values().stream().flatMap(node -> node.shards().stream()).toList();
   }
 
+  /**
+   * The folders of its live shards that were set aside although no forced start has left them
+   * behind.
+   */
+  List<FoundReplica> setAsideInThisHistory() {
+    return replicas().stream()
+        .filter(replica -> replica.setAside() && replica.lastCommit() > 0)
+        .filter(
+            replica ->
+                replica.provenance() != null
+                    && replica.provenance().history() == present.catalog().history().name())
+        .filter(
+            replica ->
+                present.shards().stream()
+                    .anyMatch(shard -> replica.isOf(present.layout(), shard.id())))
+        .toList();
+  }
+
   /** Replays the logs that have fenced it, and gives them with the furthest last. It blocks. */
   List<Branch> lostBranches(Network network, Path scratch) throws IOException {
     List<Branch> branches = new ArrayList<>();

@@ -320,6 +320,10 @@ public final class Salvage {
         writes.save(branch, staying);
       }
     }
+    for (Remains.FoundReplica late :
+        lost.isEmpty() ? fenced.setAsideInThisHistory() : List.<Remains.FoundReplica>of()) {
+      writes.save(late);
+    }
     saved.put(forLoad, writes);
     return writes;
   }

@@ -3,6 +3,7 @@ package dev.hindsight.replica;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.Quad;
+import dev.hindsight.replica.Remains.FoundReplica;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.StoredView;
@@ -65,22 +66,67 @@ public final class SavedWrites {
       Folders.create(work);
       Content own = contentOf(leaving, shared, Long.MAX_VALUE);
       String name = "version-" + last + "-of-history-" + leaving.catalog().history().name();
-      if (!own.whole) {
-        gaps.add("no node has all of the store as of version " + last);
-        name += "-in-part";
-      }
       Optional<List<Path>> base = commonContent(leaving, staying, shared);
-      List<Path> before =
-          base.isPresent() ? base.get() : contentOf(staying, shared, Long.MAX_VALUE).segments;
-      Difference added = new Difference(own.segments, before);
-      // What a shard lacks because it could not be read is not known to have been deleted.
-      Difference deleted = own.whole ? new Difference(before, own.segments) : Difference.NONE;
-      write(name, added, base.isPresent() ? deleted : Difference.NONE, false);
-      if (base.isEmpty()) {
-        write(name + "-deletions", Difference.NONE, deleted, true);
-      }
+      save(
+          name,
+          last,
+          own,
+          base.isPresent() ? base.get() : contentOf(staying, shared, Long.MAX_VALUE).segments,
+          base.isPresent());
     } finally {
       Folders.delete(work);
+    }
+  }
+
+  /** For a folder that was set aside for commits which no log describes. */
+  void save(FoundReplica folder) throws IOException {
+    Branch present = fenced.present();
+    Path scratch = work.resolve("replay");
+    try {
+      Folders.create(work);
+      ShardReplay leaving = ShardReplay.ofFolder(network, folder, fenced, scratch);
+      ShardReplay.Result own = leaving.exportTo(work, Long.MAX_VALUE);
+      ShardReplay staying =
+          new ShardReplay(
+              network, present, present.layout().shard(folder.shard()), fenced, scratch);
+      ShardReplay.Result before = staying.exportTo(work, Long.MAX_VALUE);
+      if (leaving.shares(folder.lastCommit(), staying)) {
+        return;
+      }
+      long shared = leaving.partsFrom(staying).orElse(-1);
+      for (ShardReplay side : List.of(leaving, staying)) {
+        if (shared >= 0 && before.reached() != shared) {
+          ShardReplay.Result common = side.exportTo(work, shared);
+          before = common.reached() == shared ? common : before;
+        }
+      }
+      save(
+          "version-%d-of-shard-%d-on-%s"
+              .formatted(folder.lastCommit(), folder.shard(), folder.files().node()),
+          folder.lastCommit(),
+          new Content(own.segment().stream().toList(), own.reached() == folder.lastCommit()),
+          before.segment().stream().toList(),
+          before.reached() == shared);
+    } finally {
+      Folders.delete(work);
+    }
+  }
+
+  /**
+   * @param isCommon whether the content before is that of when the sides parted, and not the other
+   *     side's last
+   */
+  private void save(String stem, long last, Content own, List<Path> before, boolean isCommon)
+      throws IOException {
+    String name = own.whole ? stem : stem + "-in-part";
+    if (!own.whole) {
+      gaps.add("no node has all of the store as of version " + last);
+    }
+    // What a shard lacks because it could not be read is not known to have been deleted.
+    Difference deleted = own.whole ? new Difference(before, own.segments) : Difference.NONE;
+    write(name, new Difference(own.segments, before), isCommon ? deleted : Difference.NONE, false);
+    if (!isCommon) {
+      write(name + "-deletions", Difference.NONE, deleted, true);
     }
   }
 

@@ -27,6 +27,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,7 @@ final class ShardReplay {
   /** Whether a folder's commits count even if the branch lacks them, since their log is gone. */
   private final boolean trustsFolders;
 
+  private final boolean readsBranch;
   private final long lastShared;
 
   /** Whether no node has a commit or a lost log of any shard of the store. */
@@ -72,7 +74,8 @@ final class ShardReplay {
         found,
         scratch,
         branch.partsFrom(found.present()),
-        branch == found.present());
+        branch == found.present(),
+        null);
   }
 
   /**
@@ -87,7 +90,15 @@ final class ShardReplay {
       FencedStore found,
       Path scratch,
       long lastShared) {
-    return new ShardReplay(network, branch, shard, found, scratch, lastShared, false);
+    return new ShardReplay(network, branch, shard, found, scratch, lastShared, false, null);
+  }
+
+  /** One that takes only the commits of one folder, which no log describes. */
+  static ShardReplay ofFolder(
+      Network network, FoundReplica folder, FencedStore found, Path scratch) {
+    Branch present = found.present();
+    return new ShardReplay(
+        network, present, present.layout().shard(folder.shard()), found, scratch, 0, true, folder);
   }
 
   private ShardReplay(
@@ -97,13 +108,16 @@ final class ShardReplay {
       FencedStore found,
       Path scratch,
       long lastShared,
-      boolean trustsFolders) {
+      boolean trustsFolders,
+      @Nullable FoundReplica only) {
+    readsBranch = only == null;
     this.network = network;
     this.branch = branch;
     this.shard = shard;
     this.trustsFolders = trustsFolders;
     storeIsGone =
         trustsFolders
+            && readsBranch
             && branch.shards().stream().noneMatch(found::isStranded)
             && found.replicas().stream()
                 .allMatch(replica -> replica.setAside() || replica.lastCommit() == 0);
@@ -114,19 +128,37 @@ final class ShardReplay {
       ancestors.add(branch.layout().shard(id));
     }
     replicas =
-        found.replicas().stream()
-            .filter(replica -> stranded || !(trustsFolders && replica.setAside()))
-            .filter(
-                replica ->
-                    ancestors.stream().anyMatch(each -> replica.isOf(branch.layout(), each.id())))
-            .sorted(Comparator.comparingLong(FoundReplica::flushedVersion).reversed())
-            .toList();
+        only != null
+            ? List.of(only)
+            : found.replicas().stream()
+                .filter(replica -> stranded || !(trustsFolders && replica.setAside()))
+                .filter(
+                    replica ->
+                        ancestors.stream()
+                            .anyMatch(each -> replica.isOf(branch.layout(), each.id())))
+                .sorted(Comparator.comparingLong(FoundReplica::flushedVersion).reversed())
+                .toList();
   }
 
   /** Whether a commit that an export reached is known to be the shard's last up to a version. */
   boolean isLastThrough(long commit, long version) {
     Link next = links.get(commit);
     return commit == branch.lastCommit(shard.id()) || (next != null && next.version() > version);
+  }
+
+  /** After both have exported: the first commit that they follow with different writes. */
+  OptionalLong partsFrom(ShardReplay other) {
+    return links.values().stream()
+        .filter(link -> !other.links.getOrDefault(link.previous(), link).equals(link))
+        .mapToLong(Link::previous)
+        .min();
+  }
+
+  /** After both have exported: whether both give a version to the same write. */
+  boolean shares(long version, ShardReplay other) {
+    return links.values().stream()
+        .anyMatch(
+            link -> link.version() == version && link.equals(other.links.get(link.previous())));
   }
 
   /** Applies no commit after a version. */
@@ -136,7 +168,7 @@ final class ShardReplay {
       return new Result(0, Optional.empty());
     }
     try {
-      for (Shard each : ancestors) {
+      for (Shard each : readsBranch ? ancestors : List.<Shard>of()) {
         branch
             .linksOf(each.id())
             .values()

@@ -6,6 +6,7 @@ import static dev.hindsight.replica.LocalCluster.await;
 import static dev.hindsight.replica.LocalCluster.insert;
 import static dev.hindsight.replica.LocalCluster.quads;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
@@ -152,6 +153,12 @@ class LostCommitsTest {
     await(() -> Files.exists(folder.resolve("d/aside/shard-1.1")));
     Salvage salvage = cluster.salvage("left");
     salvage.export();
+    List<SavedWrites.Patch> patches = salvage.save(false).patches();
+    assertEquals(1, patches.size());
+    SavedWrites.Patch patch = patches.getFirst();
+    assertEquals(new SavedWrites.Patch(patch.file(), lost.size(), 0, false), patch);
+    String rows = Files.readString(patch.file());
+    lost.forEach(quad -> assertTrue(rows.contains("A " + quad.subject() + " "), rows));
     salvage.discard();
 
     cluster.awaitReady();
