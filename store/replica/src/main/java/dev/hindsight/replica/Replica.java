@@ -40,6 +40,10 @@ final class Replica {
   }
 
   private static final long READER_WAIT_MILLIS = 5_000;
+
+  /** How long a commit that was waited for in vain counts. The caller may have been mistaken. */
+  private static final long OVERDUE_MILLIS = 30_000;
+
   private static final int MAX_READERS = 16_384;
 
   /** The ledger holds 8 MiB of a shard's writes until they are reported, and then refuses more. */
@@ -81,6 +85,10 @@ final class Replica {
   private boolean syncing;
   private boolean getsBatches;
   private boolean skippedReport;
+  private long overdueUntilMillis;
+
+  /** The last commit that was waited for in vain, or 0. */
+  private volatile long overdue;
 
   /** Counted only up to many, so that readers do not contend for it. */
   private final AtomicInteger reads = new AtomicInteger();
@@ -189,6 +197,14 @@ final class Replica {
   /** It takes no lock. */
   boolean isServing() {
     return readable >= 0 && answers(history());
+  }
+
+  /**
+   * A write that commits while most replicas lag is neither confirmed nor refused. It takes no
+   * lock.
+   */
+  boolean takesWrites() {
+    return hasApplied(overdue) && isServing();
   }
 
   State state() {
@@ -309,7 +325,7 @@ final class Replica {
   }
 
   private CompletableFuture<Void> hold(ReplicaRequest.Stage request) {
-    if (state != State.SERVING) {
+    if (state != State.SERVING || !hasApplied(overdue)) {
       throw notReady();
     }
     if (backlog.isFull()) {
@@ -419,7 +435,13 @@ final class Replica {
     whileAlive(
         () -> {
           long now = world.timers().nowMillis();
-          failReaders(reader -> reader.deadlineMillis() <= now);
+          List<Reader> late = failReaders(reader -> reader.deadlineMillis() <= now);
+          if (!late.isEmpty()) {
+            overdue = late.stream().mapToLong(Reader::commit).min().orElseThrow();
+            overdueUntilMillis = now + OVERDUE_MILLIS;
+          } else if (now > overdueUntilMillis) {
+            overdue = 0;
+          }
           doubtedSinceTick = false;
           wasOftenRead = reads.getAndSet(0) >= MANY_READS_PER_TICK;
           if (answers(history())) {
@@ -483,10 +505,11 @@ final class Replica {
         });
   }
 
-  private void failReaders(Predicate<Reader> which) {
+  private List<Reader> failReaders(Predicate<Reader> which) {
     List<Reader> failed = readers.stream().filter(which).toList();
     readers.removeIf(which);
     failed.forEach(reader -> reader.caughtUp().completeExceptionally(notReady()));
+    return failed;
   }
 
   private HindsightException notReady() {

@@ -125,7 +125,7 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
     int count = 0;
     for (int shard : here) {
       Replica replica = replicaOf(shard);
-      if (replica != null && replica.isServing()) {
+      if (replica != null && replica.takesWrites()) {
         serving[count++] = shard;
       }
     }

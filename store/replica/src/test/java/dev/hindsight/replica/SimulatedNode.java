@@ -377,7 +377,7 @@ public final class SimulatedNode implements Replicas {
   @Override
   public int[] serving() {
     return shards.keySet().stream()
-        .filter(shard -> replicaOf(shard) != null && replicaOf(shard).isServing())
+        .filter(shard -> replicaOf(shard) != null && replicaOf(shard).takesWrites())
         .mapToInt(shard -> shard)
         .toArray();
   }

@@ -3,13 +3,11 @@ package dev.hindsight.simulation;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Most replicas of a shard run, but cannot catch up. */
 class LaggingShardScenesTest extends Scene {
   /** The first write finds out that they are behind. The second need not have been committed. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aWriteToAShardThatIsKnownToLagIsRefusedOrAcknowledged() {
     begin("abc");
     deafen("bc");
