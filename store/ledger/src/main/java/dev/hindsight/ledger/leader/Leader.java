@@ -1,5 +1,7 @@
 package dev.hindsight.ledger.leader;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -18,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** A member's work while it leads, in one term. Its methods are for the member's thread. */
 public final class Leader {
@@ -127,12 +128,17 @@ public final class Leader {
   /** The repeat of a write that has been executed needs no new entry. */
   private CompletableFuture<Outcome> turnAway(Command command, String why) {
     Outcome refusal = new Outcome.Refused(Outcome.Reason.UNAVAILABLE, why);
-    return command instanceof Command.Recall(String key)
-            && machine.<@Nullable Outcome>read(state -> state.recall(key))
-                instanceof Outcome.Duplicate first
-        ? Announcer.announce(setup, machine, machine.catalog().version())
-            .thenApply(known -> known ? acknowledgements.lessConfirmed(first) : refusal)
-        : CompletableFuture.completedFuture(refusal);
+    if (!(command instanceof Command.Recall(String key))) {
+      return CompletableFuture.completedFuture(refusal);
+    }
+    return machine
+        .read(state -> requireNonNullElse(state.recall(key), refusal))
+        .thenCompose(
+            earlier ->
+                earlier instanceof Outcome.Duplicate first
+                    ? Announcer.announce(setup, machine, machine.catalog().version())
+                        .thenApply(known -> known ? acknowledgements.lessConfirmed(first) : refusal)
+                    : CompletableFuture.completedFuture(refusal));
   }
 
   /** Gives the index of an entry that is made after the call, once it is committed. */
@@ -235,7 +241,7 @@ public final class Leader {
     View view = machine.view();
     if (setup.home().nowMicros() - tickedMicros > TICK_MICROS && view.hasBegun()) {
       tickedMicros = setup.home().nowMicros();
-      if (machine.read(LedgerState::floor) < view.catalog().version()
+      if (machine.read(LedgerState::floor).getNow(0L) < view.catalog().version()
           || !view.keeping().candidates().isEmpty()) {
         offer(new Command.Tick());
       }

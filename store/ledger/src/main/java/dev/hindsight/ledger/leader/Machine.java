@@ -21,11 +21,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
  * A member's {@link KeptLog} in one era, as Raft drives it. One thread at a time gives it entries;
@@ -49,10 +50,14 @@ public final class Machine {
   private final long mostRecentBytes;
   private final MemberGuard guard;
 
-  /** Held while the log changes. Whoever changes it also holds the machine's own monitor. */
+  /** Held while the state is read. Whoever changes the log holds the machine's own monitor. */
   private final Object readers = new Object();
 
   private KeptLog log = new KeptLog(Outline.EMPTY, new LedgerState(Layout.EMPTY));
+
+  /** Not done while the state changes. It is replaced under the readers' lock. */
+  private CompletableFuture<Boolean> execution = CompletableFuture.completedFuture(true);
+
   private long recentBytes;
   private long lastDue;
   private List<Long> markings = Collections.nCopies(Store.MAX_STORES, 0L);
@@ -105,9 +110,24 @@ public final class Machine {
     onCommit = listener;
   }
 
-  public <T extends @Nullable Object> T read(Function<LedgerState, T> reader) {
+  /**
+   * A wide commit takes a while, so a reader that meets an execution runs after it, on its thread.
+   */
+  public <T> CompletableFuture<T> read(Function<LedgerState, T> reader) {
+    CompletableFuture<Boolean> running;
     synchronized (readers) {
-      return reader.apply(log.state());
+      if (execution.isDone()) {
+        return CompletableFuture.completedFuture(reader.apply(log.state()));
+      }
+      running = execution;
+    }
+    return running.thenCompose(_ -> read(reader));
+  }
+
+  /** False during an execution, which is followed by an {@linkplain #onAdvance advance}. */
+  public boolean isNow(Predicate<LedgerState> test) {
+    synchronized (readers) {
+      return execution.isDone() && test.test(log.state());
     }
   }
 
@@ -136,8 +156,14 @@ public final class Machine {
   public synchronized int commit(long term, Proposal content) {
     Entry entry = log.next(term, content);
     Recorder recorder = new Recorder();
+    CompletableFuture<Boolean> running = new CompletableFuture<>();
     synchronized (readers) {
+      execution = running;
+    }
+    try {
       log.append(entry, recorder);
+    } finally {
+      running.complete(true);
     }
     remember(entry);
     if (recorder.stores != 0) {

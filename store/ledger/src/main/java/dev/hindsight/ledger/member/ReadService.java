@@ -10,6 +10,7 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
+import dev.hindsight.ledger.CommitNotes;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.leader.Announcer;
 import dev.hindsight.ledger.leader.Machine;
@@ -131,70 +132,65 @@ final class ReadService {
     long after = in.signed();
     long knownEpoch = in.signed();
     long waitMillis = in.number();
-    ShardCommits now = commits(shard, after);
-    // A voter can do nothing with a commit until its store holds it, which takes a moment longer.
-
-    Predicate<ShardCommits> isUseful = known -> Math.min(known.lastCommit(), known.held()) > after;
-    if (waitMillis == 0 || isUseful.test(now)) {
-      return CompletableFuture.completedFuture(Codec.commits(new Encoder(), now).toBytes());
+    if (shard >= machine.catalog().layout().shards().size()) {
+      throw new HindsightException(ErrorCode.NOT_READY, "the ledger knows no shard " + shard);
     }
-    return watch(() -> isUseful.test(commits(shard, after)) || isNewerThan(knownEpoch), waitMillis)
-        .thenApply(_ -> Codec.commits(new Encoder(), commits(shard, after)).toBytes());
+    // A voter can do nothing with a commit until its store holds it, which takes a moment longer.
+    Predicate<LedgerState> isUseful =
+        state -> {
+          ShardCommits known = commits(state, shard, after);
+          return Math.min(known.lastCommit(), known.held()) > after;
+        };
+    return watch(() -> machine.isNow(isUseful) || isNewerThan(knownEpoch), waitMillis)
+        .thenCompose(_ -> machine.read(state -> commits(state, shard, after)))
+        .thenApply(known -> Codec.commits(new Encoder(), known).toBytes());
   }
 
   /**
    * Includes commits that this member has heard of and not yet applied: queries may have seen them.
    */
-  private ShardCommits commits(int shard, long after) {
-    if (shard >= machine.catalog().layout().shards().size()) {
-      throw new HindsightException(ErrorCode.NOT_READY, "the ledger knows no shard " + shard);
-    }
-    return machine.read(
-        state -> {
-          ShardCommits applied = state.commits(shard, after);
-          List<ShardCommits.Link> links = new ArrayList<>(applied.links());
-          boolean whole =
-              after >= applied.truncatedThrough() && links.size() < ShardHistory.LINKS_PER_REPLY;
-          Map<WriteId, byte[]> carried = new HashMap<>(applied.carried());
-          int carriedBytes = 0;
-          long last = applied.lastCommit();
-          long version = state.catalog().version();
-          for (Change change : changesAfter(version)) {
-            version++;
-            if (change instanceof CommitRecord record
-                && Arrays.binarySearch(record.shards(), shard) >= 0) {
-              if (whole && version > after) {
-                links.add(new ShardCommits.Link(version, last, record.id()));
-                carriedBytes += record.carried().length;
-                if (carriedBytes <= Limits.BATCH_BYTES) {
-                  carried.put(record.id(), record.carried());
-                }
-              }
-              last = version;
-            }
+  private ShardCommits commits(LedgerState state, int shard, long after) {
+    ShardCommits applied = state.commits(shard, after);
+    List<ShardCommits.Link> links = new ArrayList<>(applied.links());
+    boolean whole =
+        after >= applied.truncatedThrough() && links.size() < ShardHistory.LINKS_PER_REPLY;
+    Map<WriteId, byte[]> carried = new HashMap<>(applied.carried());
+    int carriedBytes = 0;
+    long last = applied.lastCommit();
+    long version = state.catalog().version();
+    for (Change change : changesAfter(version)) {
+      version++;
+      if (change instanceof CommitRecord record
+          && Arrays.binarySearch(record.shards(), shard) >= 0) {
+        if (whole && version > after) {
+          links.add(new ShardCommits.Link(version, last, record.id()));
+          carriedBytes += record.carried().length;
+          if (carriedBytes <= Limits.BATCH_BYTES) {
+            carried.put(record.id(), record.carried());
           }
-          return new ShardCommits(
-              links,
-              last,
-              applied.truncatedThrough(),
-              applied.layoutEpoch(),
-              applied.floor(),
-              held(state, state.catalog().layout().shard(shard)),
-              applied.history(),
-              carried);
-        });
+        }
+        last = version;
+      }
+    }
+    return new ShardCommits(
+        links,
+        last,
+        applied.truncatedThrough(),
+        applied.layoutEpoch(),
+        applied.floor(),
+        held(state, state.catalog().layout().shard(shard)),
+        applied.history(),
+        carried);
   }
 
   CompletableFuture<byte[]> held() {
-    HeldVersions held =
-        machine.read(
+    return machine.read(
             state ->
                 new HeldVersions(
                     state.catalog().history().era(),
                     state.catalog().layout().shards().stream()
                         .map(shard -> held(state, shard))
-                        .toList()));
-    return CompletableFuture.completedFuture(held.toBytes());
+                        .toList())).thenApply(HeldVersions::toBytes);
   }
 
   private long held(LedgerState state, Shard shard) {
@@ -225,12 +221,13 @@ final class ReadService {
   private CompletableFuture<byte[]> onceReached(
       long through, Function<LedgerState, Supplier<byte[]>> reader) {
     return watch(() -> machine.catalog().version() >= through, EXECUTION_WAIT_MILLIS)
-        .thenApplyAsync(
+        .thenComposeAsync(
             _ -> {
               requireReached(through);
-              return machine.read(reader).get();
+              return machine.read(reader);
             },
-            setup.aside());
+            setup.aside())
+        .thenApplyAsync(Supplier::get, setup.aside());
   }
 
   private void requireReached(long version) {
@@ -242,9 +239,9 @@ final class ReadService {
 
   CompletableFuture<byte[]> keys(long version) {
     requireReached(version);
-    return CompletableFuture.supplyAsync(
-        () -> new Encoder().bytes(machine.read(state -> state.keysToSave(version))).toBytes(),
-        setup.aside());
+    return CompletableFuture.completedFuture(version)
+        .thenComposeAsync(_ -> machine.read(state -> state.keysToSave(version)), setup.aside())
+        .thenApply(keys -> new Encoder().bytes(keys).toBytes());
   }
 
   CompletableFuture<byte[]> layout(Decoder in) {

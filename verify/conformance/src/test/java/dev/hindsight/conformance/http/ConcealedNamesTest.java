@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The names in store b, which may not be copied, stay on its node, and all else works as ever. */
@@ -154,19 +153,16 @@ class ConcealedNamesTest extends OnSmallCluster {
   }
 
   @ParameterizedTest
-  @CsvSource({"124900, 12490", "140000, 140000"})
-  void manyDigestsLeadToAPrefixWhileTheListHasRoom(int loaded, int atOnce, @TempDir Path folder)
+  @ValueSource(ints = {124_900, 140_000})
+  void manyDigestsLeadToAPrefixWhileTheListHasRoom(int loaded, @TempDir Path folder)
       throws Exception {
     try (SmallCluster own = new SmallCluster(folder)) {
       Client gateway = own.gatewayNotCopying("b");
-      for (int from = 0; from < loaded; from += atOnce) {
-        String quads =
-            IntStream.range(from, from + atOnce)
-                .mapToObj("<urn:s> <urn:p> <urn:o> <urn:patient:%d> .\n"::formatted)
-                .collect(Collectors.joining());
-        gateway.send("POST", "/load?store=b", "application/n-quads", quads).ok();
-      }
-
+      String quads =
+          IntStream.range(0, loaded)
+              .mapToObj("<urn:s> <urn:p> <urn:o> <urn:patient:%d> .\n"::formatted)
+              .collect(Collectors.joining());
+      gateway.send("POST", "/load?store=b", "application/n-quads", quads).ok();
       for (int from = loaded; from < loaded + 3000; from += 500) {
         String graphs =
             IntStream.range(from, from + 500)
