@@ -3,6 +3,7 @@ package dev.hindsight.core;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -13,13 +14,26 @@ import java.nio.file.StandardCopyOption;
  * method has returned. Methods block.
  */
 public final class DurableFiles {
+  private static final int PIECE_BYTES = 8_192;
+
   private DurableFiles() {}
 
   /** Creates or replaces a file, by way of {@code NAME.tmp}. One thread at a time writes a file. */
   public static void write(Path file, byte[] content) throws IOException {
+    write(file, content, content.length);
+  }
+
+  /** The same for the first so many bytes. */
+  static void write(Path file, byte[] content, int length) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".tmp");
     try {
-      publish(Files.write(draft, content), file);
+      try (OutputStream out = Files.newOutputStream(draft)) {
+        // The stream copies each write whole, outside the heap.
+        for (int from = 0; from < length; from += PIECE_BYTES) {
+          out.write(content, from, Math.min(PIECE_BYTES, length - from));
+        }
+      }
+      publish(draft, file);
     } finally {
       Files.deleteIfExists(draft);
     }

@@ -8,6 +8,8 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the binary form of messages and records. {@link Decoder} reads it. */
 public final class Encoder {
@@ -16,6 +18,7 @@ public final class Encoder {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int MAX_SPARE_BYTES = 64 << 10;
+  private static final int LEAST_PIECE_BYTES = 300_000;
 
   /** For a message that is built and then copied out. */
   public static final Spares<Encoder> SPARES =
@@ -27,7 +30,9 @@ public final class Encoder {
           });
 
   private byte[] array;
+
   private int size;
+  private @Nullable Consumer<byte[]> sink;
 
   public Encoder() {
     this(128);
@@ -35,6 +40,18 @@ public final class Encoder {
 
   public Encoder(int expectedBytes) {
     array = new byte[expectedBytes];
+  }
+
+  /**
+   * Hands on what a writer writes in pieces of about half a megabyte, so that no array holds all of
+   * it.
+   */
+  public static void inPieces(Consumer<Encoder> writer, Consumer<byte[]> pieces) {
+    Encoder out = new Encoder();
+    out.sink = pieces;
+
+    writer.accept(out);
+    pieces.accept(out.toBytes());
   }
 
   static int grownLength(int current, long needed) {
@@ -139,6 +156,16 @@ public final class Encoder {
   }
 
   private void ensure(int more) {
+    if (more > array.length - size) {
+      makeRoom(more);
+    }
+  }
+
+  private void makeRoom(int more) {
+    if (sink != null && size >= LEAST_PIECE_BYTES) {
+      sink.accept(toBytes());
+      size = 0;
+    }
     if (more > array.length - size) {
       array = Arrays.copyOf(array, grownLength(array.length, (long) size + more));
     }

@@ -13,11 +13,18 @@ import java.util.function.Consumer;
  * content, and a CRC-32C of all that in eight bytes. A crash leaves the old file or the new.
  */
 public record SealedFile(String marker, int format) {
+  private static final int FRAME_BYTES = 128;
+
   public void write(Path file, Consumer<Encoder> content) throws IOException {
-    Encoder out = new Encoder().string(marker).number(format);
+    write(file, 0, content);
+  }
+
+  /** With a bound on the content's size, a large file takes no more memory than that. */
+  public void write(Path file, int expectedBytes, Consumer<Encoder> content) throws IOException {
+    Encoder out = new Encoder(expectedBytes + FRAME_BYTES).string(marker).number(format);
     content.accept(out);
     out.fixed(checksum(out.array(), out.size()));
-    DurableFiles.write(file, out.toBytes());
+    DurableFiles.write(file, out.array(), out.size());
   }
 
   /**

@@ -1,11 +1,12 @@
 package dev.hindsight.node;
 
-import dev.hindsight.catalog.Catalog;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Release;
 import dev.hindsight.core.SealedFile;
+import dev.hindsight.ledger.HighWaterMark;
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.ledger.protocol.HighWaterMark;
 import dev.hindsight.wire.Network;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,8 +40,7 @@ final class HighWaterFile implements Network.Handler, AutoCloseable {
   }
 
   private HighWaterMark mark() {
-    Catalog latest = ledger.latest();
-    return latest == null ? saved : HighWaterMark.of(latest);
+    return requireNonNullElse(ledger.highWater(), saved);
   }
 
   @Override

@@ -250,7 +250,10 @@ final class Operator {
               .thenCompose(_ -> cluster.clients.readAll(gateway))
               .thenApply(_ -> true);
       if (cluster.await(works).isEmpty()) {
-        return "gateway " + gateway + " gets " + works;
+        return "gateway "
+            + gateway
+            + " gets "
+            + (works.isDone() ? works.exceptionNow() : "no answer");
       }
     }
     return "";

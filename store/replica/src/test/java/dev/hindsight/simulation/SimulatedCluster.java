@@ -1,13 +1,15 @@
 package dev.hindsight.simulation;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.HighWaterMark;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.SimulatedClient;
 import dev.hindsight.ledger.keeper.Keeper;
 import dev.hindsight.ledger.leader.Machine;
 import dev.hindsight.ledger.member.Member;
-import dev.hindsight.ledger.protocol.HighWaterMark;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.ledger.protocol.Safeguards;
 import dev.hindsight.ledger.protocol.Setup;
@@ -24,8 +26,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.stream.Collectors;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -143,8 +145,7 @@ final class SimulatedCluster {
       locateMembers(host);
       LedgerClient ledger = new SimulatedClient(host, members, simulator.random).following();
       HighWaterMark saved = marks.getOrDefault(name, () -> HighWaterMark.NONE).get();
-      Supplier<HighWaterMark> mark =
-          () -> ledger.latest() == null ? saved : HighWaterMark.of(ledger.latest());
+      Supplier<HighWaterMark> mark = () -> requireNonNullElse(ledger.highWater(), saved);
       marks.put(name, mark);
       host.serve(
           Service.HIGH_WATER,

@@ -9,6 +9,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.CommitNotes;
+import dev.hindsight.ledger.HighWaterMark;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
@@ -24,6 +25,7 @@ import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Network;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ public final class RemoteLedger implements LedgerClient {
   private final Relays relays;
   private final CommandSenders senders;
 
+  private final AtomicReference<HighWaterMark> written = new AtomicReference<>(HighWaterMark.NONE);
   private volatile boolean closed;
 
   /** A client of the ledger whose members are these nodes. It sends nothing until it is asked. */
@@ -135,7 +138,28 @@ public final class RemoteLedger implements LedgerClient {
               sender.checkMajorityWith(this::checkMajority);
               return sender.send(encoded);
             })
-        .thenApply(outcome -> requireDecided(command, outcome));
+        .thenApply(outcome -> requireDecided(command, noted(outcome)));
+  }
+
+  /** A write is answered a moment before the feed brings it. */
+  private Outcome noted(Outcome outcome) {
+    long version =
+        switch (outcome) {
+          case Outcome.Committed done -> done.version();
+          case Outcome.Delivered done -> done.version();
+          default -> 0;
+        };
+    Catalog latest = latest();
+    if (latest != null && version > latest.version()) {
+      written.accumulateAndGet(HighWaterMark.of(latest).at(version), HighWaterMark::max);
+    }
+    return outcome;
+  }
+
+  @Override
+  public @Nullable HighWaterMark highWater() {
+    HighWaterMark read = LedgerClient.super.highWater();
+    return read == null ? null : read.max(written.get());
   }
 
   /** An abort that the ledger could not weigh says nothing of its write. */

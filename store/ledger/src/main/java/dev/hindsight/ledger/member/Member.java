@@ -22,7 +22,6 @@ import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.ledger.protocol.Setup;
 import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.ledger.start.ColdStart;
-import dev.hindsight.ledger.state.KeptLog;
 import dev.hindsight.wire.Network;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -61,9 +60,12 @@ public final class Member implements Network.Handler {
 
   private sealed interface State {}
 
+  /** A log from disk. Its state is not kept, since a cold start needs the memory for another. */
+  private record Recovered(Outline outline, List<byte[]> image) {}
+
   /** Its log is read from disk when it is first asked for. */
   private static final class Outside implements State {
-    @Nullable CompletableFuture<Optional<KeptLog>> log;
+    @Nullable CompletableFuture<Optional<Recovered>> log;
 
     /** The era that it has promised, and may still found. */
     long sealedTo;
@@ -443,7 +445,7 @@ public final class Member implements Network.Handler {
     Notes notes = Notes.NONE.promising(promise);
     CompletableFuture<Optional<Outline>> own =
         switch (state) {
-          case Outside outside -> recover(outside).thenApply(log -> log.map(KeptLog::outline));
+          case Outside outside -> recover(outside).thenApply(log -> log.map(Recovered::outline));
           case Inside(Tenure tenure) ->
               CompletableFuture.completedFuture(
                   Optional.of(tenure.machine.view().outline())
@@ -456,7 +458,7 @@ public final class Member implements Network.Handler {
                 .toBytes());
   }
 
-  private CompletableFuture<Optional<KeptLog>> recover(Outside outside) {
+  private CompletableFuture<Optional<Recovered>> recover(Outside outside) {
     if (outside.log == null || outside.log.isCompletedExceptionally()) {
       outside.log =
           setup
@@ -464,7 +466,10 @@ public final class Member implements Network.Handler {
               .handle((_, _) -> state == outside)
               .thenCompose(
                   still ->
-                      still ? consensus.recover() : CompletableFuture.failedFuture(LogPage.gone()));
+                      still ? consensus.recover() : CompletableFuture.failedFuture(LogPage.gone()))
+              .thenApplyAsync(
+                  found -> found.map(log -> new Recovered(log.outline(), log.image())),
+                  setup.aside());
     }
     return outside.log;
   }
@@ -474,9 +479,7 @@ public final class Member implements Network.Handler {
     if (request.edition() == LogPage.ANY && state instanceof Outside outside) {
       if (!images.reaches(least) && images.hasRoom()) {
         images.add(
-            least,
-            recover(outside)
-                .thenApplyAsync(log -> log.orElseThrow(LogPage::gone).image(), setup.aside()));
+            least, recover(outside).thenApply(log -> log.orElseThrow(LogPage::gone).image()));
       }
     } else if (request.edition() == LogPage.ANY || request.edition() == LogPage.COMMITTED) {
       Machine machine = tenure().machine;

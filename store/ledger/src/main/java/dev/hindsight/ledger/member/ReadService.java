@@ -184,13 +184,15 @@ final class ReadService {
   }
 
   CompletableFuture<byte[]> held() {
-    return machine.read(
+    return machine
+        .read(
             state ->
                 new HeldVersions(
                     state.catalog().history().era(),
                     state.catalog().layout().shards().stream()
                         .map(shard -> held(state, shard))
-                        .toList())).thenApply(HeldVersions::toBytes);
+                        .toList()))
+        .thenApply(HeldVersions::toBytes);
   }
 
   private long held(LedgerState state, Shard shard) {

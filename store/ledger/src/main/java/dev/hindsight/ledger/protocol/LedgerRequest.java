@@ -2,6 +2,7 @@ package dev.hindsight.ledger.protocol;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.HighWaterMark;
 
 /** The first byte of a message to a member, a relay or a keeper. Ordinals are sent: only append. */
 public enum LedgerRequest {

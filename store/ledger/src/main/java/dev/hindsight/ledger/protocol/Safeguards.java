@@ -1,5 +1,6 @@
 package dev.hindsight.ledger.protocol;
 
+import dev.hindsight.ledger.HighWaterMark;
 import java.util.List;
 
 /**

@@ -328,7 +328,10 @@ final class MemberFolder implements AutoCloseable {
 
   static void writeSnapshot(Path file, List<byte[]> image) throws IOException {
     // Ratis' own atomic stream would put the file in place even after a failed write.
-    SNAPSHOT.write(file, out -> out.list(image, Encoder::bytes));
+    SNAPSHOT.write(
+        file,
+        image.stream().mapToInt(record -> record.length + Long.BYTES).sum(),
+        out -> out.list(image, Encoder::bytes));
   }
 
   static List<byte[]> readSnapshot(Path file) throws IOException {

@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
+import dev.hindsight.ledger.HighWaterMark;
 import dev.hindsight.ledger.keeper.Report;
 import dev.hindsight.ledger.keeper.Survey;
 import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.log.Position;
-import dev.hindsight.ledger.protocol.HighWaterMark;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.protocol.LogPage;
 import dev.hindsight.ledger.protocol.Setup;
@@ -56,7 +56,7 @@ public final class ColdStart {
   public record Seed(
       long era, long index, boolean forced, List<String> members, List<byte[]> image) {}
 
-  private record Fetched(KeptLog log, List<Hearing.Stage> stages, boolean withCommits) {}
+  private record Fetched(Outline outline, List<byte[]> image, List<Stage> stages) {}
 
   private final Setup setup;
   private final Set<String> asked;
@@ -85,7 +85,7 @@ public final class ColdStart {
                       leastMembers,
                       answering.nodes().keySet())
                   .thenCompose(promised -> hearAgain(answering, promised, era, order))
-                  .thenCompose(hearing -> seed(hearing, era));
+                  .thenApply(hearing -> seed(hearing, era));
             });
   }
 
@@ -171,7 +171,7 @@ public final class ColdStart {
   private CompletableFuture<Hearing> hear(
       Candidates all, Set<String> unwritable, StartOrder order) {
     Candidates heard = RivalClusters.keepOne(all);
-    return fetch(heard.best(order), heard)
+    return fetch(heard.best(order))
         .thenApply(
             best -> {
               fetched = best;
@@ -184,7 +184,7 @@ public final class ColdStart {
                   heard,
                   unwritable,
                   unusedNodes(best.stages.getLast()),
-                  best.log.outline(),
+                  best.outline,
                   best.stages,
                   ahead,
                   order.excusingOnly(node -> ahead.containsKey(node) || !isOnlyAGateway(node)));
@@ -196,7 +196,7 @@ public final class ColdStart {
   }
 
   /** The replica nodes of this member's configuration that a log has neither used nor removed. */
-  private List<String> unusedNodes(Hearing.Stage last) {
+  private List<String> unusedNodes(Stage last) {
     // A log of an earlier release does not list the nodes that have left its first layout.
     return setup.replicaNodes().stream()
         .filter(node -> !last.keeping().known().contains(node) && !last.hasRemoved(node))
@@ -204,11 +204,9 @@ public final class ColdStart {
         .toList();
   }
 
-  private CompletableFuture<Fetched> fetch(Optional<Candidates.Log> best, Candidates heard) {
+  private CompletableFuture<Fetched> fetch(Optional<Candidates.Log> best) {
     Position last = best.map(Candidates.Log::last).orElse(Position.NONE);
-    if (fetched != null
-        && fetched.log.outline().last().equals(last)
-        && (fetched.withCommits || !hasUnsettledCommit(heard, fetched.log))) {
+    if (fetched != null && fetched.outline.last().equals(last)) {
       return CompletableFuture.completedFuture(fetched);
     }
     fetched = null;
@@ -231,37 +229,27 @@ public final class ColdStart {
               if (!log.outline().lineage().contains(last)) {
                 throw LogPage.gone();
               }
-              boolean withCommits = hasUnsettledCommit(heard, log);
-              return new Fetched(log, Hearing.stagesOf(log, withCommits), withCommits);
+              List<byte[]> image = log.image();
+              return new Fetched(log.outline(), image, Stage.allOf(log));
             },
             setup.aside()));
   }
 
-  /** Whether a replica or a gateway has a commit past those that a log marks as settled. */
-  private boolean hasUnsettledCommit(Candidates heard, KeptLog log) {
-    return !gateways.past(HighWaterMark.of(log.state().catalog())).isEmpty()
-        || heard
-            .reports()
-            .flatMap(report -> report.applied().values().stream())
-            .anyMatch(commit -> commit > log.state().catalog().version());
-  }
-
-  private CompletableFuture<Seed> seed(Hearing hearing, long era) {
+  private Seed seed(Hearing hearing, long era) {
     hearing.requireEnough();
-    KeptLog log = requireNonNull(fetched).log;
+    Fetched best = requireNonNull(fetched);
     fetched = null;
     // Each report came after its sender's level. A new cluster has no earlier release to go back
     // to.
     int known = setup.network().level();
-    boolean isNew = known == 0 && log.outline().last().equals(Position.NONE);
+    boolean isNew = known == 0 && best.outline.last().equals(Position.NONE);
     int level = isNew ? Release.OWN.highestLevel() : known;
-    log.begin(hearing.begin(era, level, setup.random()), setup.timeOfDay().getAsLong());
-    List<String> sealed = List.copyOf(hearing.heard().members().keySet());
-    return setup.atHome(
-        CompletableFuture.supplyAsync(
-            () ->
-                new Seed(
-                    era, log.outline().last().index(), hearing.isForced(), sealed, log.image()),
-            setup.aside()));
+    return new Seed(
+        era,
+        best.outline.last().index() + 1,
+        hearing.isForced(),
+        List.copyOf(hearing.heard().members().keySet()),
+        KeptLog.beginning(
+            best.image, hearing.begin(era, level, setup.random()), setup.timeOfDay().getAsLong()));
   }
 }

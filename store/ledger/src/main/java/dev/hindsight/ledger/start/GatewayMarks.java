@@ -1,7 +1,7 @@
 package dev.hindsight.ledger.start;
 
 import dev.hindsight.core.Release;
-import dev.hindsight.ledger.protocol.HighWaterMark;
+import dev.hindsight.ledger.HighWaterMark;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.protocol.Setup;

@@ -6,22 +6,19 @@ import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LegacyGap;
-import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.HighWaterMark;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.keeper.Report;
 import dev.hindsight.ledger.keeper.Standing;
 import dev.hindsight.ledger.keeper.Witnesses;
-import dev.hindsight.ledger.log.Entry;
 import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.log.Position;
-import dev.hindsight.ledger.protocol.HighWaterMark;
 import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.ledger.state.Keeping;
-import dev.hindsight.ledger.state.KeptLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -55,50 +52,6 @@ record Hearing(
   /** A forced start skips so many versions, up to a thousand times, past any that it cannot see. */
   private static final long SKIP = 1_000_000_000;
 
-  record Stage(Catalog catalog, Keeping keeping) {
-    Roster roster() {
-      return Roster.of(catalog.layout(), catalog.outages().waived());
-    }
-
-    /** A drained node with no address is given nothing until an operator brings it back. */
-    boolean hasRemoved(String node) {
-      return new ShardingSettings(catalog).isDrained(node)
-          && !catalog.layout().addresses().containsKey(node);
-    }
-  }
-
-  /**
-   * A forced start has answered for all that lies before it. It may take a while.
-   *
-   * @param withCommits whether the last stage must have every commit, which takes a copy of the log
-   */
-  static List<Stage> stagesOf(KeptLog log, boolean withCommits) {
-    KeptLog trial =
-        log.unsettled().stream()
-                .map(Entry::content)
-                .anyMatch(
-                    each -> each.reconfigures() || (withCommits && each.commands().length > 0))
-            ? KeptLog.of(log.image())
-            : log;
-    List<Stage> stages =
-        new ArrayList<>(List.of(new Stage(trial.state().catalog(), trial.state().keeping())));
-    if (trial != log) {
-      trial.playOut(
-          new KeptLog.Observer() {
-            @Override
-            public void finished(Entry entry, Catalog after) {
-              if (KeptLog.forkIn(entry) != null) {
-                stages.clear();
-              }
-              if (entry.content().reconfigures() || entry.position().equals(log.outline().last())) {
-                stages.add(new Stage(after, trial.state().keeping()));
-              }
-            }
-          });
-    }
-    return stages;
-  }
-
   long highestEra() {
     return Stream.concat(
             heard.reports().map(Report::era),
@@ -115,14 +68,14 @@ record Hearing(
 
   private Set<String> placed() {
     return stages.stream()
-        .flatMap(stage -> stage.catalog.layout().shards().stream())
+        .flatMap(stage -> stage.catalog().layout().shards().stream())
         .filter(shard -> !shard.retired())
         .flatMap(shard -> shard.nodes().stream())
         .collect(Collectors.toSet());
   }
 
   private Layout layout() {
-    return stages.getLast().catalog.layout();
+    return stages.getLast().catalog().layout();
   }
 
   /**
@@ -210,7 +163,7 @@ record Hearing(
                             .filter(
                                 store ->
                                     counts.test(
-                                        stage.catalog.layout().store(store.getKey()),
+                                        stage.catalog().layout().store(store.getKey()),
                                         store.getValue()))
                             .count()));
   }
@@ -224,7 +177,7 @@ record Hearing(
     return !isYoung()
         && (Stream.concat(
                     nodes().stream(),
-                    last.keeping.known().stream().filter(node -> !last.hasRemoved(node)))
+                    last.keeping().known().stream().filter(node -> !last.hasRemoved(node)))
                 .anyMatch(node -> !heard.nodes().containsKey(node))
             || last.roster().keepers().values().stream()
                 .flatMap(List::stream)
@@ -263,7 +216,7 @@ record Hearing(
    * A new cluster's keepers are empty. So is one that has lost everything, but for a silent node.
    */
   private boolean isYoung() {
-    return stages.getFirst().keeping.young() && !hasMoved();
+    return stages.getFirst().keeping().young() && !hasMoved();
   }
 
   /** Whether the log is outdated by a change of keepers that only their heirs know of. */
@@ -309,7 +262,7 @@ record Hearing(
 
   /** Whether an earlier forced start accounts for a commit that the log lacks. */
   private boolean isOfAnotherHistory(Report report, int shard, long commit) {
-    Catalog catalog = stages.getLast().catalog;
+    Catalog catalog = stages.getLast().catalog();
     if (report.notes().ancestry().name() != best.ancestry().name()
         || catalog.history().skipped(commit)
         || catalog.history().isTooNewFor(shard, commit)) {
@@ -324,7 +277,7 @@ record Hearing(
   }
 
   private boolean lacks(int shard, long commit) {
-    Catalog catalog = stages.getLast().catalog;
+    Catalog catalog = stages.getLast().catalog();
     if (shard == Report.NO_SHARD) {
       return best.last().era() == 0 && commit > catalog.version();
     }
@@ -337,7 +290,7 @@ record Hearing(
     List<Store> unheard =
         roster.keepers().entrySet().stream()
             .filter(store -> !witnesses().hears(store.getValue()))
-            .map(store -> stage.catalog.layout().store(store.getKey()))
+            .map(store -> stage.catalog().layout().store(store.getKey()))
             .toList();
     if (!roster.isQuorum(roster.keepers().size() - (long) unheard.size())) {
       throw awaiting(
@@ -421,7 +374,7 @@ record Hearing(
 
   private List<List<String>> keeperSets(Store store) {
     return stages.stream()
-        .map(stage -> Roster.keepersOf(stage.catalog.layout(), store.id()))
+        .map(stage -> Roster.keepersOf(stage.catalog().layout(), store.id()))
         .filter(keepers -> !keepers.isEmpty())
         .distinct()
         .toList();
@@ -471,7 +424,7 @@ record Hearing(
   }
 
   private boolean wouldBeFenced(Store store) {
-    Keeping keeping = stages.getLast().keeping;
+    Keeping keeping = stages.getLast().keeping();
     Outline next = best.renamed(new Ancestry(Long.MAX_VALUE, 0, List.of()));
     return !keeping.fenced().containsKey(store.id())
         && heard.nodes().entrySet().stream()
@@ -500,7 +453,7 @@ record Hearing(
                     heard.histories().stream().map(Ancestry::firstVersion),
                     gatewaysAhead.values().stream().map(HighWaterMark::version)),
                 heard.reports().flatMap(report -> report.applied().values().stream()))
-            .reduce(stages.getLast().catalog.version(), Math::max);
+            .reduce(stages.getLast().catalog().version(), Math::max);
     List<Long> replaced =
         heard.histories().stream()
             .flatMap(
@@ -511,7 +464,8 @@ record Hearing(
     Map<Integer, List<List<String>>> waived = waived();
     Roster roster =
         Roster.of(
-            layout(), stages.getLast().catalog.outages().waived() | Store.maskOf(waived.keySet()));
+            layout(),
+            stages.getLast().catalog().outages().waived() | Store.maskOf(waived.keySet()));
     // A random skip keeps apart the versions of two branches that never heard of each other.
     Ancestry ancestry = new Ancestry(era, furthest + random.nextLong(SKIP, 1_000 * SKIP), replaced);
     Command.Fork fork = new Command.Fork(ancestry, roster, waived, order.settings());
@@ -536,6 +490,6 @@ record Hearing(
             .anyMatch(
                 shard -> shard.id() == id && shard.nodes().contains(node) && !shard.isMirror(node))
         || (store.name().equals(report.stores().get(id))
-            && report.applied().getOrDefault(id, 0L) > stages.getLast().catalog.version());
+            && report.applied().getOrDefault(id, 0L) > stages.getLast().catalog().version());
   }
 }

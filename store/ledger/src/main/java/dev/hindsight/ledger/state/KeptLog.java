@@ -1,6 +1,7 @@
 package dev.hindsight.ledger.state;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.Command;
@@ -42,7 +43,7 @@ public final class KeptLog {
   public static final class Reader {
     private final Observer observer;
     private final List<Entry> unsettled = new ArrayList<>();
-    private Encoder state = new Encoder();
+    private final List<byte[]> state = new ArrayList<>();
     private @Nullable KeptLog log;
 
     public Reader(Observer observer) {
@@ -51,16 +52,21 @@ public final class KeptLog {
 
     public void add(byte[] record) {
       switch (LogRecord.of(record)) {
-        case LogRecord.State(byte[] bytes) -> state.raw(bytes, 0, bytes.length);
+        case LogRecord.State(byte[] bytes) -> state.add(bytes);
         case LogRecord.Logged(Entry entry) when log != null -> log.append(entry, observer);
         case LogRecord.Logged(Entry entry) -> unsettled.add(entry);
         case LogRecord.Seam(Outline outline) -> {
-          log =
-              new KeptLog(outline, LedgerState.decode(new Decoder(state.array(), 0, state.size())));
+          log = new KeptLog(outline, LedgerState.decode(takeState()));
           log.unsettled.addAll(unsettled);
-          state = new Encoder();
         }
       }
+    }
+
+    private Decoder takeState() {
+      Encoder whole = new Encoder(state.stream().mapToInt(piece -> piece.length).sum());
+      state.forEach(piece -> whole.raw(piece, 0, piece.length));
+      state.clear();
+      return new Decoder(whole.array());
     }
 
     public KeptLog log() {
@@ -84,6 +90,7 @@ public final class KeptLog {
   /** Reads what {@link #image} gave. */
   public static KeptLog of(List<byte[]> records) {
     Reader reader = new Reader(Observer.NONE);
+
     records.forEach(reader::add);
     return reader.log();
   }
@@ -128,6 +135,16 @@ public final class KeptLog {
         Observer.NONE);
   }
 
+  /** The same for an {@link #image}, whose state it leaves unread: the entry executes nothing. */
+  public static List<byte[]> beginning(List<byte[]> image, List<Command> commands, long millis) {
+    KeptLog tail =
+        new KeptLog(
+            ((LogRecord.Seam) LogRecord.of(image.getLast())).outline(),
+            new LedgerState(Layout.EMPTY));
+    tail.begin(commands, millis);
+    return tail.endImage(new ArrayList<>(image.subList(0, image.size() - 1)));
+  }
+
   /** Shows where the unsettled entries would lead. The log is of no other use afterwards. */
   public void playOut(Observer observer) {
     executeThrough(Long.MAX_VALUE, observer);
@@ -161,16 +178,19 @@ public final class KeptLog {
 
   /** All of it as {@linkplain LogRecord records}. It takes a while. */
   public List<byte[]> image() {
-    Encoder out = new Encoder();
-    state.encode(out);
     List<byte[]> records = new ArrayList<>();
-    for (int from = 0; from < out.size(); from += STATE_RECORD_BYTES) {
-      records.add(
-          new LogRecord.State(
-                  Arrays.copyOfRange(
-                      out.array(), from, Math.min(out.size(), from + STATE_RECORD_BYTES)))
-              .toBytes());
-    }
+    Encoder.inPieces(
+        state::encode,
+        piece -> {
+          for (int from = 0; from < piece.length; from += STATE_RECORD_BYTES) {
+            int to = Math.min(piece.length, from + STATE_RECORD_BYTES);
+            records.add(new LogRecord.State(Arrays.copyOfRange(piece, from, to)).toBytes());
+          }
+        });
+    return endImage(records);
+  }
+
+  private List<byte[]> endImage(List<byte[]> records) {
     unsettled.forEach(entry -> records.add(new LogRecord.Logged(entry).toBytes()));
     records.add(new LogRecord.Seam(outline).toBytes());
     return records;

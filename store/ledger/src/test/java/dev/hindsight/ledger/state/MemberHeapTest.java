@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A member's state with full tables of ids and keys, in a process with the least heap that a member
@@ -23,7 +22,6 @@ final class MemberHeapTest {
   private static final int IMAGES = 4;
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void fullTablesAndTheirImagesFitInTheSmallestHeap() throws IOException, InterruptedException {
     Process member =
         new ProcessBuilder(
@@ -55,6 +53,12 @@ final class MemberHeapTest {
     while (lent.size() < IMAGES) {
       System.out.println("The tables are full, and there are " + lent.size() + " images.");
       lent.add(log.image());
+    }
+    System.out.println("It takes a leader's snapshot in the place of its state.");
+    lent.subList(1, IMAGES).clear();
+    KeptLog restored = KeptLog.of(lent.getFirst());
+    if (restored.state().catalog().version() != state.catalog().version()) {
+      throw new AssertionError("the image is not whole");
     }
   }
 }

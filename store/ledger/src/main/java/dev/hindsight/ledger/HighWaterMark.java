@@ -1,4 +1,4 @@
-package dev.hindsight.ledger.protocol;
+package dev.hindsight.ledger;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.FirstEra;
@@ -20,10 +20,18 @@ public record HighWaterMark(long firstEra, long history, long era, long version)
         seen.history().firstEra(), seen.history().name(), seen.history().era(), seen.version());
   }
 
+  public HighWaterMark at(long other) {
+    return new HighWaterMark(firstEra, history, era, other);
+  }
+
   /** A mark of an earlier era is not, since a cold start has dealt with it. */
   public boolean isPast(HighWaterMark other) {
     return !FirstEra.differ(firstEra, other.firstEra)
         && (era > other.era || (era == other.era && version > other.version));
+  }
+
+  public HighWaterMark max(HighWaterMark other) {
+    return other.isPast(this) ? other : this;
   }
 
   public Encoder encode(Encoder out) {
