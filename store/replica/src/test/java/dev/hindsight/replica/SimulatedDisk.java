@@ -140,7 +140,7 @@ final class SimulatedDisk implements ShardDisk {
           unsynced.add(new LogEntry.Applied(commit));
         };
     return CompletableFuture.runAsync(
-        apply, node.random().nextInt(8) == 0 ? host::soon : Runnable::run);
+        apply, node.random().nextInt(8) == 0 && !node.appliesAtOnce ? host::soon : Runnable::run);
   }
 
   @Override

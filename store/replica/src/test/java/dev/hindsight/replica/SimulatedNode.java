@@ -107,6 +107,9 @@ public final class SimulatedNode implements Replicas {
     }
   }
 
+  /** Otherwise some commits wait for the disk. */
+  public boolean appliesAtOnce;
+
   private final World world;
   private final String name;
   private final Map<Integer, SimulatedShard> shards = new TreeMap<>();

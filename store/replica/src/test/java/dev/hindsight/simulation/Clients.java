@@ -175,9 +175,9 @@ final class Clients {
               seenByEra.merge(
                   era, catalog, (one, other) -> one.version() > other.version() ? one : other);
               // A known issue of P1, which ReplacedMemberScenesTest shows: one of two whole ledgers
-              // answers without what the other's later era has done.
+              // answers without what the other has done since it was forced to start.
               before.stream()
-                  .filter(each -> each.era <= era || !rivals.contains(era))
+                  .filter(each -> each.era <= era || !rivals.contains(era) || !costs.wasForced())
                   .forEach(each -> each.check.accept(catalog));
               return catalog;
             });

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class HighWaterScenesTest extends Scene {
   private Request writeAndRead() {
     Request request = write("A");
-    cluster.await(cluster.clients.snapshot(GATEWAY)).orElseThrow();
+    assertTrue(cluster.await(cluster.clients.snapshot(GATEWAY)).isPresent());
     return request;
   }
 

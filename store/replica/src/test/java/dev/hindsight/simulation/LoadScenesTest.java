@@ -86,6 +86,9 @@ class LoadScenesTest extends Scene {
 
     for (int query = 0; query < 20; query++) {
       load("D", 30);
+      // The first finds up to a batch of commits to apply, whose time on disk is no wait for a
+      // batch.
+      cluster.node("l").appliesAtOnce = query == 0;
       long began = simulator.nowMillis();
       assertTrue(answers(GATEWAY, 3, "l"));
       assertTrue(simulator.nowMillis() - began < 20);

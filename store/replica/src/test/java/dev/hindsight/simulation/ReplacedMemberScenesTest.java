@@ -84,20 +84,24 @@ class ReplacedMemberScenesTest extends Scene {
     assertFalse(takesASnapshot());
   }
 
-  @Test
-  void norDoesAWholeLedgerThatWasStartedAnewElsewhere() {
+  private void writeThroughASecondLedger() {
     begin("a b c");
     cutOff("123G");
     cluster.replaceMembers(cluster.emptyLedger(), List.of(GATEWAY));
     assertServes();
     write(OPERATOR, "A");
+  }
+
+  @Test
+  void norDoesAWholeLedgerThatWasStartedAnewElsewhere() {
+    writeThroughASecondLedger();
 
     assertFalse(takesASnapshot());
   }
 
   @Test
   void norWhenItLaterFindsTheStoresStopped() {
-    norDoesAWholeLedgerThatWasStartedAnewElsewhere();
+    writeThroughASecondLedger();
     kill("abc");
     simulator.mendNetwork();
     simulator.run(5_000);

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.LayoutChange.AddStore;
 import dev.hindsight.catalog.LayoutChange.SetAddress;
 import dev.hindsight.catalog.ShardingSettings;
+import dev.hindsight.replica.SimulatedNode;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,23 @@ class RestartScenesTest extends Scene {
     start("123");
 
     assertServes();
+  }
+
+  /** Three have each write, and only one of those may be on an old disk. */
+  @Test
+  void oneDeadKeeperOfFourIsNotWaitedFor() {
+    begin("abcd");
+    SimulatedNode.Disk old = cluster.copyOf("a");
+    starve("c");
+    Request request = write("A");
+    kill("d");
+    cluster.putBack("a", old);
+    loseLedger();
+    cutPower();
+    starve("");
+
+    assertServes();
+    assertTrue(isExecuted(request));
   }
 
   @Test

@@ -91,7 +91,7 @@ final class RelayedRequest<T> {
       direct
           .get()
           .whenComplete((answer, failure) -> LoopTimers.run(home, () -> end(answer, failure)));
-    } else if (rests++ == RESTS) {
+    } else if (rests++ >= RESTS && !relays.areAllSilent()) {
       result.completeExceptionally(
           new HindsightException(
               ErrorCode.LEDGER_UNREACHABLE,

@@ -110,6 +110,11 @@ public final class Relays {
     silentTicksLeft = SILENT_TICKS_PER_RELAY * count;
   }
 
+  /** If they stay so, they may soon be bypassed. */
+  synchronized boolean areAllSilent() {
+    return used.stream().allMatch(this::isSilent);
+  }
+
   private boolean isSilent(String relay) {
     Suspicion suspicion = suspects.get(relay);
     return suspicion != null && !suspicion.answered;
@@ -123,7 +128,7 @@ public final class Relays {
   }
 
   private synchronized void tick() {
-    if (silentTicksLeft > 0 && used.stream().allMatch(this::isSilent)) {
+    if (silentTicksLeft > 0 && areAllSilent()) {
       silentTicksLeft--;
     }
     suspects.values().removeIf(it -> ++it.ticks >= SUSPECT_TICKS && it.answered);

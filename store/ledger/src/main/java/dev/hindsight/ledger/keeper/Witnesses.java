@@ -28,7 +28,17 @@ public record Witnesses(
     }
     return Roster.isMajority(keepers, keeper -> has(keeper, unbroken))
         || keepers.stream().allMatch(this::answers)
+        || mustIncludeASoundHolder(keepers)
         || (areAllPresent(keepers) && Roster.isMajority(keepers, this::hasLog));
+  }
+
+  /** Whether the silent ones and any minority with old disks are together fewer than a majority. */
+  private boolean mustIncludeASoundHolder(List<String> keepers) {
+    long silent = keepers.stream().filter(keeper -> !reports.containsKey(keeper)).count();
+    long empty = keepers.stream().filter(keeper -> answers(keeper) && !hasLog(keeper)).count();
+    return Roster.isMajority(keepers, this::answers)
+        && keepers.stream().filter(reports::containsKey).allMatch(this::answers)
+        && silent + Math.max(empty, (keepers.size() - 1) / 2) <= keepers.size() / 2;
   }
 
   /** The same in a new cluster, whose keepers are empty until they are first sent the log. */

@@ -10,7 +10,6 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
-import dev.hindsight.ledger.CommitNotes;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.leader.Announcer;
 import dev.hindsight.ledger.leader.Machine;

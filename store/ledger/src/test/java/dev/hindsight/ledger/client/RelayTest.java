@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -121,6 +122,18 @@ final class RelayTest {
       RELAYS.forEach(
           name -> ledger.networks.start(name).serve(Service.RELAY, _ -> new CompletableFuture<>()));
       assertFresh(ledger, RemoteLedger.connect(ledger.networks.start("g"), ledger.names, RELAYS));
+    }
+  }
+
+  @Test
+  void aReadOutlastsTheWaitForThreeDeadRelaysOfMany(@TempDir Path folder) {
+    try (TestLedger ledger = new TestLedger(folder, 1)) {
+      List<String> many = IntStream.range(0, 12).mapToObj(relay -> "r" + relay).toList();
+      Relay.start(ledger.networks.start("r0"), ledger.names, many.size());
+      LedgerClient reader = RemoteLedger.connect(ledger.networks.start("g"), ledger.names, many);
+      assertFresh(ledger, reader);
+      ledger.networks.stop("r0");
+      assertFresh(ledger, reader);
     }
   }
 
