@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import jdk.internal.vm.Continuation;
 import jdk.internal.vm.ContinuationScope;
@@ -67,6 +68,8 @@ public final class Fiber extends Continuation {
 
   long lineNanos;
   long expectedNanos;
+  boolean isReady;
+  @Nullable LoopBacklog backlog;
 
   /** Whether it counts in that backlog without being ready, and since when. */
   boolean isAway;
@@ -92,8 +95,10 @@ public final class Fiber extends Continuation {
   private boolean isGivingWay;
   private long wokenNanos;
 
-  /** For how long it held the loop before it reached the last level. */
+  /** For how long it held the loop before it reached the last level, and the slow one. */
   private long heldNanos;
+
+  private long heldWhileLightNanos;
 
   private Fiber(EventExecutor loop, Runnable body) {
     super(SCOPE, body);
@@ -178,7 +183,7 @@ public final class Fiber extends Continuation {
   }
 
   boolean isOverdue(long now) {
-    return level() >= RunQueue.LONG - 1
+    return level() >= RunQueue.SLOW
         && usedNanos + elsewhereNanos < modestNanos
         && now - dueNanos > 0;
   }
@@ -307,6 +312,13 @@ public final class Fiber extends Continuation {
     return getCurrentContinuation(SCOPE) instanceof Fiber fiber ? fiber.queuedNanos : 0;
   }
 
+  /** The same, with a wait that is under way, as a clock that any code on its loop may read. */
+  public static LongSupplier queueClock() {
+    return getCurrentContinuation(SCOPE) instanceof Fiber fiber
+        ? () -> fiber.queuedNanos + (fiber.isReady ? System.nanoTime() - fiber.readyNanos : 0)
+        : () -> 0;
+  }
+
   /** The event loop that the caller is on, if any. */
   public static @Nullable EventExecutor currentLoop() {
     return ThreadExecutorMap.currentExecutor();
@@ -348,7 +360,7 @@ public final class Fiber extends Continuation {
       return work.get();
     }
     boolean givesWay =
-        fiber.level() >= RunQueue.LONG - 1 && RunQueue.of(fiber.loop).rests(System.nanoTime());
+        fiber.level() >= RunQueue.SLOW && RunQueue.of(fiber.loop).rests(System.nanoTime());
     long[] coreNanos = {0};
     try {
       return await(
@@ -400,7 +412,7 @@ public final class Fiber extends Continuation {
   }
 
   int level() {
-    return isHastened ? Math.min(RunQueue.LONG - 1, earnedLevel()) : earnedLevel();
+    return isHastened ? Math.min(RunQueue.SLOW, earnedLevel()) : earnedLevel();
   }
 
   int earnedLevel() {
@@ -425,7 +437,14 @@ public final class Fiber extends Continuation {
     }
   }
 
+  void leaveBacklog() {
+    if (backlog != null) {
+      backlog.remove(this);
+    }
+  }
+
   void stepInTurn(int line) {
+    isReady = false;
     long now = System.nanoTime();
     queuedNanos += now - readyNanos;
     step(RunQueue.of(loop), line, now);
@@ -434,7 +453,7 @@ public final class Fiber extends Continuation {
   private void step(RunQueue queue, int line, long fromNanos) {
     int level = level();
     long coreBefore = usedNanos > METERED_NANOS ? THREADS.getCurrentThreadCpuTime() : -1;
-    queue.forget(this);
+    leaveBacklog();
     wokenNanos = fromNanos;
     run();
     long now = System.nanoTime();
@@ -446,17 +465,20 @@ public final class Fiber extends Continuation {
     // One pause of the process must not sink a light fiber to the bottom.
     usedNanos += coreBefore < 0 ? Math.min(nanos, METERED_NANOS) : nanos;
     heldNanos += level == RunQueue.LONG ? 0 : now - fromNanos;
+    heldWhileLightNanos += level < RunQueue.SLOW ? now - fromNanos : 0;
     if (coreBefore >= 0) {
       queue.metered(nanos, now - fromNanos);
     }
     queue.ran(line, level, isBorrowed, fromNanos, now);
     if (isDone()) {
-      share.learn(Math.min(heldNanos, RunQueue.LONG_NANOS), usedNanos);
-      share.slowEnded += earnedLevel() >= RunQueue.LONG - 1 ? 1 : 0;
+      share.light.learn(heldWhileLightNanos, usedNanos);
+      if (earnedLevel() >= RunQueue.SLOW) {
+        share.slow.learn(heldNanos, usedNanos);
+      }
     } else if (isGivingWay) {
       queue.add(this);
     } else if (isComingBack && earnedLevel() < RunQueue.LONG) {
-      queue.expectBack(this, now);
+      queue.backlogOf(this).addAway(this, now);
     }
     isGivingWay = false;
     isComingBack = false;

@@ -37,6 +37,9 @@ public final class RunQueue {
   static final int LEVELS = 4;
   static final int LONG = LEVELS - 1;
 
+  /** The levels before this one are the light ones. */
+  static final int SLOW = LONG - 1;
+
   /** The lines are the levels, and then this one. */
   static final int OVERDUE = LEVELS;
 
@@ -70,15 +73,6 @@ public final class RunQueue {
 
   private static final int MOST_GUESTS = 1024;
 
-  /** A shorter wait in the queue may be one pause of the process, and says little. */
-  private static final long TELLING_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-  /** A newcomer is not expected to wait more than so many times as long as the eldest has. */
-  private static final int MOST_GROWTH = 4;
-
-  /** Fibers that are away for longer than this are held up, and no longer just on their way. */
-  private static final long LONGEST_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
   private static final FastThreadLocal<RunQueue> OWN = new FastThreadLocal<>();
   private static final Map<EventExecutor, RunQueue> ALL = new ConcurrentHashMap<>();
 
@@ -107,15 +101,8 @@ public final class RunQueue {
   /** Its turns are short for so much more work. */
   private long listeningNanos;
 
-  private int pending;
-  private long pendingNanos;
-  private int pendingShares;
-
-  /** Those of them that are not ready yet: how many, their work, and the sum of when they left. */
-  private int away;
-
-  private long awayNanos;
-  private long leftAtNanos;
+  private final LoopBacklog light = new LoopBacklog(false);
+  private final LoopBacklog slow = new LoopBacklog(true);
 
   private long windowNanos = ranUntilNanos;
   private long lightNanos;
@@ -166,71 +153,17 @@ public final class RunQueue {
     return guests.computeIfAbsent(client % MOST_GUESTS, _ -> new Share(common.account));
   }
 
-  /** How many fibers wait for the loop, or are about to. Long ones give way, and do not count. */
-  public int backlog() {
-    return pending;
+  public LoopBacklog light() {
+    return light;
   }
 
-  /**
-   * The time that those are expected to take. A loop that keeps up has as much work away, on a trip
-   * such as that for a snapshot, as it does during the trip. That much delays nobody.
-   */
-  public long backlogNanos(long now) {
-    // They left one after another, so the first has been away for twice the mean.
-    long tripNanos = away == 0 ? 0 : 2 * (away * now - leftAtNanos) / away;
-    return pendingNanos - Math.clamp(tripNanos, 0, Math.min(awayNanos, LONGEST_TRIP_NANOS));
+  public LoopBacklog slow() {
+    return slow;
   }
 
-  /** How many of them would go before another of this share. */
-  public int aheadOf(Share share) {
-    return (int) Math.min(pending, (long) share.pending * pendingShares);
-  }
-
-  /** For how long that one would wait. */
-  public long waitNanos(Share share, long now) {
-    long fair = Math.min(backlogNanos(now), share.pendingNanos * pendingShares);
-    long limited = (long) ((double) share.pendingNanos / share.account.cores());
-    return Math.max(
-        Math.max(fair, limited + share.account.debtNanos(now)), waitByEldest(share, now));
-  }
-
-  /**
-   * The same by what the share's eldest light fibers have met. Costs are learnt only as fibers end,
-   * and leave out all else that the loop does, so a new or starved process is far slower than they
-   * say.
-   */
-  private static long waitByEldest(Share share, long now) {
-    long most = 0;
-    for (int level = 0; level < LONG - 1 && share.pending > 0; level++) {
-      Fiber eldest = share.ready.get(level).peek();
-      if (eldest != null) {
-        most =
-            Math.max(
-                most, waitBehind(eldest, share.pending, share.ended - eldest.endedBefore, now));
-      }
-    }
-    return most;
-  }
-
-  /**
-   * For how long another fiber of the share would wait once it had left the two light levels. Those
-   * may be brisk while the next stands still.
-   */
-  public long slowWaitNanos(Share share, long now) {
-    PriorityQueue<Fiber> overdue = share.ready.get(OVERDUE);
-    PriorityQueue<Fiber> slow = share.ready.get(LONG - 1);
-    Fiber eldest = overdue.isEmpty() ? slow.peek() : overdue.peek();
-    return eldest == null
-        ? 0
-        : waitBehind(
-            eldest, overdue.size() + slow.size(), share.slowEnded - eldest.slowEndedBefore, now);
-  }
-
-  /** A line that holds more than have ended while its eldest waited has grown. */
-  private static long waitBehind(Fiber eldest, int inLine, long ended, long now) {
-    long waited = eldest.queuedNanos + now - eldest.readyNanos;
-    double growth = Math.clamp(inLine / (1.0 + ended), 1, MOST_GROWTH);
-    return waited > TELLING_WAIT_NANOS ? (long) ((double) waited * growth) : 0;
+  /** The one that a fiber counts in, unless it is long. */
+  LoopBacklog backlogOf(Fiber fiber) {
+    return fiber.earnedLevel() < SLOW ? light : slow;
   }
 
   /** The part of a core that long fibers can expect just now. */
@@ -258,7 +191,7 @@ public final class RunQueue {
   }
 
   long sliceNanos(int level, long now) {
-    return level >= LONG - 1 && hasLightWork(now) ? CROWDED_SLICE_NANOS : SLICE_NANOS;
+    return level >= SLOW && hasLightWork(now) ? CROWDED_SLICE_NANOS : SLICE_NANOS;
   }
 
   /**
@@ -283,16 +216,17 @@ public final class RunQueue {
   /** Has the fiber take a step in its turn. */
   void add(Fiber fiber) {
     Share share = fiber.share;
-    cameBack(fiber);
+    fiber.leaveBacklog();
+    fiber.isReady = true;
     fiber.readyNanos = System.nanoTime();
     int level = fiber.isOverdue(fiber.readyNanos) ? OVERDUE : fiber.level();
     if (fiber.queuedNanos == 0) {
-      fiber.endedBefore = share.ended;
-      fiber.slowEndedBefore = share.slowEnded;
+      fiber.endedBefore = share.light.ended;
+      fiber.slowEndedBefore = share.slow.ended;
     }
     fiber.lineNanos = level == LONG ? fiber.readyNanos : fiber.bornNanos;
     if (fiber.earnedLevel() < LONG) {
-      expect(fiber);
+      backlogOf(fiber).add(fiber);
     }
     PriorityQueue<Fiber> line = share.ready.get(level);
     line.add(fiber);
@@ -309,53 +243,6 @@ public final class RunQueue {
     turns.get(level).add(share);
   }
 
-  /** Counts the fiber in the backlog until its next step. One that has taken long will again. */
-  private void expect(Fiber fiber) {
-    if (fiber.expectedNanos == 0) {
-      Share share = fiber.share;
-      long used = Math.max(1, fiber.usedNanos);
-      fiber.expectedNanos = Math.max(share.usualNanos - used, used);
-      count(share, 1, fiber.expectedNanos);
-    }
-  }
-
-  /** The same for one that will be ready soon. */
-  void expectBack(Fiber fiber, long now) {
-    expect(fiber);
-    fiber.isAway = true;
-    fiber.leftAtNanos = now;
-    countAway(fiber, 1);
-  }
-
-  private void cameBack(Fiber fiber) {
-    if (fiber.isAway) {
-      fiber.isAway = false;
-      countAway(fiber, -1);
-    }
-  }
-
-  private void countAway(Fiber fiber, int sign) {
-    away += sign;
-    awayNanos += sign * fiber.expectedNanos;
-    leftAtNanos += sign * fiber.leftAtNanos;
-  }
-
-  void forget(Fiber fiber) {
-    cameBack(fiber);
-    if (fiber.expectedNanos != 0) {
-      count(fiber.share, -1, -fiber.expectedNanos);
-      fiber.expectedNanos = 0;
-    }
-  }
-
-  private void count(Share share, int fibers, long nanos) {
-    pendingShares += Integer.signum(share.pending + fibers) - Integer.signum(share.pending);
-    share.pending += fibers;
-    share.pendingNanos += nanos;
-    pending += fibers;
-    pendingNanos += nanos;
-  }
-
   /** Hears of a step, in its turn or out of it, by a fiber of some level in some line. */
   void ran(int line, int level, boolean borrowed, long fromNanos, long untilNanos) {
     long nanos = untilNanos - fromNanos;
@@ -367,13 +254,13 @@ public final class RunQueue {
             + (Math.min(nanos, TURN_NANOS) << (line == OVERDUE ? 0 : line));
     // For fibers that have run out of turn, the other levels are owed one turn at most.
     virtualNow = Math.max(virtualNow, virtualNanos[0] - TURN_NANOS);
-    if (level < LONG - 1) {
+    if (level < SLOW) {
       lightNanos += nanos;
       lightRanNanos = untilNanos;
     } else if (line == LONG) {
       rest(nanos, fromNanos);
     }
-    if (level >= LONG - 1 && !borrowed) {
+    if (level >= SLOW && !borrowed) {
       busyUntilNanos = untilNanos + TURN_NANOS;
     }
     if (untilNanos - windowNanos > WINDOW_NANOS) {

@@ -10,12 +10,6 @@ import java.util.stream.Stream;
  * For that loop's thread.
  */
 public final class Share {
-  /** Its usual cost follows the fibers of about so much work, within these numbers. */
-  private static final long REMEMBERED_NANOS = 100_000_000;
-
-  private static final int LEAST_REMEMBERED = 32;
-  private static final int MOST_REMEMBERED = 512;
-
   private static final Comparator<Fiber> IN_LINE =
       (one, other) -> Long.signum(one.lineNanos - other.lineNanos);
 
@@ -28,18 +22,8 @@ public final class Share {
   /** A bit for each level at which it has left its turn, because it is past its limit. */
   int suspended;
 
-  /** Its fibers that count in the loop's backlog, and the time that they are expected to take. */
-  int pending;
-
-  long pendingNanos;
-
-  /** What one of its fibers takes before it ends or is long. */
-  long usualNanos;
-
-  /** How many of its fibers have ended, and how many of those below the light levels. */
-  long ended;
-
-  long slowEnded;
+  final LoopBacklog.Part light = new LoopBacklog.Part();
+  final LoopBacklog.Part slow = new LoopBacklog.Part();
 
   public Share(CpuAccount account) {
     this.account = account;
@@ -47,16 +31,5 @@ public final class Share {
 
   public CpuAccount account() {
     return account;
-  }
-
-  /** One fiber that met a pause must not make the whole queue behind it look dear. */
-  void learn(long heldNanos, long usedNanos) {
-    long nanos =
-        ended++ == 0
-            ? heldNanos
-            : Math.min(heldNanos, Math.max(usedNanos, LEAST_REMEMBERED * usualNanos));
-    int remembered =
-        Math.clamp(REMEMBERED_NANOS / (usualNanos + 1), LEAST_REMEMBERED, MOST_REMEMBERED);
-    usualNanos += (nanos - usualNanos) / Math.min(remembered, ended);
   }
 }

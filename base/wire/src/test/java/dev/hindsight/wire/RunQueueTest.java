@@ -199,7 +199,7 @@ class RunQueueTest {
                 });
           }
           RunQueue queue = RunQueue.of(own.next());
-          return List.of(queue.aheadOf(flood), queue.aheadOf(polite));
+          return List.of(queue.light().aheadOf(flood), queue.light().aheadOf(polite));
         };
     assertEquals(List.of(101, 2), own.submit(ahead).syncUninterruptibly().getNow());
     snapshot.complete(true);
@@ -208,7 +208,7 @@ class RunQueueTest {
   @Test
   void workThatIsAwayIsABacklogOnlyIfItOutlastsTheTrip() {
     Share share = new Share(new CpuAccount());
-    share.learn(MILLI, MILLI);
+    share.light.learn(MILLI, MILLI);
     CompletableFuture<Boolean> snapshot = new CompletableFuture<>();
     IntFunction<Callable<Long>> backlogAfter =
         fibers ->
@@ -221,7 +221,7 @@ class RunQueueTest {
                       return Fiber.await(Fiber.soon(snapshot));
                     });
               }
-              return RunQueue.of(own.next()).backlogNanos(System.nanoTime() + 1000 * MILLI);
+              return RunQueue.of(own.next()).light().nanos(System.nanoTime() + 1000 * MILLI);
             };
     assertEquals(0, own.submit(backlogAfter.apply(40)).syncUninterruptibly().getNow());
     assertTrue(own.submit(backlogAfter.apply(960)).syncUninterruptibly().getNow() >= 250 * MILLI);
@@ -232,10 +232,10 @@ class RunQueueTest {
   void aPauseHardlyChangesWhatFibersAreExpectedToCost() {
     Share share = new Share(new CpuAccount());
     for (int i = 0; i < 1000; i++) {
-      share.learn(MILLI / 5, MILLI / 5);
+      share.light.learn(MILLI / 5, MILLI / 5);
     }
-    share.learn(100 * MILLI, 5 * MILLI);
-    assertEquals(MILLI / 5.0, (double) share.usualNanos, MILLI / 50.0);
+    share.light.learn(100 * MILLI, 5 * MILLI);
+    assertEquals(MILLI / 5.0, (double) share.light.usualNanos, MILLI / 50.0);
   }
 
   /** As in a new process: no fiber has ended, so none has shown what it costs. */
@@ -257,7 +257,8 @@ class RunQueueTest {
           }
           RunQueue queue = RunQueue.of(own.next());
           long later = System.nanoTime() + 5000 * MILLI;
-          return List.of(queue.waitNanos(flood, later), queue.waitNanos(polite, later));
+          return List.of(
+              queue.light().waitNanos(flood, later), queue.light().waitNanos(polite, later));
         };
     List<Long> nanos = own.submit(waits).syncUninterruptibly().getNow();
     assertTrue(nanos.getFirst() > 10_000 * MILLI, nanos.toString());

@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 public interface Congestion {
   Congestion IGNORED = () -> false;
 
-  /** Whether the query is still young enough to be refused. After that it is carried through. */
+  /** Whether the query is still young enough to be refused just for a long queue. */
   boolean mayRefuse();
 
   /**
@@ -33,6 +33,20 @@ public interface Congestion {
    */
   default boolean worked(long remoteNanos) {
     return false;
+  }
+
+  /** Runs a wait that other requests cause, and counts it toward admission. */
+  default <T> T waitForOthers(Supplier<T> wait) {
+    return wait.get();
+  }
+
+  default void waitForOthers(Runnable wait) {
+    var _ =
+        waitForOthers(
+            () -> {
+              wait.run();
+              return true;
+            });
   }
 
   /**

@@ -37,7 +37,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Every answer here is compared with a plain run's. The tests add that a view gave it, with no new
@@ -412,9 +411,8 @@ final class ViewsTest {
     assertTrue(fromView < rounds / 2, fromView + " answers came from the view");
   }
 
-  /** As after a cold start or a bulk load. Admission hears of the query only after this wait. */
+  /** As after a cold start or a bulk load. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aQueryDoesNotWaitForAFillUntilItsDeadline() {
     String text = askForSum();
     CompletableFuture<Boolean> working = new CompletableFuture<>();

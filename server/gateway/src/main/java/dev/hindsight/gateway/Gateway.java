@@ -38,6 +38,7 @@ import dev.hindsight.gateway.routes.Fleet;
 import dev.hindsight.gateway.routes.Metrics;
 import dev.hindsight.gateway.routes.Probes;
 import dev.hindsight.gateway.routes.Readiness;
+import dev.hindsight.gateway.routes.ReplicaCensus;
 import dev.hindsight.gateway.routes.Router;
 import dev.hindsight.gateway.routes.RunningRoutes;
 import dev.hindsight.gateway.write.StrayGraphs;
@@ -125,7 +126,15 @@ public final class Gateway implements AutoCloseable {
             QueryEngine.Limits.DEFAULT,
             settings.scratch());
 
-    Admission admission = new Admission(network.loops());
+    Admission admission =
+        new Admission(
+            network.loops(),
+            store -> {
+              Catalog known = ledger.latest();
+              return known == null
+                  ? CompletableFuture.completedFuture(false)
+                  : ReplicaCensus.isDown(network, known.layout(), store);
+            });
     Readiness readiness = new Readiness(network, ledger, fleet);
     Demands demands = new Demands();
     Membership membership = new Membership(network.self(), gateways, settings.copies(), demands);

@@ -1,6 +1,7 @@
 package dev.hindsight.query.cache;
 
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Refusal;
 import dev.hindsight.query.Congestion;
 import dev.hindsight.query.Query;
 import dev.hindsight.wire.CpuAccount;
@@ -34,6 +35,7 @@ public final class SharedWork<K> {
   public final class Lead implements AutoCloseable {
     private final K key;
     private final Query query;
+    private final long beganNanos = System.nanoTime();
     private final CpuAccount account = Fiber.account();
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
@@ -88,6 +90,18 @@ public final class SharedWork<K> {
       return account == Fiber.account() || !account.isHeldBack();
     }
 
+    /**
+     * Whether it is unlikely to end in time for a waiter. Only its age tells how long it will take,
+     * so a waiter that is too old for a quick refusal stays until its time is nearly up.
+     */
+    private boolean outlasts(Query waiter, boolean atWork) {
+      long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos);
+      return waiter.deadline().remainingMillis()
+          < (atWork && waiter.congestion().mayRefuse()
+              ? 2 * ageMillis
+              : ageMillis / 8 + 2 * LOOK_MILLIS);
+    }
+
     /** From now on its client sets its pace, so nobody waits for it once it stands still. */
     void beginsToAnswer() {
       patienceLooks = 1;
@@ -123,6 +137,11 @@ public final class SharedWork<K> {
     }
 
     @Override
+    public <T> T waitForOthers(Supplier<T> wait) {
+      return own.waitForOthers(wait);
+    }
+
+    @Override
     public <T> T awaitServer(String address, Supplier<T> wait) {
       return own.awaitServer(address, wait);
     }
@@ -150,6 +169,8 @@ public final class SharedWork<K> {
    * Waits for the work on a key, if there is any by a query that passes a test, and says whether
    * that has ended. It gives up on work that stands still, which may be waiting for the caller's
    * own permit, or for a slow client, and on work that another client's limit holds back.
+   *
+   * @throws Refusal if the work is unlikely to end before the query's deadline
    */
   public boolean await(K key, Query query, Predicate<Query> useful) {
     return await(key, query, useful, Long.MAX_VALUE);
@@ -162,6 +183,11 @@ public final class SharedWork<K> {
       return false;
     }
     lead.awaited = true;
+    return query.congestion().waitForOthers(() -> follow(lead, query, mostMillis));
+  }
+
+  private boolean follow(Lead lead, Query query, long mostMillis) {
+    boolean hasNoQuickerWay = mostMillis >= query.deadline().remainingMillis();
     long looks = mostMillis / LOOK_MILLIS;
     for (int still = 0; still < lead.patienceLooks; ) {
       long before = lead.beats.get();
@@ -169,13 +195,19 @@ public final class SharedWork<K> {
           lead.ended.copy().completeOnTimeout(false, LOOK_MILLIS, TimeUnit.MILLISECONDS))) {
         return true;
       }
+      still = lead.beats.get() == before ? still + 1 : 0;
+      if (hasNoQuickerWay && !query.deadline().isCancelled() && lead.outlasts(query, still == 0)) {
+        if (lead.patienceLooks < MOST_STILL_LOOKS) {
+          return false;
+        }
+        throw new Refusal("what this query needs is being computed, and will not be ready in time");
+      }
       query.deadline().check();
       if (!lead.suitsCaller() || --looks <= 0) {
         return false;
       }
-      still = lead.beats.get() == before ? still + 1 : 0;
     }
-    leads.remove(key, lead);
+    leads.remove(lead.key, lead);
     return false;
   }
 }

@@ -6,6 +6,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Refusal;
 import dev.hindsight.operators.Footprint;
 import dev.hindsight.operators.fragment.Delivered;
 import dev.hindsight.operators.fragment.Fragment;
@@ -343,6 +344,11 @@ final class ShardCall {
     if (isBusy()) {
       if (run.query().congestion().mayRefuse()) {
         throw failure;
+      }
+      // Replicas have turned it away for longer than it has left.
+      if (TimeUnit.NANOSECONDS.toMillis(now - wantedNanos)
+          > run.query().deadline().remainingMillis()) {
+        throw new Refusal(failure.getMessage());
       }
       passes++;
       lastFailure = null;

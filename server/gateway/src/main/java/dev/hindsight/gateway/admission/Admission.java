@@ -8,16 +8,18 @@ import io.netty.util.concurrent.EventExecutorGroup;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** A gateway's resources, each with its {@link Permits}. */
 public final class Admission {
   /**
-   * No request is refused once it is older than this, since that would be neither quick nor cheap.
-   * It counts from the request's arrival, over every gateway and replica that it meets. The rest of
-   * the second that clients are promised is for the way there and back.
+   * An older request is refused only if it cannot end in time, since that is neither quick nor
+   * cheap. It counts from the request's arrival, over every gateway and replica that it meets. The
+   * rest of the second that clients are promised is for the way there and back.
    */
   public static final long REFUSABLE_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
@@ -68,7 +70,7 @@ public final class Admission {
   }
 
   final ShapeCosts costs = new ShapeCosts();
-  final CommitLags commitLags = new CommitLags();
+  final CommitLags commitLags;
 
   private final IdentityHashMap<EventExecutor, LoopResources> loops = new IdentityHashMap<>();
   private final Clients clients = new Clients();
@@ -83,7 +85,9 @@ public final class Admission {
   private final List<Permits> rivals;
   private volatile long strainedNanos = System.nanoTime() - LATELY_NANOS;
 
-  public Admission(EventExecutorGroup group) {
+  /** {@code isDown} asks whether the store of some id is down. It is quick, and does not fail. */
+  public Admission(EventExecutorGroup group, IntFunction<CompletableFuture<Boolean>> isDown) {
+    commitLags = new CommitLags(isDown);
     group.forEach(loop -> loops.put(loop, new LoopResources(loop, clients)));
     clock = clockOf(group.next());
     parsers = new Permits("long texts", PARSING, clock);

@@ -2,7 +2,14 @@ package dev.hindsight.gateway.admission;
 
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.wire.Fiber;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 
 /**
  * How far behind each store is with this gateway's small writes. The queue for commits cannot tell,
@@ -25,6 +32,16 @@ final class CommitLags {
 
   /** The stores whose latest write could not be applied, since they or the ledger were away. */
   private volatile long failing;
+
+  /** A store's answer to whether it is down, which all refusals share for a while. */
+  private record Inquiry(long askedNanos, CompletableFuture<Boolean> down) {}
+
+  private final Map<Integer, Inquiry> inquiries = new ConcurrentHashMap<>();
+  private final IntFunction<CompletableFuture<Boolean>> isDown;
+
+  CommitLags(IntFunction<CompletableFuture<Boolean>> isDown) {
+    this.isDown = isDown;
+  }
 
   /** {@code stores} is a mask, here and below. */
   synchronized void began(long stores, long now) {
@@ -55,11 +72,26 @@ final class CommitLags {
     }
   }
 
-  /** Writes to a store that is down lag too, and that is no overload. */
+  /** Writes to a store that is down lag too, and that is no overload. It may wait briefly. */
   HindsightException explain(long stores, HindsightException refusal) {
-    return (failing & stores) == 0
+    return (failing & stores) == 0 && !isAnyDown(stores)
         ? refusal
         : HindsightException.notApplied("a store that it needs takes no writes just now", null);
+  }
+
+  private boolean isAnyDown(long stores) {
+    long now = System.nanoTime();
+    List<Inquiry> asked = new ArrayList<>();
+    for (long rest = stores; rest != 0; rest &= rest - 1) {
+      asked.add(
+          inquiries.compute(
+              Long.numberOfTrailingZeros(rest),
+              (store, last) ->
+                  last != null && now - last.askedNanos < REMEMBERED_NANOS
+                      ? last
+                      : new Inquiry(now, isDown.apply(store))));
+    }
+    return asked.stream().anyMatch(inquiry -> Fiber.await(inquiry.down));
   }
 
   /** The longest lag of those stores that have their probes. */

@@ -5,7 +5,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a newcomer may join one resource's queue. Whoever has joined is served.
+ * Decides whether a newcomer may join one resource's queue. Whoever has joined is served, unless it
+ * {@linkplain #isHopeless cannot end in time} after all.
  *
  * <p>A request is refused if its wait would take too much of its timeout. A queue of brief work is
  * also kept short under overload, which it tells from a burst or a pause by whether it drains. Only
@@ -89,7 +90,13 @@ final class Gate {
 
   private static final long WARMING_PATIENCE_NANOS = 4000 * MILLI;
 
-  private final Refusal refusal;
+  /** How often a request that waits is judged again. */
+  static final long REVIEW_NANOS = 100 * MILLI;
+
+  /** Work may take so much longer than it is expected to. */
+  private static final double MARGIN = 1.2;
+
+  final Refusal refusal;
   private final Refusal delayed;
   private final double waitShare;
   private final boolean brief;
@@ -139,6 +146,24 @@ final class Gate {
     if ((brief && sheds(outlook, now)) || late || full) {
       throw outlook.delayNanos > Math.max(0, leftNanos) ? delayed : refusal;
     }
+  }
+
+  /** The same for a newcomer that is too old for a quick refusal, so it may use all of its time. */
+  void judgeOld(Outlook outlook, long leftNanos) {
+    if (outlook.ahead >= TELLING && outlook.waitNanos > leftNanos) {
+      throw refusal;
+    }
+  }
+
+  /**
+   * Whether a request that was let in should be refused after all, since it is expected to need
+   * more time than it has. A slowdown may pass, so the estimate counts in full only from half of
+   * the request's time, and for a quarter at a quarter.
+   */
+  static boolean isHopeless(double neededNanos, long ageNanos, long leftNanos) {
+    double progress =
+        Math.min(1, 2.0 * (double) ageNanos / ((double) ageNanos + (double) leftNanos));
+    return progress * progress * (MARGIN * neededNanos + REVIEW_NANOS) >= (double) leftNanos;
   }
 
   /** Hears for how long a newcomer's connection had been without a request. */

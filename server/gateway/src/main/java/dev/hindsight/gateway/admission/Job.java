@@ -11,10 +11,19 @@ import dev.hindsight.wire.RunQueue;
 import dev.hindsight.wire.Share;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One request's permits, from its arrival to its end. For its own fiber. */
+/**
+ * One request's permits and waits, from its arrival to its end. For its own fiber.
+ *
+ * <p>While it is young it is refused if it can expect a long wait. After that it is refused only if
+ * waits leave it too little time to end, as soon as that shows and at the latest {@linkplain
+ * #atDeadline at its deadline}. So it times out only if its own work is too long.
+ */
 public abstract class Job implements Congestion, AutoCloseable {
   /** The timing of one query, inside that of the query that it is a step of. */
   private record Timing(ShapeCosts.Meter meter, long beforeNanos, @Nullable Timing outer) {
@@ -26,7 +35,11 @@ public abstract class Job implements Congestion, AutoCloseable {
   /** Soon after this a query leaves the light levels, and may not run again while refusable. */
   private static final long NEARLY_SLOW_NANOS = 7_000_000;
 
+  /** Shorter waits may be one pause of the process, and are no overload. */
+  protected static final long TELLING_WAIT_NANOS = 250_000_000;
+
   protected final Admission admission;
+  private final Waits waits = new Waits(this::queuedNanos);
   private final LoopResources resources;
   private final Seat seat;
 
@@ -38,7 +51,12 @@ public abstract class Job implements Congestion, AutoCloseable {
   private @Nullable StorePermits stores;
   private boolean judgedAsSlow;
   private long reportedNanos;
-  private long waitedNanos;
+  private long reportedMark;
+  private LongSupplier queueClock = () -> 0;
+
+  /** The time that it had when it entered. */
+  private long allowedNanos;
+
   private volatile boolean waiting;
 
   /**
@@ -55,7 +73,7 @@ public abstract class Job implements Congestion, AutoCloseable {
     seat.client.limitTo(cores);
   }
 
-  /** Whether admission may still turn it away. */
+  /** Whether it is young enough for a quick refusal. */
   protected abstract boolean isRefusable();
 
   /** The time until its deadline. */
@@ -87,6 +105,8 @@ public abstract class Job implements Congestion, AutoCloseable {
   public final void enter(Kind as, Runnable placed) {
     long leftNanos = leftNanos();
     judge(as, leftNanos, true);
+    allowedNanos = leftNanos;
+    queueClock = Fiber.queueClock();
     Fiber.join(shareOf(as));
     Fiber.endWithin(leftNanos);
     seat.client.requests.increment();
@@ -103,15 +123,17 @@ public abstract class Job implements Congestion, AutoCloseable {
   }
 
   private void judge(Kind of, long leftNanos, boolean entering) {
-    if (!isRefusable()) {
-      return;
-    }
     long now = System.nanoTime();
-    resources.cpu.connectionWasIdle(idleNanos());
     try {
+      if (!isRefusable()) {
+        resources.judgeOld(shareOf(of), leftNanos, now);
+        return;
+      }
+      resources.cpu.connectionWasIdle(idleNanos());
       boolean full = entering && of == Kind.WRITE && !seat.mayWrite(now);
       resources.judge(shareOf(of), admission.snapshots().nanos(), full, leftNanos, now);
       if (of == Kind.WRITE) {
+        resources.judgeSlow(seat.writes, leftNanos, now);
         resources.commits.screen(seat.client, leftNanos);
       } else if (entering && of == Kind.LIGHT) {
         seat.queryAdmitted();
@@ -139,7 +161,7 @@ public abstract class Job implements Congestion, AutoCloseable {
     }
   }
 
-  /** The same, however long the queue. */
+  /** The same, but it is refused only once it can no longer end in time. */
   public final Permit takePatiently(Permits of) {
     return awaited(of.ask(seat.client, leftNanos(), false));
   }
@@ -161,50 +183,89 @@ public abstract class Job implements Congestion, AutoCloseable {
    */
   public final long committing(long stores, Supplier<Long> commit) {
     CommitLags lags = admission.commitLags;
-    long now = System.nanoTime();
-    if (isRefusable()) {
-      try {
-        judgeWait(resources.lag, lags.nanos(stores, now), now);
-      } catch (Refusal refusal) {
-        throw lags.explain(stores, refusal);
+    Permit permit;
+    try {
+      if (isRefusable()) {
+        long now = System.nanoTime();
+        resources.lag.judge(
+            new Gate.Outlook(0, 0, 0, lags.nanos(stores, now)), false, leftNanos(), now);
       }
+      permit = take(resources.commits);
+    } catch (Refusal refusal) {
+      throw lags.explain(stores, admission.snapshots().explain(refusal));
     }
-    return with(
-        resources.commits,
-        () -> {
-          long beganNanos = System.nanoTime();
-          lags.began(stores, beganNanos);
-          try {
-            long version = commit.get();
-            lags.reached(stores, true);
-            return version;
-          } catch (HindsightException failure) {
-            if (failure.code() == ErrorCode.WRITE_NOT_APPLIED) {
-              lags.reached(stores, false);
-            }
-            throw failure;
-          } finally {
-            lags.ended(stores, beganNanos, System.nanoTime());
-          }
-        });
+    long beganNanos = System.nanoTime();
+    lags.began(stores, beganNanos);
+    try {
+      long version = commit.get();
+      lags.reached(stores, true);
+      return version;
+    } catch (HindsightException failure) {
+      if (failure.code() == ErrorCode.WRITE_NOT_APPLIED) {
+        lags.reached(stores, false);
+      }
+      throw failure;
+    } finally {
+      lags.ended(stores, beganNanos, System.nanoTime());
+      permit.release();
+    }
   }
 
   private Permit awaited(Permit permit) {
-    if (permit.granted().isDone()) {
+    if (permit.granted().state() == Future.State.SUCCESS) {
       return permit;
     }
-    long sinceNanos = System.nanoTime() - Fiber.queuedNanos();
     setWaiting(true);
     try {
-      await(permit.granted());
+      waitForOthers(() -> await(permit.granted()));
       return permit;
     } catch (RuntimeException ended) {
       permit.abandon();
       throw ended;
     } finally {
       setWaiting(false);
-      waitedNanos += System.nanoTime() - Fiber.queuedNanos() - sinceNanos;
     }
+  }
+
+  @Override
+  public final <T> T waitForOthers(Supplier<T> wait) {
+    return waits.during(wait);
+  }
+
+  /** Marks the start of a step that others may make worthless. See {@link #lostSince}. */
+  public final long mark() {
+    return waits.mark();
+  }
+
+  /** Counts the time since a {@link #mark} as a wait. */
+  public final void lostSince(long mark) {
+    waits.countFrom(mark);
+  }
+
+  /** What to answer at its deadline: a refusal if it is late because it had to wait. */
+  protected HindsightException atDeadline(HindsightException timeout) {
+    return isHeldUp() ? heldUp() : timeout;
+  }
+
+  /** Whether it is others' doing if it is late. A client's own limit is not. */
+  private boolean isHeldUp() {
+    long waitedNanos = waits.nanos();
+    return waitedNanos > TELLING_WAIT_NANOS
+        && (2 * (seat.client.isLimited() ? waitedNanos - queuedNanos() : waitedNanos)
+                > allowedNanos - leftNanos()
+            || (timing != null
+                && heavy != null
+                && !seat.client.isLimited()
+                && timing.meter.isKnownToFit(reportedNanos, allowedNanos / 4 * 3)));
+  }
+
+  private HindsightException heldUp() {
+    return admission
+        .snapshots()
+        .explain(
+            new Refusal(
+                "the request has waited for others for %s s, and cannot end within its timeout"
+                    .formatted((double) TimeUnit.NANOSECONDS.toMillis(waits.nanos()) / 1000)));
   }
 
   /**
@@ -229,17 +290,11 @@ public abstract class Job implements Congestion, AutoCloseable {
     boolean first = !judgedAsSlow;
     judgedAsSlow = true;
     if (first && kind != null && isRefusable() && !isAnswering()) {
-      long now = System.nanoTime();
-      long nanos = RunQueue.of(resources.loop).slowWaitNanos(shareOf(kind), now);
-      judgeWait(resources.slow, nanos, now);
-    }
-  }
-
-  private void judgeWait(Gate gate, long waitNanos, long now) {
-    try {
-      gate.judge(new Gate.Outlook(0, 0, 0, waitNanos), false, leftNanos(), now);
-    } catch (Refusal refusal) {
-      throw admission.snapshots().explain(refusal);
+      try {
+        resources.judgeSlow(shareOf(kind), leftNanos(), System.nanoTime());
+      } catch (Refusal refusal) {
+        throw admission.snapshots().explain(refusal);
+      }
     }
   }
 
@@ -279,15 +334,42 @@ public abstract class Job implements Congestion, AutoCloseable {
         becomeHeavy(own, false);
         return true;
       }
+      if (heavy != null && usedNanos - reportedNanos > RunQueue.LONG_NANOS / 10) {
+        report(heavy, own.meter, usedNanos);
+      }
     } catch (HindsightException refusal) {
       stop(refusal);
       throw refusal;
     }
-    if (heavy != null && usedNanos - reportedNanos > RunQueue.LONG_NANOS / 10) {
-      reportedNanos = usedNanos;
-      heavy.expect(own.meter.leftNanos(usedNanos));
-    }
     return false;
+  }
+
+  /** Tells the queue how a heavy run is getting on, and refuses one that cannot end in time. */
+  private void report(Permit permit, ShapeCosts.Meter meter, long usedNanos) {
+    // Heavy queries also wait for each other on replicas, which shows only in their pace.
+    if (resources.heavy.held() > 1 && !seat.client.isLimited()) {
+      waits.countFrom(reportedMark + usedNanos - reportedNanos);
+    }
+    reportedNanos = usedNanos;
+    resumePace();
+    double speed = heavySpeed();
+    permit.expect(meter.leftNanos(usedNanos), speed);
+    long leftNanos = leftNanos();
+    if (!isAnswering()
+        && isHeldUp()
+        && Gate.isHopeless(
+            meter.leastTimeNanos(permit, usedNanos, speed), allowedNanos - leftNanos, leftNanos)) {
+      throw heldUp();
+    }
+  }
+
+  /** Leaves the time since it last worked out of its pace, as after a wait for another server. */
+  protected final void resumePace() {
+    reportedMark = waits.mark();
+  }
+
+  private double heavySpeed() {
+    return Math.min(cores(), RunQueue.of(resources.loop).longShare(System.nanoTime()));
   }
 
   /**
@@ -297,7 +379,7 @@ public abstract class Job implements Congestion, AutoCloseable {
   private boolean becomeHeavy(Timing own, boolean mayWait) {
     long workNanos = own.meter.leftNanos(own.usedNanos());
     long leftNanos = leftNanos();
-    double speed = Math.min(cores(), RunQueue.of(resources.loop).longShare(System.nanoTime()));
+    double speed = heavySpeed();
     Permit permit;
     try {
       permit =
@@ -320,15 +402,16 @@ public abstract class Job implements Congestion, AutoCloseable {
       kind = Kind.HEAVY;
       resources.count(kind, false, 1);
     }
-    boolean waits = !permit.granted().isDone();
+    boolean queues = !permit.granted().isDone();
     heavy = awaited(permit);
-    if (waits) {
+    if (queues) {
       // It would be overdue at once, and go before those that are nearer their deadlines.
       Fiber.endWithin(leftNanos());
     }
     reportedNanos = 0;
+    resumePace();
     Fiber.becomeLong();
-    return waits;
+    return queues;
   }
 
   @Override
@@ -339,19 +422,22 @@ public abstract class Job implements Congestion, AutoCloseable {
     if (stores.shares(store)) {
       return false;
     }
-    Permits all = resources.store(store);
-    Permit permit;
     try {
-      permit =
-          stores.hasAsked(store) || isAnswering()
-              ? all.overdraw(seat.client, 1)
-              : all.ask(seat.client, leftNanos(), isRefusable());
+      return awaitStore(stores, store, beforeWaiting);
     } catch (Refusal refusal) {
       stop(refusal);
       throw refusal;
     }
-    boolean waits = !permit.granted().isDone();
-    if (waits) {
+  }
+
+  private boolean awaitStore(StorePermits own, String store, Runnable beforeWaiting) {
+    Permits all = resources.store(store);
+    Permit permit =
+        own.hasAsked(store) || isAnswering()
+            ? all.overdraw(seat.client, 1)
+            : all.ask(seat.client, leftNanos(), isRefusable());
+    boolean queues = !permit.granted().isDone();
+    if (queues) {
       try {
         beforeWaiting.run();
       } catch (RuntimeException failure) {
@@ -359,8 +445,8 @@ public abstract class Job implements Congestion, AutoCloseable {
         throw failure;
       }
     }
-    stores.keep(store, awaited(permit));
-    return waits;
+    own.keep(store, awaited(permit));
+    return queues;
   }
 
   @Override
@@ -413,9 +499,13 @@ public abstract class Job implements Congestion, AutoCloseable {
     return waiting;
   }
 
-  /** For how long it has waited for its loop and for permits. */
+  /** For how long it has waited for its loop, for permits and for others' work. */
   public final long waitedNanos() {
-    return waitedNanos + Fiber.queuedNanos();
+    return waits.nanos();
+  }
+
+  private long queuedNanos() {
+    return queueClock.getAsLong();
   }
 
   /** Infinite if its client has no limit. */

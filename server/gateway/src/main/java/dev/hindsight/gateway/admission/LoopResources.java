@@ -1,6 +1,7 @@
 package dev.hindsight.gateway.admission;
 
 import dev.hindsight.gateway.admission.Permits.Capacity;
+import dev.hindsight.wire.LoopBacklog;
 import dev.hindsight.wire.RunQueue;
 import dev.hindsight.wire.Share;
 import io.netty.util.concurrent.EventExecutor;
@@ -32,7 +33,7 @@ final class LoopResources {
 
   final EventExecutor loop;
   final Gate cpu = new Gate("requests", "the ledger is too far behind", Admission.WAIT_SHARE, true);
-  final Gate slow = new Gate("slow queries", Admission.WAIT_SHARE, false);
+  private final Gate slow = new Gate("slow requests", Admission.WAIT_SHARE, true);
   final Gate lag = new Gate("writes to the same store", 2 * Admission.WAIT_SHARE, false);
   final RefusalSpacing spacing = new RefusalSpacing(System.nanoTime());
   final Permits heavy;
@@ -72,19 +73,29 @@ final class LoopResources {
         name, _ -> new Permits("queries for store " + name, STORE, clock));
   }
 
-  /** Refuses a request that would wait too long for the loop and its snapshot. */
+  /** Refuses a request that would wait too long for the loop's light work and its snapshot. */
   void judge(Share share, long snapshotNanos, boolean full, long leftNanos, long now) {
-    RunQueue queue = RunQueue.of(loop);
-    cpu.judge(
-        new Gate.Outlook(
-            queue.backlog(),
-            queue.backlogNanos(now),
-            queue.aheadOf(share),
-            queue.waitNanos(share, now),
-            snapshotNanos),
-        full,
-        leftNanos,
-        now);
+    cpu.judge(outlook(RunQueue.of(loop).light(), share, snapshotNanos, now), full, leftNanos, now);
+  }
+
+  /** The same for one that was read too late for a quick refusal. */
+  void judgeOld(Share share, long leftNanos, long now) {
+    cpu.judgeOld(outlook(RunQueue.of(loop).light(), share, 0, now), leftNanos);
+  }
+
+  /** Refuses a request that is not light, and would wait too long behind others that are not. */
+  void judgeSlow(Share share, long leftNanos, long now) {
+    LoopBacklog backlog = RunQueue.of(loop).slow();
+    // However few they are, since light work may starve them.
+    boolean starved =
+        (double) backlog.waitByEldest(share, now)
+            > Admission.WAIT_SHARE * (double) Math.max(0, leftNanos);
+    slow.judge(outlook(backlog, share, 0, now), starved, leftNanos, now);
+  }
+
+  private static Gate.Outlook outlook(LoopBacklog of, Share share, long delayNanos, long now) {
+    return new Gate.Outlook(
+        of.count(), of.nanos(now), of.aheadOf(share), of.waitNanos(share, now), delayNanos);
   }
 
   void count(Admission.Kind kind, boolean waiting, int more) {

@@ -2,8 +2,10 @@ package dev.hindsight.gateway.admission;
 
 import dev.hindsight.core.Refusal;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -11,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The permits to use one resource, and the fair queue of those who wait for one. Clients take
- * turns. A request is judged by the {@link Gate} as it comes, and never afterwards. For any thread.
+ * turns. A request is judged by the {@link Gate} as it comes. While it waits it is refused only if
+ * it can no longer end in time. For any thread.
  */
 public final class Permits {
   /** Time, so that a simulation can stand in for it. */
@@ -54,6 +57,9 @@ public final class Permits {
 
   private static final int GAPS_REMEMBERED = 256;
 
+  /** The speed of work that is known in time is averaged over about so long. */
+  private static final double SPEED_REMEMBERED_NANOS = 2e9;
+
   private enum State {
     WAITING,
     HELD,
@@ -81,6 +87,10 @@ public final class Permits {
     private final Line line;
     private final CompletableFuture<Permit> granted = new CompletableFuture<>();
     private final long slowNanos;
+
+    /** The time that its request had when it asked. */
+    private final long allowedNanos;
+
     private State state = State.WAITING;
     private long work;
     private long sinceNanos;
@@ -88,10 +98,12 @@ public final class Permits {
     private Permit(Line line, long work, long leftNanos, long now) {
       this.line = line;
       this.work = work;
+      allowedNanos = leftNanos;
       slowNanos = Math.max(SLOW_NANOS, (long) (capacity.waitShare * (double) leftNanos));
       sinceNanos = now;
     }
 
+    /** Fails with a {@link Refusal} if the wait turns out to be too long. */
     public CompletableFuture<Permit> granted() {
       return granted;
     }
@@ -101,9 +113,23 @@ public final class Permits {
       return waiting() > 0;
     }
 
-    /** Says how much of its work is left. */
-    void expect(long left) {
+    /** Whether its client holds none that was granted earlier. */
+    boolean isClientsFirst() {
       synchronized (Permits.this) {
+        return held.stream().filter(it -> it.line == line).findFirst().orElse(this) == this;
+      }
+    }
+
+    long heldNanos() {
+      synchronized (Permits.this) {
+        return clock.nanos() - sinceNanos;
+      }
+    }
+
+    /** Says how much of its work is left, and at what speed all holders' work is done just now. */
+    void expect(long left, double speed) {
+      synchronized (Permits.this) {
+        noteSpeed(speed, clock.nanos());
         if (state != State.GONE) {
           count(line, left - work);
           work = left;
@@ -141,7 +167,12 @@ public final class Permits {
   private double gapNanos;
 
   private long endedNanos;
-  private boolean watchingLeases;
+  private boolean reviewDue;
+
+  /** 0 unless work is known in time. */
+  private double meanSpeed;
+
+  private long speedNanos;
 
   public Permits(String what, Capacity capacity, Clock clock) {
     this.capacity = capacity;
@@ -178,11 +209,18 @@ public final class Permits {
       long leftNanos,
       boolean refusable) {
     long now = clock.nanos();
+    noteSpeed(speed, now);
     Line line = lines.get(client);
     if (refusable && (always || !isFreeFor(line))) {
       judge(line, workNanos, 1 / speed, leftNanos, now);
     }
     return join(client, workNanos, leftNanos, now);
+  }
+
+  private void noteSpeed(double speed, long now) {
+    double weight = meanSpeed == 0 ? 1 : (double) (now - speedNanos) / SPEED_REMEMBERED_NANOS;
+    meanSpeed += (speed - meanSpeed) * Math.min(1, weight);
+    speedNanos = now;
   }
 
   /** Takes a permit at once, for work that has begun and cannot wait. Newcomers wait instead. */
@@ -206,25 +244,32 @@ public final class Permits {
     } else {
       // Holders that have all outlasted the last few say more than those.
       long youngestNanos = held.isEmpty() ? 0 : now - held.getLast().sinceNanos;
-      double byHolders = (double) Math.max(usualNanos, youngestNanos) / permits;
-      judge(line, 1, Math.max(byHolders, gapNanos), leftNanos, now);
+      judge(line, 1, Math.max((double) youngestNanos / permits, nanosPerWork()), leftNanos, now);
     }
   }
 
-  /** Clients take turns, so of each other's work no more goes first than the newcomer's own has. */
+  /** By the work that has been done. */
+  private double nanosPerWork() {
+    return meanSpeed > 0 ? 1 / meanSpeed : Math.max((double) usualNanos / permits, gapNanos);
+  }
+
+  /** Clients take turns, so of each other's work no more goes first than a request's own has. */
+  private static double fairWork(long allWork, long ownWork, int clients) {
+    return Math.min((double) allWork, (double) ownWork * clients);
+  }
+
   private void judge(
       @Nullable Line line, long itsWork, double nanosPerWork, long leftNanos, long now) {
     int clients = lines.size() + (line == null ? 1 : 0);
     int ownWaiting = line == null ? 0 : line.waiting.size();
     long ownWork = itsWork + (line == null ? 0 : line.work);
     long inHand = capacity.isBrief() ? held.size() : 0;
-    double fairWork = Math.min((double) (work + itsWork), (double) ownWork * clients);
     gate.judge(
         new Gate.Outlook(
             waiting + held.size(),
             (long) ((double) (work - inHand) * nanosPerWork),
             (int) Math.min(waiting, (ownWaiting + 1L) * turns.size()),
-            (long) (fairWork * nanosPerWork)),
+            (long) (fairWork(work + itsWork, ownWork, clients) * nanosPerWork)),
         ownWaiting == 0
             ? turns.size() >= capacity.room
             : ownWaiting >= capacity.room / turns.size(),
@@ -244,7 +289,7 @@ public final class Permits {
       }
       line.waiting.add(permit);
       waiting++;
-      watchLeases(now);
+      reviewSoon();
     }
     return permit;
   }
@@ -350,15 +395,15 @@ public final class Permits {
     return next;
   }
 
-  private void watchLeases(long now) {
-    if (!watchingLeases && waiting > 0 && capacity.leaseNanos != NO_LEASE) {
-      watchingLeases = true;
-      long heldNanos = held.isEmpty() ? 0 : now - held.getFirst().sinceNanos;
+  private void reviewSoon() {
+    if (!reviewDue && waiting > 0) {
+      reviewDue = true;
       clock.after(
-          Math.max(0, capacity.leaseNanos - heldNanos),
+          Gate.REVIEW_NANOS,
           () -> {
             endLeases();
             grantWaiting();
+            takeHopeless().forEach(permit -> permit.granted.completeExceptionally(gate.refusal));
           });
     }
   }
@@ -368,8 +413,28 @@ public final class Permits {
     while (!held.isEmpty() && now - held.getFirst().sinceNanos >= capacity.leaseNanos) {
       end(held.getFirst(), false);
     }
-    watchingLeases = false;
-    watchLeases(now);
+  }
+
+  /** Takes out of the queue those who would not end in time. */
+  private synchronized List<Permit> takeHopeless() {
+    long now = clock.nanos();
+    List<Permit> hopeless = new ArrayList<>();
+    for (Line line : List.copyOf(turns)) {
+      long workBehind = line.waiting.stream().mapToLong(permit -> permit.work).sum();
+      for (Permit permit : List.copyOf(line.waiting)) {
+        workBehind -= permit.work;
+        double first = fairWork(work - workBehind, line.work - workBehind, lines.size());
+        long waitedNanos = now - permit.sinceNanos;
+        if (Gate.isHopeless(
+            first * nanosPerWork(), waitedNanos, permit.allowedNanos - waitedNanos)) {
+          end(permit, false);
+          hopeless.add(permit);
+        }
+      }
+    }
+    reviewDue = false;
+    reviewSoon();
+    return hopeless;
   }
 
   public synchronized int waiting() {

@@ -26,6 +26,9 @@ final class ShapeCosts {
   /** What a heavy query is taken to need if nothing says more. */
   private static final long GUESSED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A run of unknown length is taken to need at least this much of its work so far again. */
+  private static final double LEAST_REST = 0.3;
+
   /** With so many in hand, a client's shapes are suspect unless they are known to be quick. */
   private static final int MANY_SURPRISES = 4;
 
@@ -102,6 +105,24 @@ final class ShapeCosts {
     long leftNanos(long usedNanos) {
       long allNanos = isKnown() ? cost().heavyNanos : Math.max(predictedNanos, GUESSED_NANOS);
       return Math.max(allNanos - usedNanos, usedNanos - allNanos) + QUICK_NANOS;
+    }
+
+    /** Whether earlier runs, which this one has not outrun, needed less than some time. */
+    boolean isKnownToFit(long usedNanos, long nanos) {
+      return usedNanos < cost().heavyNanos && cost().heavyNanos < nanos;
+    }
+
+    /**
+     * The time that a heavy run is likely to need at least. A client's first is never given up on a
+     * guess, and can expect the time of its later ones if those are.
+     */
+    double leastTimeNanos(Permits.Permit permit, long usedNanos, double speed) {
+      double knownNanos = (double) Math.max(0, cost().heavyNanos - usedNanos);
+      if (permit.isClientsFirst()) {
+        return knownNanos / speed;
+      }
+      double rest = knownNanos > 0 ? knownNanos / (double) Math.max(1, usedNanos) : LEAST_REST;
+      return rest * (double) permit.heldNanos();
     }
 
     /** Hears that the run goes on, and says, once, that it has turned out heavy. */

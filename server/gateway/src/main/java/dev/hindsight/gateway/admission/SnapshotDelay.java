@@ -23,17 +23,34 @@ public final class SnapshotDelay {
   /** The lesser of the last two, since one alone may have met a pause. */
   private volatile long delayNanos;
 
+  /** Since when the probe that is out, or the request that gave up before it, has waited. */
+  private volatile long askedNanos;
+
+  private volatile boolean asking;
+
+  /** About when a snapshot last came. */
+  private volatile long reachedNanos = System.nanoTime();
+
   private volatile boolean lost;
   private volatile long lostNanos;
 
   /** Hears whether a snapshot came, or failed because the ledger is away. */
-  public void reached(boolean reached) {
+  private void reached(boolean reached) {
+    long now = System.nanoTime();
     if (!reached) {
-      lostNanos = System.nanoTime();
+      lostNanos = now;
+    } else if (now - reachedNanos > SLOW_NANOS / 2) {
+      // Seldom, since all loops read it.
+      reachedNanos = now;
     }
     if (lost == reached) {
       lost = !reached;
     }
+  }
+
+  /** Whether no request has had a snapshot since soon after some time. */
+  public boolean isSilentSince(long nanos) {
+    return reachedNanos - nanos < SLOW_NANOS / 2;
   }
 
   private boolean isLost() {
@@ -47,15 +64,32 @@ public final class SnapshotDelay {
         : refusal;
   }
 
-  /** Hears of a wait. After a long one it takes snapshots of its own, until one comes quickly. */
-  public void waited(long nanos, Supplier<CompletableFuture<?>> snapshots) {
-    if (nanos > SLOW_NANOS && probing.compareAndSet(false, true)) {
-      probe(snapshots);
+  /** Runs a request's wait. After a long one it takes snapshots of its own, until one is quick. */
+  public <T> T timed(Supplier<T> wait, Supplier<CompletableFuture<?>> snapshots) {
+    long sinceNanos = System.nanoTime();
+    boolean gaveUp = false;
+    try {
+      T snapshot = wait.get();
+      reached(true);
+      return snapshot;
+    } catch (HindsightException failure) {
+      if (failure.code().httpStatus() == ErrorCode.LEDGER_UNREACHABLE.httpStatus()) {
+        reached(false);
+      }
+      gaveUp = failure.code() == ErrorCode.DEADLINE;
+      throw failure;
+    } finally {
+      long now = System.nanoTime();
+      if (now - sinceNanos > SLOW_NANOS && probing.compareAndSet(false, true)) {
+        probe(gaveUp ? sinceNanos : now, snapshots);
+      }
     }
   }
 
-  private void probe(Supplier<CompletableFuture<?>> snapshots) {
+  private void probe(long sinceNanos, Supplier<CompletableFuture<?>> snapshots) {
     long start = System.nanoTime();
+    askedNanos = sinceNanos;
+    asking = true;
     snapshots
         .get()
         .whenComplete(
@@ -65,17 +99,18 @@ public final class SnapshotDelay {
               if (failure == null && took > SLOW_NANOS) {
                 delayNanos = Math.min(lastNanos, took);
                 lastNanos = took;
-                probe(snapshots);
+                probe(System.nanoTime(), snapshots);
               } else {
                 delayNanos = 0;
                 lastNanos = 0;
+                asking = false;
                 probing.set(false);
               }
             });
   }
 
-  /** 0 while snapshots come quickly. */
+  /** 0 while snapshots come quickly. A stall is expected to last as long again. */
   long nanos() {
-    return delayNanos;
+    return asking ? Math.max(delayNanos, System.nanoTime() - askedNanos) : 0;
   }
 }

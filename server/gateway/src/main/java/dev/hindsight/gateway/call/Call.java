@@ -191,21 +191,18 @@ public final class Call implements AutoCloseable {
   }
 
   public Catalog renewCatalog() {
-    long askedNanos = System.nanoTime();
     Catalog snapshot;
     try {
-      snapshot = awaitSnapshot();
-      backend.admission().snapshots().reached(true);
+      snapshot =
+          backend
+              .admission()
+              .snapshots()
+              .timed(
+                  // It has no job while its caller is being recognised.
+                  () -> deadline == null ? awaitSnapshot() : job.awaitLedger(this::awaitSnapshot),
+                  backend.ledger()::snapshot);
     } catch (HindsightException failure) {
-      if (failure.code().httpStatus() == ErrorCode.LEDGER_UNREACHABLE.httpStatus()) {
-        backend.admission().snapshots().reached(false);
-      }
       throw backend.callers().asToldTo(caller, failure);
-    } finally {
-      backend
-          .admission()
-          .snapshots()
-          .waited(System.nanoTime() - askedNanos, backend.ledger()::snapshot);
     }
     CallAccess known = access;
     if (known != null) {

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.call;
 
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.RequestMemory;
@@ -22,6 +23,8 @@ public final class CallJob extends Job {
   private final Exchange exchange;
   private final Object client;
   private long timeoutNanos;
+  private boolean lacksSnapshot;
+  private long askedLedgerNanos;
   private @Nullable OutsideWaits outside;
   private @Nullable Permit rivalsTurn;
   private @Nullable Permit memoryTurn;
@@ -42,7 +45,27 @@ public final class CallJob extends Job {
       exchange.recipient().checkRoom();
     }
     exchange.response().whenStalled(this::standAside);
+    exchange.explainTimeoutWith(this::atDeadline);
     enter(kind, placed);
+  }
+
+  /** Runs the wait for a snapshot. */
+  <T> T awaitLedger(Supplier<T> wait) {
+    askedLedgerNanos = System.nanoTime();
+    lacksSnapshot = true;
+    T snapshot = waitForOthers(wait);
+    lacksSnapshot = false;
+    return snapshot;
+  }
+
+  @Override
+  protected HindsightException atDeadline(HindsightException timeout) {
+    return lacksSnapshot
+            && System.nanoTime() - askedLedgerNanos > Math.max(TELLING_WAIT_NANOS, timeoutNanos / 2)
+            && admission.snapshots().isSilentSince(askedLedgerNanos)
+        ? new HindsightException(
+            ErrorCode.LEDGER_UNREACHABLE, "the ledger did not answer within the request's timeout")
+        : super.atDeadline(timeout);
   }
 
   /** Waits for an upload's permits. */
@@ -67,7 +90,7 @@ public final class CallJob extends Job {
   }
 
   @Override
-  protected long leftNanos() {
+  public long leftNanos() {
     return timeoutNanos - (System.nanoTime() - exchange.arrivalNanos());
   }
 
@@ -164,7 +187,11 @@ public final class CallJob extends Job {
     if (outside == null) {
       outside = new OutsideWaits(exchange, client, this::stepAside);
     }
-    return outside.await(address, wait);
+    try {
+      return outside.await(address, wait);
+    } finally {
+      resumePace();
+    }
   }
 
   @Override

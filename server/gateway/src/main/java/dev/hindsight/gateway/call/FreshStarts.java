@@ -44,6 +44,7 @@ final class FreshStarts {
   <T> T run(Supplier<T> work, Runnable forget) {
     try {
       while (true) {
+        long mark = job.mark();
         try {
           return work.get();
         } catch (HindsightException lack) {
@@ -54,7 +55,8 @@ final class FreshStarts {
           forget.run();
           job.endRuns(false);
           job.endMemoryTurn();
-          pauseAfter(lack);
+          job.lostSince(mark);
+          job.waitForOthers(() -> pauseAfter(lack));
         }
       }
     } finally {

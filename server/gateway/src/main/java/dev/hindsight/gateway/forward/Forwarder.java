@@ -264,6 +264,7 @@ public final class Forwarder {
         tried.add(seat.holder);
         own.sent();
         long sentNanos = System.nanoTime();
+        long mark = call.job().mark();
         Decoder in = ask(seat.holder, kind, call, forward);
         Outcome outcome = in == null ? Outcome.FAILED : in.oneOf(Outcome.values());
         long nowNanos = System.nanoTime();
@@ -291,6 +292,7 @@ public final class Forwarder {
           case UNCOVERED -> seat.uncovered();
           case REFUSED -> {
             refused = true;
+            call.job().lostSince(mark);
             hear(Owners.Verdict.BUSY);
           }
           case FAILED -> seat.failedAfter(nowNanos - sentNanos);

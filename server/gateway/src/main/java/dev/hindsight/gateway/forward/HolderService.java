@@ -185,11 +185,10 @@ public final class HolderService implements Network.Handler {
     /** Nothing tells it of its end, so it looks now and then. */
     @Override
     protected void await(CompletableFuture<?> permit) {
-      while (!permit.isDone()) {
-        Fiber.await(
-            permit
-                .thenApply(_ -> true)
-                .completeOnTimeout(false, LOOK_MILLIS, TimeUnit.MILLISECONDS));
+      while (!Fiber.await(
+          permit
+              .thenApply(_ -> true)
+              .completeOnTimeout(false, LOOK_MILLIS, TimeUnit.MILLISECONDS))) {
         deadline.check();
       }
     }

@@ -28,6 +28,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -74,6 +75,7 @@ public final class Exchange {
   private @Nullable Map<String, Object> notes;
   private Path scratch = TEMPORARY;
   private Runnable releaseAnswer = () -> {};
+  private UnaryOperator<HindsightException> atDeadline = UnaryOperator.identity();
 
   Exchange(ClientConnection connection, HttpRequest request, long unseenNanos) {
     this.unseenNanos = unseenNanos;
@@ -389,6 +391,11 @@ public final class Exchange {
     return deadline;
   }
 
+  /** Names what turns a timeout into the answer, for a request that is known to have no effect. */
+  public void explainTimeoutWith(UnaryOperator<HindsightException> explanation) {
+    atDeadline = explanation;
+  }
+
   static HindsightException pastDeadline(long millis) {
     return new HindsightException(
         ErrorCode.DEADLINE, "the request ran past its deadline of " + millis / 1000.0 + " s");
@@ -454,6 +461,9 @@ public final class Exchange {
   public void fail(HindsightException thrown) {
     HindsightException failure =
         thrown.code() == ErrorCode.CANCELLED && interruption != null ? interruption : thrown;
+    if (failure.code() == ErrorCode.DEADLINE && outcome != ErrorCode.WRITE_OUTCOME_UNKNOWN) {
+      failure = atDeadline.apply(failure);
+    }
     if (failure.code() == ErrorCode.INTERNAL && failure.getCause() != null) {
       LOG.error("{} {} failed", method(), path(), failure.getCause());
       failure = new HindsightException(ErrorCode.INTERNAL, "an internal error; see the node's log");

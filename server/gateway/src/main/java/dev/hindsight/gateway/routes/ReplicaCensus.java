@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +27,9 @@ public record ReplicaCensus(Map<Integer, Map<String, Long>> applied, Set<String>
   static final ReplicaCensus NONE = new ReplicaCensus(Map.of(), Set.of());
 
   private static final long PROBE_MILLIS = 1000;
+
+  /** Short enough to ask before a refusal. */
+  private static final long BRIEF_PROBE_MILLIS = 150;
 
   private record Replica(int shard, String node) {}
 
@@ -55,6 +59,27 @@ public record ReplicaCensus(Map<Integer, Map<String, Long>> applied, Set<String>
                         .allMatch(sample -> each.hasMajority(sample) == own.hasMajority(sample))));
   }
 
+  /**
+   * Whether a shard of a store has too few voters left for a write. Only those that fail a probe
+   * count as lost, since a silent one may just be busy. It does not fail.
+   */
+  public static CompletableFuture<Boolean> isDown(Network network, Layout layout, int store) {
+    CompletableFuture<Boolean> down = CompletableFuture.completedFuture(false);
+    for (Shard shard : layout.shardsOf(store)) {
+      CompletableFuture<Integer> left = CompletableFuture.completedFuture(0);
+      for (String voter : shard.voters()) {
+        left =
+            left.thenCombine(
+                ask(network, new Replica(shard.id(), voter))
+                    .handle((_, failure) -> failure == null ? 1 : 0)
+                    .completeOnTimeout(1, BRIEF_PROBE_MILLIS, TimeUnit.MILLISECONDS),
+                Integer::sum);
+      }
+      down = down.thenCombine(left, (known, voters) -> known || voters < shard.majority());
+    }
+    return down;
+  }
+
   private boolean hasMajority(Shard shard) {
     return servingVoters(shard) >= shard.majority();
   }
@@ -82,10 +107,13 @@ public record ReplicaCensus(Map<Integer, Map<String, Long>> applied, Set<String>
         .flatMap(shard -> shard.nodes().stream().map(node -> new Replica(shard.id(), node)));
   }
 
-  private CompletableFuture<?> probe(Network network, Replica replica) {
+  private static CompletableFuture<byte[]> ask(Network network, Replica replica) {
     byte[] request = new ReplicaRequest.Probe().encode(replica.shard);
-    return network
-        .call(replica.node, Service.REPLICA, request, PROBE_MILLIS)
+    return network.call(replica.node, Service.REPLICA, request, PROBE_MILLIS);
+  }
+
+  private CompletableFuture<?> probe(Network network, Replica replica) {
+    return ask(network, replica)
         .thenApply(Decoder::new)
         .thenAccept(
             reply -> {

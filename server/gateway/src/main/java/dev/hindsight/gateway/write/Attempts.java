@@ -3,6 +3,7 @@ package dev.hindsight.gateway.write;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.admission.LostRounds;
 import dev.hindsight.gateway.admission.Permits;
 import dev.hindsight.gateway.admission.WriteGate;
 import dev.hindsight.gateway.call.Call;
@@ -56,7 +57,10 @@ final class Attempts {
       Call call, Commits commits, RightOfWay rightOfWay, ToLongFunction<Pending> write) {
 
     long quickestNanos = Long.MAX_VALUE;
+    LostRounds lost = new LostRounds();
     for (int attempt = 1; ; attempt++) {
+      long beganNanos = System.nanoTime();
+      long mark = call.job().mark();
       ReadSet reads;
       int contentionKey;
       try (Pending pending = new Pending(call.exchange().memory())) {
@@ -76,6 +80,8 @@ final class Attempts {
       }
       WriteGate gate = call.backend().admission().writes();
       gate.lost(System.nanoTime());
+      call.job().lostSince(mark);
+      lost.add(System.nanoTime() - beganNanos, call.job().leftNanos());
       // Rivals on this gateway take turns. Those on others are avoided by chance.
       if (attempt == 1) {
         Permits rivals =

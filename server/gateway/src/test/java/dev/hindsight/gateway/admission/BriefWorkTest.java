@@ -341,7 +341,6 @@ class BriefWorkTest extends Simulation {
 
   /** As on a gateway that has just started, on a fraction of a core. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void requestsThatAreReadLateAreRefusedOrEndInTime() {
     timeoutNanos = 5 * SECOND;
     costNanos = SECOND / 10;

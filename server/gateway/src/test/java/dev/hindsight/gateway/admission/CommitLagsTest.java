@@ -5,10 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class CommitLagsTest extends Simulation {
-  private final CommitLags lags = new CommitLags();
+  private final CommitLags lags = new CommitLags(_ -> CompletableFuture.completedFuture(false));
   private final List<Long> admitted = new ArrayList<>();
 
   /** Offers a hundred writes a second, of which none bears a lag of over a second. */

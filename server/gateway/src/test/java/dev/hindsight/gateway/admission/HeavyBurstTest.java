@@ -15,7 +15,6 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A light query arrives at a loop whose new heavy queries have not yet computed enough to count as
@@ -38,9 +37,8 @@ class HeavyBurstTest {
     assertTrue(isLetInBeside(3));
   }
 
-  /** They count as its wait, though it would go before them all. */
+  /** It goes before them all, so they are no part of its wait. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void andBesideABurstOfThem() {
     assertTrue(isLetInBeside(60));
   }

@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Permits that are few and held for long, such as those of one loop's heavy queries. */
 class LongWorkTest extends Simulation {
@@ -29,6 +28,7 @@ class LongWorkTest extends Simulation {
   private long timeoutNanos = PATIENT;
   private int slowdown = 1;
   private int refused;
+  private long latestRefusalNanos;
 
   private Permits narrow(int room, double waitShare) {
     return new Permits("loads", Capacity.fixed(1, 0, room, Permits.NO_LEASE, waitShare), this);
@@ -48,17 +48,34 @@ class LongWorkTest extends Simulation {
               timeoutNanos,
               true)
           .granted()
-          .thenAccept(permit -> compute(permit, meter, 0, workNanos, arrival));
+          .thenAccept(permit -> compute(permit, meter, 0, workNanos, arrival))
+          .exceptionally(
+              _ -> {
+                refuse(arrival);
+                return null;
+              });
     } catch (Refusal _) {
-      refused++;
+      refuse(arrival);
     }
   }
 
+  private void refuse(long arrival) {
+    refused++;
+    latestRefusalNanos = Math.max(latestRefusalNanos, now - arrival);
+  }
+
   private void compute(Permit permit, ShapeCosts.Meter meter, long used, long all, long arrival) {
-    permit.expect(meter.leftNanos(used));
+    double speed = 1.0 / slowdown;
+    long age = now - arrival;
+    permit.expect(meter.leftNanos(used), speed);
     if (used >= all) {
       latencies.add(now - arrival);
       meter.end(used, true, false);
+      permit.release();
+    } else if (Gate.isHopeless(
+        meter.leastTimeNanos(permit, used, speed), age, timeoutNanos - age)) {
+      refuse(arrival);
+      meter.end(used, false, false);
       permit.release();
     } else {
       after(
@@ -75,6 +92,8 @@ class LongWorkTest extends Simulation {
 
   private void assertAllInTime() {
     assertTrue(latencies.stream().allMatch(nanos -> nanos <= timeoutNanos), latencies.toString());
+    assertFalse(latencies.isEmpty());
+    assertTrue(latestRefusalNanos < timeoutNanos / 4 * 3, latestRefusalNanos + " ns");
   }
 
   @ParameterizedTest
@@ -115,9 +134,8 @@ class LongWorkTest extends Simulation {
     assertEquals(21, refused);
   }
 
-  /** Nothing says how much work they need until it is too late to refuse them. */
+  /** Nothing says how much work they need until they have run for a while. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void newQueriesThatNeedFarMoreThanPredictedAreRefusedOrEndInTime() {
     timeoutNanos = 21 * SECOND;
     burst("shape", 10 * SECOND, 22);
@@ -125,7 +143,6 @@ class LongWorkTest extends Simulation {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void soAreThoseThatLightOnesSlowOnlyLater() {
     timeoutNanos = 21 * SECOND;
     burst("shape", SECOND, 1);

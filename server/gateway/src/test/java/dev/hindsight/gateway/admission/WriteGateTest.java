@@ -11,6 +11,7 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Refusal;
 import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import java.util.ArrayList;
@@ -21,7 +22,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WriteGateTest {
   private static final long MILLI = 1_000_000;
@@ -121,18 +121,31 @@ class WriteGateTest {
     assertTrue(admits(gate, READS, false, TIMEOUT));
   }
 
-  /** Rivals on other gateways show only in their commits, of which there have been none. */
+  /** No gateway can know of the others' rivals as it lets its own in. One wins in each round. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void rivalsOnFourColdGatewaysAreNoMoreThanCanWinInTime() {
+  void rivalsOnFourColdGatewaysWinOrAreRefusedInTime() {
     long commitNanos = 4000 * MILLI;
-    long admitted =
-        Stream.generate(() -> new WriteGate(0))
-            .limit(4)
-            .filter(each -> admits(each, READS, false, TIMEOUT))
-            .count();
+    List<LostRounds> open = new ArrayList<>();
+    for (int gateway = 0; gateway < 4; gateway++) {
+      assertTrue(admits(new WriteGate(0), READS, false, TIMEOUT));
+      open.add(new LostRounds());
+    }
+    int won = 0;
+    while (!open.isEmpty()) {
+      now += commitNanos;
+      open.removeLast();
+      won++;
+      for (LostRounds loser : List.copyOf(open)) {
+        try {
+          loser.add(commitNanos, TIMEOUT - now);
+        } catch (Refusal _) {
+          open.remove(loser);
+        }
+      }
+    }
 
-    assertTrue(admitted * commitNanos <= TIMEOUT, admitted + " were let in");
+    assertTrue(now <= TIMEOUT, "the last ended after " + now / MILLI + " ms");
+    assertEquals(2, won);
   }
 
   private record Update(WriteGate gate, long arrivalNanos) {}

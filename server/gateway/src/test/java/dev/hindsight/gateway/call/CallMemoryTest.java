@@ -27,7 +27,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call that finds no room. */
 class CallMemoryTest extends OnOneCall {
@@ -59,7 +58,6 @@ class CallMemoryTest extends OnOneCall {
 
   /** It asks for its memory only once it is too old to refuse. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aQueryDoesNotWaitUntilItsDeadlineForMemoryThatClientsHold() throws Exception {
     predictedMicros = HEAVY_MICROS;
     long limit = MemoryAccount.PROCESS.limitBytes();

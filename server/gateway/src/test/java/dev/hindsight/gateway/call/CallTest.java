@@ -32,7 +32,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call's way through admission. */
 class CallTest extends OnOneCall {
@@ -73,19 +72,49 @@ class CallTest extends OnOneCall {
 
   /** The first two cannot know. The third comes when the stall has lasted twice its timeout. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aLedgerThatHasStalledForLongerThanTheTimeoutGivesRefusals() throws Exception {
     steps = call -> call.catalog().version();
     ledgerMillis = TimeUnit.MINUTES.toMillis(5);
-    int status = 0;
+    List<Integer> statuses = new ArrayList<>();
     for (int sent = 0; sent < 3; sent++) {
-      status = server.send(server.request("/?timeout=0.5")).statusCode();
+      statuses.add(statusWithin("0.5"));
     }
-    assertTrue(status == 429 || status == 503, "status " + status);
+    assertEquals(429, statuses.getLast(), statuses.toString());
+  }
+
+  @Test
+  void theFirstRequestToMeetAStalledLedgerIsToldOfIt() throws Exception {
+    steps = call -> call.catalog().version();
+    ledgerMillis = TimeUnit.MINUTES.toMillis(5);
+    assertEquals(503, statusWithin("3"));
+  }
+
+  @Test
+  void aRequestTimesOutOnlyIfItsOwnWorkIsTooLong() throws Exception {
+    steps = call -> call.exchange().await(new CompletableFuture<>());
+    assertEquals(504, statusWithin("1"));
+
+    Function<Call, Object> endless = steps;
+    steps = call -> call.job().waitForOthers(() -> endless.apply(call));
+    assertEquals(429, statusWithin("3"));
+  }
+
+  @Test
+  void aWriteThatMayHaveBeenAppliedIsNeverToldThatItWasRefused() throws Exception {
+    steps =
+        call -> {
+          call.exchange().outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
+          return call.job().waitForOthers(() -> call.exchange().await(new CompletableFuture<>()));
+        };
+    assertEquals(504, statusWithin("1"));
+  }
+
+  private int statusWithin(String timeout) throws Exception {
+    return server.send(server.request("/?timeout=" + timeout)).statusCode();
   }
 
   private void awaitStatus(int wanted) throws Exception {
-    for (int sent = 0; server.send(server.request("/?timeout=1")).statusCode() != wanted; sent++) {
+    for (int sent = 0; statusWithin("1") != wanted; sent++) {
       assertTrue(sent < 20, "no " + wanted);
       Thread.sleep(200);
     }

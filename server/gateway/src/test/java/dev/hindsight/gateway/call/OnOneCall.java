@@ -40,7 +40,8 @@ abstract class OnOneCall {
 
   private final LocalNetworks networks = new LocalNetworks();
   final TestServer server = new TestServer(this::handle);
-  final Admission admission = new Admission(server.loops());
+  final Admission admission =
+      new Admission(server.loops(), _ -> CompletableFuture.completedFuture(false));
   private final Backend backend;
   volatile Function<Call, Object> steps = _ -> "";
   volatile Admission.Kind kind = Admission.Kind.LIGHT;

@@ -150,6 +150,21 @@ public final class Snapshots {
     return caller;
   }
 
+  /** Gives those who came before a cut was known as long as those who come now. */
+  private void limitWaits() {
+    for (Batch batch : waitingBatches()) {
+      batch.loop.schedule(
+          () -> forEachImpatient(batch, this::failIfCutOff), CUT_OFF_NANOS, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private synchronized List<Batch> waitingBatches() {
+    List<Batch> waiting = new ArrayList<>();
+    unserved.forEach(round -> waiting.addAll(round.batches));
+    waiting.addAll(next.batches);
+    return waiting;
+  }
+
   private void failIfCutOff(CompletableFuture<Catalog> caller) {
     HindsightException failure = cutOff;
     if (failure != null) {
@@ -282,6 +297,9 @@ public final class Snapshots {
     if (failure == null) {
       cutOff = null;
     } else if (end > 0 && failure.code() == ErrorCode.LEDGER_UNREACHABLE) {
+      if (cutOff == null) {
+        limitWaits();
+      }
       cutOff = failure;
     }
     List<Round> part = unserved.subList(failure == null || end == 0 ? 0 : end - 1, end);
@@ -317,7 +335,7 @@ public final class Snapshots {
 
   private void refuseIfBehind() {
     long nowNanos = System.nanoTime();
-    List<Batch> waiting = new ArrayList<>();
+    List<Batch> waiting;
     synchronized (this) {
       for (Round round : unserved) {
         if (!round.awaitsFeed) {
@@ -329,19 +347,20 @@ public final class Snapshots {
           returned != null
               && !unserved.isEmpty()
               && nowNanos - unserved.getFirst().awaitsFeedSinceNanos > BEHIND_NANOS;
-      if (behind) {
-        unserved.forEach(round -> waiting.addAll(round.batches));
-        waiting.addAll(next.batches);
-      }
+      waiting = behind ? waitingBatches() : List.of();
     }
-    waiting.forEach(batch -> LoopTimers.run(batch.loop, () -> refuse(batch)));
+    for (Batch batch : waiting) {
+      LoopTimers.run(
+          batch.loop,
+          () -> forEachImpatient(batch, caller -> caller.completeExceptionally(refusal())));
+    }
   }
 
-  private void refuse(Batch batch) {
+  private static void forEachImpatient(Batch batch, Consumer<CompletableFuture<Catalog>> action) {
     // A copy, since one that is refused may at once ask again.
     for (CompletableFuture<Catalog> caller : List.copyOf(batch.callers)) {
       if (caller instanceof Impatient && !caller.isDone()) {
-        caller.completeExceptionally(refusal());
+        action.accept(caller);
       }
     }
   }

@@ -27,7 +27,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rounds against one member, whose replies the test gives by hand. */
 class SnapshotsTest {
@@ -122,9 +121,7 @@ class SnapshotsTest {
     assertEquals(3, later.join().version());
   }
 
-  /** It waits for the rounds that were out when it came, and then for the whole of its own. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aQueryFromTheStartOfACutFailsNoLaterThanOneThatCameAfterIt() throws InterruptedException {
     Queue<CompletableFuture<Catalog>> out = new ArrayDeque<>();
     for (int round = 0; round < 3; round++) {

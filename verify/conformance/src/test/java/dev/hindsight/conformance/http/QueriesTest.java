@@ -20,7 +20,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QueriesTest extends OnSmallCluster {
   private static final String FORM = "application/x-www-form-urlencoded; charset=UTF-8";
@@ -175,7 +174,6 @@ class QueriesTest extends OnSmallCluster {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void impatientWritesToAStoreThatHasJustGoneAreNotToldOfOverload() {
     load("b", "<urn:x> <urn:in-b> \"2\" .");
     String insert = "INSERT DATA { GRAPH <urn:store:b> { <urn:x> <urn:in-b> 3 } }";
