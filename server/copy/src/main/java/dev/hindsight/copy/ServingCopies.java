@@ -74,6 +74,7 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
     }
     network.serve(
         Service.COPY, new CopyRequests(ledger, copies.held, copies.upkeep, copies.threads));
+    ledger.listen(new BarredCopies(copies.held, settings));
     ledger.listen(copies.held);
     copies.upkeep.start();
     return copies;

@@ -186,8 +186,14 @@ public final class GraphHomes {
         .orElse(List.of());
   }
 
-  /** With one more name, whatever home it had. */
+  /** With one more name, whatever home it or its digest had. */
   public GraphHomes listing(Term graph, int store) {
+    Term digest = concealed == 0 ? graph : Digests.fullOf(graph);
+    if (!digest.equals(graph) && listed.containsKey(digest)) {
+      return new GraphHomes(
+              listed.minus(digest), claims, listedBytes - Catalog.bytes(digest), concealed)
+          .listing(graph, store);
+    }
     return new GraphHomes(
         listed.plus(graph, store),
         claims,
@@ -275,6 +281,15 @@ public final class GraphHomes {
             StoreOperation.Forget _,
             Standby.Step _ -> {}
       }
+    }
+    Standby.Step step = concealed == 0 ? null : record.step();
+    if (step != null && step.to().awaitsRefill()) {
+      // A standby frees its other names by prefixes, which take in no digest.
+      homes =
+          new GraphHomes(HashTreePMap.empty(), homes.claims, 0, 0)
+              .listingAll(
+                  homes.listed,
+                  (graph, store) -> !Digests.isDigest(graph) || !record.empties(store));
     }
     homes = more.isEmpty() ? homes : homes.claiming(more, yielding);
     for (GraphHome entry : record.graphs()) {

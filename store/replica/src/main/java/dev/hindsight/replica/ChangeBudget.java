@@ -6,20 +6,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** One shard's part of the room that a process gives to retained changes. For any thread. */
 final class ChangeBudget implements AutoCloseable {
-  /** The most that they take of a disk. */
-  private static final int PERCENT = Integer.getInteger("hindsight.changesDiskPercent", 10);
 
-  /** They give way long before loads, merges and kept states run short. */
-  private static final int FREE_PER_BYTE = 4;
+  /** The operator's limit on their share of the disk. */
+  private static final int MOST_PERCENT = Integer.getInteger("hindsight.changesDiskPercent", 100);
 
   /** Even on a full disk, so that a reader who keeps up can go on. */
   static final long LEAST_BYTES = 16 << 20;
@@ -35,6 +33,7 @@ final class ChangeBudget implements AutoCloseable {
   }
 
   private final File disk;
+  private final LongSupplier assuredBytes;
   private final Map<ChangeBudget, Long> used;
   private final Map<Object, Integer> holders;
   private Set<Object> held = Set.of();
@@ -44,6 +43,11 @@ final class ChangeBudget implements AutoCloseable {
   }
 
   ChangeBudget(File disk, Pool pool) {
+    this(disk, pool, () -> new SharedDisk(disk.toPath()).assuredBytes(disk.getTotalSpace()));
+  }
+
+  ChangeBudget(File disk, Pool pool, LongSupplier assuredBytes) {
+    this.assuredBytes = assuredBytes;
     this.disk = disk;
     used = pool.used;
     holders = pool.holders;
@@ -92,10 +96,14 @@ final class ChangeBudget implements AutoCloseable {
    */
   long allowance(long bytes) {
     used.put(this, bytes);
-    long[] all = used.values().stream().mapToLong(Long::longValue).toArray();
+    long all = used.values().stream().mapToLong(Long::longValue).sum();
     long diskBytes = disk.getTotalSpace();
-    long room = disk.getUsableSpace() - DiskReserve.bytes(diskBytes) + Arrays.stream(all).sum();
-    long left = Math.min(diskBytes / 100 * PERCENT, room / (FREE_PER_BYTE + 1));
+    // They may take as much as they leave free, for loads and merges.
+    long room = (disk.getUsableSpace() - DiskReserve.bytes(diskBytes) + all) / 2;
+    if (room < diskBytes / SharedDisk.DISK_PER_ASSURED) {
+      room = Math.max(room, assuredBytes.getAsLong());
+    }
+    long left = Math.min(diskBytes / 100 * MOST_PERCENT, room);
     long[] others =
         used.entrySet().stream()
             .filter(each -> each.getKey() != this)

@@ -376,7 +376,13 @@ final class KeptStates {
     maintain(disk::getUsableSpace, disk.getTotalSpace());
   }
 
-  synchronized void maintain(LongSupplier freeBytes, long diskBytes) throws IOException {
+  void maintain(LongSupplier freeBytes, long diskBytes) throws IOException {
+    maintain(
+        freeBytes, diskBytes, () -> new SharedDisk(folder.resolve("..")).assuredBytes(diskBytes));
+  }
+
+  synchronized void maintain(LongSupplier freeBytes, long diskBytes, LongSupplier assuredBytes)
+      throws IOException {
     List<State> all = states();
     List<State> states = new ArrayList<>();
     for (State state : all) {
@@ -397,7 +403,10 @@ final class KeptStates {
       spareNanos = now;
     }
     states.sort(Comparator.comparing(state -> state.impact != Impact.MINOR));
-    while (!states.isEmpty() && crowd(states, freeBytes.getAsLong(), diskBytes)) {
+    while (!states.isEmpty()
+        && crowd(states, freeBytes.getAsLong(), diskBytes)
+        && (states.getFirst().impact == Impact.MINOR
+            || takeMoreThan(assuredBytes.getAsLong(), states))) {
       shed(states.removeFirst());
     }
   }

@@ -17,11 +17,29 @@ import java.util.stream.Stream;
  * folders are beside this one's. What it cannot read is left out. Methods block.
  */
 final class SharedDisk {
+  static final int DISK_PER_ASSURED = 10;
+
   /** A node's folder of shards. */
   private final Path own;
 
   SharedDisk(Path shardFolder) {
     own = parent(shardFolder.toAbsolutePath().normalize());
+  }
+
+  /**
+   * What this node's changes may take however full the disk is, and its kept states again. Neither
+   * can be made anew, so writes give way first.
+   */
+  long assuredBytes(long diskBytes) {
+    long nodes =
+        Stream.concat(
+                Stream.of(own),
+                shards()
+                    .filter(shard -> shard.toFile().getName().startsWith("shard-"))
+                    .map(SharedDisk::parent))
+            .distinct()
+            .count();
+    return diskBytes / DISK_PER_ASSURED / nodes;
   }
 
   private static Path parent(Path path) {

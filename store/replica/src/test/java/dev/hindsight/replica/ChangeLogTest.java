@@ -28,6 +28,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeLogTest {
   private static final long GIB = 1L << 30;
@@ -50,14 +51,32 @@ class ChangeLogTest {
       };
 
   @Test
-  void theLargestLogGivesWayToTheShareOfTheDiskAndOfItsFreeRoom() {
-    ChangeBudget small = new ChangeBudget(disk, used);
-    ChangeBudget large = new ChangeBudget(disk, used);
-    small.allowance(GIB);
-    assertEquals(99 * GIB, large.allowance(9 * GIB));
+  void theLargestLogGivesWayUntilAsMuchIsFreeAsAllTake() {
+    ChangeBudget small = new ChangeBudget(disk, used, () -> 0);
+    ChangeBudget large = new ChangeBudget(disk, used, () -> 0);
     free = 13 * GIB;
-    assertEquals(3 * GIB, large.allowance(9 * GIB));
-    assertEquals(2 * GIB, small.allowance(GIB));
+    small.allowance(GIB);
+    assertEquals(9 * GIB, large.allowance(9 * GIB));
+    assertEquals(5 * GIB, small.allowance(GIB));
+  }
+
+  @Test
+  void aLoadOfMoreThanATenthOfTheDiskStaysWhileThereIsRoom() {
+    free = 500 * GIB;
+    assertTrue(new ChangeBudget(disk, used).allowance(250 * GIB) >= 250 * GIB);
+  }
+
+  @Test
+  void aFullDiskTakesNothingOfTheirTenth() {
+    free = 0;
+    assertEquals(100 * GIB, new ChangeBudget(disk, used).allowance(9 * GIB));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void changesOfMoreThanATenthOutlastAFillingDisk() {
+    free = 100 * GIB;
+    assertTrue(new ChangeBudget(disk, used).allowance(250 * GIB) >= 250 * GIB);
   }
 
   @Test
@@ -76,7 +95,7 @@ class ChangeLogTest {
     Random random = new Random(1);
     try (ShardStore store = ShardStore.open(folder.resolve("data-0"));
         ChangeLog log =
-            new ChangeLog(folder, SHARD, 0, new ChangeBudget(disk, used), Runnable::run)) {
+            new ChangeLog(folder, SHARD, 0, new ChangeBudget(disk, used, () -> 0), Runnable::run)) {
       for (long version = 1; version <= 40; version++) {
         byte[] noise = new byte[1 << 20];
         random.nextBytes(noise);

@@ -123,6 +123,16 @@ class KeptStatesTest {
     assertEquals("1", keptAt(folder, 4));
   }
 
+  @Test
+  void statesThatTakeATenthOfTheDiskOutlastItsBeingFull(@TempDir Path nodes) throws IOException {
+    Path folder = nodes.resolve("one/replica/shard-0/kept");
+    segment(folder.resolve("1-1"), "older", 9 * GIB);
+    segment(folder.resolve("2-2"), "old", 9 * GIB);
+    assertEquals("2", keptAfter(600, folder, 0));
+    Files.createDirectories(nodes.resolve("other/replica/shard-1"));
+    assertEquals("none", keptAfter(600, folder, 0), "two nodes share that tenth");
+  }
+
   @BeforeAll
   static void makeManifest(@TempDir Path data) {
     try (ShardStore store = ShardStore.open(data);
@@ -204,16 +214,26 @@ class KeptStatesTest {
     assertEquals("none", kept.describe());
   }
 
+  /** As for states that are past what they are assured of. */
   private static String keptAt(Path folder, long freeMib) throws IOException {
-    return keptAfter(20, folder, freeMib * MIB);
+    return keptAfter(20, folder, freeMib * MIB, false);
   }
 
   private static String keptAfter(int seconds, Path folder, long freeBytes) throws IOException {
+    return keptAfter(seconds, folder, freeBytes, true);
+  }
+
+  private static String keptAfter(int seconds, Path folder, long freeBytes, boolean assured)
+      throws IOException {
     AtomicLong nanos = new AtomicLong();
     KeptStates kept = new KeptStates(folder, nanos::get);
     for (int second = 0; second < seconds; second += 2) {
       nanos.addAndGet(Duration.ofSeconds(2).toNanos());
-      kept.maintain(() -> freeBytes, 100 * GIB);
+      if (assured) {
+        kept.maintain(() -> freeBytes, 100 * GIB);
+      } else {
+        kept.maintain(() -> freeBytes, 100 * GIB, () -> 0);
+      }
     }
     return kept.describe();
   }

@@ -44,11 +44,13 @@ class BackupKeysTest {
     return succeeds("export", "--url=" + cluster.gateway()).lines().count();
   }
 
-  @Test
-  void aKeptBackupOfFormatThreeIsRestoredWithItsKeys() throws IOException {
+  /** That of 0.4.0 has most of its writes as changes. */
+  @ParameterizedTest
+  @ValueSource(strings = {"format-3", "0.4.0"})
+  void aKeptBackupIsRestoredWithItsKeys(String sample) throws IOException {
     try (TestCluster fresh = TestCluster.up("--stores=a,b", "--nodes=1", "--replicas=1")) {
       String url = "--url=" + fresh.gateway();
-      succeeds("restore", url, Path.of("src/test/old-backups/format-3"));
+      succeeds("restore", url, Path.of("src/test/old-backups", sample));
       write(fresh, 7, "a", "b");
       assertEquals(40, quads(fresh));
       assertTrue(succeeds("stores", url).contains("urn:doc:"));

@@ -5,12 +5,16 @@ import static dev.hindsight.conformance.Shell.succeeds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.SimpleFileServer;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
 import dev.hindsight.cli.Main;
+import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.ConfigJson;
@@ -22,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -76,6 +81,18 @@ class CommandLineTest {
 
       Shell.failsWith("allow", "update", url, "LOAD <" + address + "?default>");
       assertFalse(Files.readString(config).contains(address));
+    }
+  }
+
+  @Test
+  void ofTwoChangesToOnePolicyTheSecondIsRefused() {
+    try (AdminClient operator = cluster.local().connect()) {
+      Catalog read = operator.ledger().snapshot().join();
+      cluster.command("set", "--allow-origin", "https://first.example");
+      Change second = cluster.local().config().settings().policy().asOf(read).replacing(read);
+      assertThrows(CompletionException.class, () -> operator.ledger().amend(second).join());
+    } finally {
+      cluster.command("set", "--allow-origin", "");
     }
   }
 

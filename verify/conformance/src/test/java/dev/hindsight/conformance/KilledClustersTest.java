@@ -40,7 +40,9 @@ class KilledClustersTest {
         "0.2.0-stopped",
         "format-5-killed",
         "0.3.0-killed",
-        "0.3.0-stopped"
+        "0.3.0-stopped",
+        "0.4.0-killed",
+        "0.4.0-stopped"
       })
   void membersWhoseLogsDifferKeepEveryWriteTokenAndHome(String sample) throws IOException {
     try (TestCluster cluster = reopen(sample)) {

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.cli.Main;
 import dev.hindsight.node.config.ConfigJson;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,21 +50,8 @@ class LostSiteTest {
 
   private Process follow(String command, TestCluster cluster) throws IOException {
     started.add(
-        new ProcessBuilder(
-                ProcessHandle.current().info().command().orElseThrow(),
-                "-Xmx256m",
-                "-XX:TieredStopAtLevel=1",
-                "-Djava.io.tmpdir=" + folder,
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName(),
-                command,
-                "--follow",
-                "--url=" + cluster.gateway(),
-                folder.resolve("saved").toString())
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(folder.resolve("log").toFile()))
-            .start());
+        Shell.start(
+            folder, command, "--follow", "--url=" + cluster.gateway(), folder.resolve("saved")));
     return started.getLast();
   }
 

@@ -2,6 +2,7 @@ package dev.hindsight.conformance;
 
 import static dev.hindsight.conformance.Shell.failsWith;
 import static dev.hindsight.conformance.Shell.succeeds;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.junit.jupiter.api.Assertions.assertAll;
@@ -17,6 +18,7 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Moves;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.ShardingSettings;
+import dev.hindsight.cli.Main;
 import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.core.Folders;
@@ -489,6 +491,26 @@ class OperatorCommandsTest {
       assertFalse(old.isAlive());
       machines.start("node-1");
       restart.join();
+    }
+  }
+
+  @Test
+  void aReplicaThatIsDroppedWhileItCatchesUpIsNotWaitedFor() throws Exception {
+    try (TestCluster cluster = TestCluster.up("--stores=a", "--nodes=1", "--replicas=1")) {
+      cluster.command("add-node");
+      cluster.command("add-store", "b", "--replicas=1", "--on=node-2");
+      new Endpoint(cluster.gateway())
+          .load("format=nt&store=b&replace=true", "<urn:s> <urn:p> <urn:o> .".getBytes(UTF_8));
+      cluster.command("stop", "node-2");
+      String folder = "--dir=" + cluster.local().folder();
+      CompletableFuture<Integer> adding =
+          CompletableFuture.supplyAsync(
+              () -> Main.run("cluster", "add-replica", folder, "b", "--on=node-1"));
+      while (!adding.isDone() && followers("b", cluster).isEmpty()) {
+        Thread.sleep(50);
+      }
+      cluster.command("drop-replica", "b", "--on=node-1");
+      assertEquals(1, adding.get(1, TimeUnit.MINUTES));
     }
   }
 }

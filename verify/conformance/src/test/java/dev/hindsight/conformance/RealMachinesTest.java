@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.core.Folders;
 import dev.hindsight.node.Polling;
+import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Secrets;
 import dev.hindsight.node.deploy.Authority;
 import java.io.IOException;
@@ -72,6 +73,24 @@ class RealMachinesTest {
     Files.delete(certificate);
     assertTrue(
         Polling.await(PATIENCE, () -> Shell.run("stores", byName, trust, admin).status() == 0));
+  }
+
+  private static void checkAnOlderFolderGuessesNoPort(Path out, int port) throws IOException {
+    Path config = out.resolve(ClusterConfig.FILE_NAME);
+    String older = Files.readString(config);
+    succeeds("cluster", "add-gateway", "--dir", out, "--host", "127.0.0.1:" + (port + 10));
+    String newer = Files.readString(config);
+    Files.writeString(config, older);
+    failsWith(
+        "give --port",
+        "cluster",
+        "add-gateway",
+        "--dir",
+        out,
+        "--host",
+        "127.0.0.1:" + (port + 11));
+    Files.writeString(config, newer);
+    succeeds("cluster", "remove-node", "--dir", out, "gateway-1");
   }
 
   private static boolean has(Path file, String words) {
@@ -155,6 +174,11 @@ class RealMachinesTest {
     succeeds("cluster", "add-node", "--dir", out, "--host", "127.0.0.1:" + (port + 2));
     machines.startOnItsOwnFiles("node-2");
     machines.awaitReady();
+    checkAnOlderFolderGuessesNoPort(out, port);
+    succeeds("cluster", "set", "--dir", out, "--no-copy", "a");
+    Shell refused = Shell.run("cluster", "drain", "node-1", "--dir", out);
+    assertTrue(refused.status() == 1 && refused.error().contains("say with --on"), refused::error);
+    succeeds("cluster", "set", "--dir", out, "--no-copy", "");
     succeeds("cluster", "drain", "node-1", "--dir", out);
     assertEquals("true\n", succeeds("query", url, trust, admin, "--cache", "off", ask));
 

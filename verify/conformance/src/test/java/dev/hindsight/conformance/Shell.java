@@ -7,8 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.cli.Main;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.nio.file.Path;
 import java.util.stream.Stream;
 
 /** Runs the {@code hindsight} command in this process, and gives what it printed. */
@@ -27,6 +29,24 @@ public record Shell(int status, String out, String error) {
       System.setOut(formerOut);
       System.setErr(formerError);
     }
+  }
+
+  /** Starts a command as a process of its own, with its log and temporary files in a folder. */
+  public static Process start(Path folder, Object... arguments) throws IOException {
+    Stream<String> java =
+        Stream.of(
+            ProcessHandle.current().info().command().orElseThrow(),
+            "-Xmx256m",
+            "-XX:TieredStopAtLevel=1",
+            "-Djava.io.tmpdir=" + folder,
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName());
+    return new ProcessBuilder(
+            Stream.concat(java, Stream.of(arguments).map(Object::toString)).toList())
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(folder.resolve("log").toFile()))
+        .start();
   }
 
   /** Ends a command just when it first prints, as a kill would. */

@@ -328,7 +328,18 @@ final class Changer implements AutoCloseable {
   }
 
   void awaitReplica(Shard shard, String node) throws IOException {
-    awaitReplica(shard, node, () -> false);
+    awaitReplica(
+        shard,
+        node,
+        () -> {
+          Shard now = catalog().layout().shard(shard.id());
+          Usage.require(
+              !now.retired() && now.nodes().contains(node),
+              "the replica on "
+                  + node
+                  + " was moved, split or dropped before it had caught up; run this again");
+          return false;
+        });
   }
 
   void awaitReplica(Shard shard, String node, BooleanSupplier needless) throws IOException {

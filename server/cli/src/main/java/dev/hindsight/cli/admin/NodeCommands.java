@@ -88,6 +88,21 @@ final class NodeCommands {
                   !address.equals(place.address())
                       || (former != null && former.name().equals(other)),
                   "another node already has %s: %s".formatted(address, other)));
+      List<String> lacking =
+          known.keySet().stream()
+              .filter(other -> !cluster.names().contains(other))
+              .sorted()
+              .toList();
+      // The ledger does not know which port a gateway has for clients.
+      Usage.require(
+          port != null
+              || former != null
+              || !roles.contains(Role.GATEWAY)
+              || lacking.stream()
+                  .noneMatch(other -> known.getOrDefault(other, "").startsWith(place.host() + ":")),
+          "this folder is an older copy, and lacks a node on "
+              + place.host()
+              + "; use the newest, or give --port");
       AtomicReference<String> named = new AtomicReference<>("");
       cluster.reconfigure(
           present ->
@@ -110,11 +125,6 @@ final class NodeCommands {
           new Secrets(cluster.folder()).issuedTo(name).folder(),
           host,
           name);
-      List<String> lacking =
-          known.keySet().stream()
-              .filter(other -> !cluster.names().contains(other))
-              .sorted()
-              .toList();
       if (!lacking.isEmpty()) {
         System.err.printf(
             "This folder is an older copy: add %s to its %s first.%n",

@@ -125,10 +125,17 @@ record Backup(
         folder.resolve(SUMS), sumLine(folder, MANIFEST) + "\n" + sumLine(folder, DATA) + "\n");
   }
 
+  /**
+   * It has the names of graphs as the catalog and the change stream do, some of them as digests.
+   */
+  static JsonNode listing(GatewayClient client) throws IOException {
+    return client.json(client.request("/stores", "digests", true));
+  }
+
   /** What {@code /stores} says of one store, or for null of all, by name. */
   static Map<String, JsonNode> stores(GatewayClient client, @Nullable String only)
       throws IOException {
-    return stores(client.json(client.request("/stores")), only);
+    return stores(listing(client), only);
   }
 
   /** The same from its answer. */

@@ -111,6 +111,24 @@ final class BackupFolder {
     return newest;
   }
 
+  /** The eras in its manifests and heads, as far as those are whole. */
+  Map<Long, Long> eras() throws IOException {
+    Map<Long, Long> eras = new HashMap<>();
+    for (Path place : finished()) {
+      unlessDamaged(place).forEach(chain -> eras.putAll(chain.base().eras()));
+      eras.putAll(erasOfHeadIn(place));
+    }
+    return eras;
+  }
+
+  private static Map<Long, Long> erasOfHeadIn(Path place) {
+    try {
+      return Head.read(Chain.headIn(place)).eras();
+    } catch (IOException _) {
+      return Map.of();
+    }
+  }
+
   /** What each chain spans, or how it is damaged, the oldest first. */
   List<String> spans() throws IOException {
     List<String> spans = new ArrayList<>();
@@ -173,7 +191,7 @@ final class BackupFolder {
       Usage.require(
           Folders.list(folder).isEmpty() || Files.exists(file),
           folder + " is not empty, and is no backup");
-    } else {
+    } else if (unlessDamaged(finished().getFirst()).findAny().isPresent()) {
       growing();
     }
     FileChannel channel =

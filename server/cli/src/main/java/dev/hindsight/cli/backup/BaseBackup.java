@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> eras) {
   static JsonNode listing(GatewayClient client) {
-    return Transfers.remote(() -> client.json(client.request("/stores")));
+    return Transfers.remote(() -> Backup.listing(client));
   }
 
   /** Replicas give rows in different orders, so nothing of a broken export can be used again. */

@@ -34,8 +34,12 @@ record Chain(Path folder, Backup base) {
     return folder.resolve("changes");
   }
 
-  Path headFile() {
+  static Path headIn(Path folder) {
     return changesIn(folder).resolve("head");
+  }
+
+  Path headFile() {
+    return headIn(folder);
   }
 
   Path file(long after) {

@@ -4,6 +4,7 @@ import dev.hindsight.catalog.Standby;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.GatewayOptions;
 import dev.hindsight.cli.client.Transfers;
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.config.TextFiles;
 import dev.hindsight.node.config.Usage;
@@ -168,6 +169,9 @@ public final class PromoteCommand implements Callable<Integer> {
             url, state.version());
       }
     } catch (IOException | HindsightException failure) {
+      if (failure instanceof HindsightException known && known.code() == ErrorCode.UNKNOWN_STORE) {
+        throw known;
+      }
       throw Usage.error(
           "cannot take over from the old primary at %s: %s. Run this again, with --primary-token-file if it needs a token, or with --leave-primary to do without its writes after version %d"
               .formatted(url, Usage.describe(failure), state.version()));

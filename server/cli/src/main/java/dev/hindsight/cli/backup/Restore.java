@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,12 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress) 
     if (!present.containsAll(saved)) {
       throw new HindsightException(
           ErrorCode.UNKNOWN_STORE,
-          "the cluster needs the backup's stores: " + String.join(",", saved));
+          "the cluster needs the backup's stores: %s; add %s with 'cluster add-store'"
+              .formatted(
+                  String.join(",", saved),
+                  saved.stream()
+                      .filter(each -> !present.contains(each))
+                      .collect(Collectors.joining(", "))));
     }
   }
 

@@ -58,7 +58,7 @@ final class RestoredHomes {
 
   /** The cluster's own. */
   static Homes listHomes(GatewayClient client) throws IOException {
-    return Backup.ofHomes(Backup.readable(client.json(client.request("/stores")))).homes();
+    return Backup.ofHomes(Backup.readable(Backup.listing(client))).homes();
   }
 
   /** Whether a graph of the data is restored. It refuses one that would get another home. */

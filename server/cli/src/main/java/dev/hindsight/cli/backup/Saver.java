@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -76,13 +77,7 @@ final class Saver implements AutoCloseable {
     }
     try {
       if (writer == null) {
-        String saved = folder.newest().base().store();
-        Usage.require(
-            Objects.equals(saved, store),
-            folder
-                + (saved == null
-                    ? " is a backup of all stores; leave out --store"
-                    : " is a backup of one store; give --store " + saved));
+        requireSameStores();
         erasOfOwnCluster();
         folder.note(Origin.of(client));
         writer = new ChainWriter(folder.newest());
@@ -107,6 +102,17 @@ final class Saver implements AutoCloseable {
       }
       return false;
     }
+  }
+
+  private void requireSameStores() throws IOException {
+    Iterator<Chain> whole = folder.chains().iterator();
+    String saved = whole.hasNext() ? whole.next().base().store() : store;
+    Usage.require(
+        Objects.equals(saved, store),
+        folder
+            + (saved == null
+                ? " is a backup of all stores; leave out --store"
+                : " is a backup of one store; give --store " + saved));
   }
 
   /** Whether a store has been dropped or salvaged, or the ledger started, since the last round. */
@@ -177,20 +183,19 @@ final class Saver implements AutoCloseable {
 
   private Map<Long, Long> erasOfOwnCluster() throws IOException {
     Map<Long, Long> eras = presentEras();
+    Map<Long, Long> own = writer != null ? writer.head().eras() : folder.eras();
     Usage.require(
-        (writer != null && Backup.areOfOneCluster(eras, writer.head().eras()))
-            || Backup.areOfOneCluster(eras, folder.newest().base().eras())
-            || Backup.areOfOneCluster(eras, folder.newest().head().eras()),
+        own.isEmpty() || Backup.areOfOneCluster(eras, own),
         folder + " is a backup of another cluster; give a new folder");
     return eras;
   }
 
   private void takeBase(Map<Long, Long> eras) throws IOException {
     Path place = folder.nextPlace();
-    Origin origin = Origin.of(client);
+    folder.note(Origin.of(client));
     Backup base = new BaseBackup(client.givingUpAfter(LONG_SILENCE), store, eras).takeInto(place);
     close();
-    folder.note(origin);
+
     System.out.printf(
         "Saved version %d of %s in %s (%,.1f MB).%n",
         base.version(), String.join(", ", base.graphs().keySet()), place, base.bytes() / 1e6);

@@ -77,7 +77,9 @@ record StandbyClient(GatewayClient client) {
         }
       } catch (HindsightException failure) {
         // Otherwise the step has been made after all, or another follower's, or a promotion.
-        if (state.equals(status().state())) {
+        // Being emptied once more is no progress.
+        Standby now = status().required();
+        if (state.equals(now) || (state.awaitsRefill() && now.awaitsRefill())) {
           throw failure;
         }
       }

@@ -279,7 +279,8 @@ public final class Readiness {
 
   private List<String> graphsOf(Store store, Catalog catalog, Call call) {
     List<Term> listed = Commits.graphsOf(store, catalog);
-    Map<Term, Term> names = graphNames.find(listed, store, call);
+    Map<Term, Term> names =
+        call.parameters().flag("digests") ? Map.of() : graphNames.find(listed, store, call);
     return Fiber.inOneGo(
         listed.size(),
         () ->

@@ -3,12 +3,16 @@ package dev.hindsight.gateway.call;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Outages;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.HindsightException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PastCatalogsTest {
   @Test
@@ -21,5 +25,20 @@ class PastCatalogsTest {
     past.jumped(before);
     past.jumped(now);
     assertEquals(now.outages(), past.at(1, now, -1).outages());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = HindsightException.class)
+  void anIdleGatewayReadsTheVersionBeforeAStoreWasEmptied() {
+    Catalog heard =
+        Catalog.of(Layout.EMPTY.with(new LayoutChange.AddStore("a", List.of(List.of("node")))));
+    Catalog now =
+        heard
+            .skippedTo(2, Map.of(0, 2L))
+            .apply(CommitRecord.builder().empty(0).shard(0).build(new WriteId(2, 1, 1)));
+    PastCatalogs past = new PastCatalogs();
+    past.jumped(heard);
+    past.jumped(now);
+    assertEquals(2, past.at(2, now, -1).version());
   }
 }

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.core.Folders;
 import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changed bytes in a backup are noticed, and cost no more than they must. */
 class DamagedBackupTest extends OnTwoClusters {
@@ -51,6 +53,19 @@ class DamagedBackupTest extends OnTwoClusters {
     follow(primary, "backup");
     flipABit(Folders.list(saved.resolve("base-2/changes")).getFirst(), 30);
     SmallCluster.await(() -> Files.exists(saved.resolve("base-3/SHA256SUMS")));
+    assertEquals(0, run(other, "restore", saved));
+    assertEquals(export(primary), export(other));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"backup.json", "SHA256SUMS"})
+  void aBackupWhoseManifestIsDamagedGetsANewBase(String file) throws Exception {
+    save();
+    write(primary, 1).ok();
+    save();
+    flipABit(saved.resolve(file), 5);
+    assertEquals(1, run(other, "backup", saved), "it is still not another cluster's");
+    save();
     assertEquals(0, run(other, "restore", saved));
     assertEquals(export(primary), export(other));
   }

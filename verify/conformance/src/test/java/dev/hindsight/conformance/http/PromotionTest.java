@@ -2,8 +2,10 @@ package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.conformance.Shell;
 import dev.hindsight.core.Term;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -141,7 +143,10 @@ class PromotionTest extends OnTwoClusters {
     attach();
     first.ledger().amend(new LayoutChange.AddStore("c", List.of(List.of("b")))).join();
     SmallCluster.await(() -> insert(primary, "c", "urn:g").status() == 200);
-    assertEquals(1, run(other, "promote"));
+    Shell refused = Shell.run("promote", "--url", other.url());
+    assertEquals(1, refused.status());
+    assertTrue(refused.error().contains("add c with 'cluster add-store'"), refused::error);
+    assertFalse(refused.error().contains("--leave-primary"), refused::error);
     write(primary, 1).ok();
   }
 
@@ -195,6 +200,10 @@ class PromotionTest extends OnTwoClusters {
             .listed()
             .containsKey(Term.iri("urn:patient:ann")));
     assertEquals("[\"b\"]", other.get("/copies").json().get("neverCopied").toString());
+    for (int again = 0; again < 3; again++) {
+      assertEquals(
+          "stores", other.query("SELECT ?s { ?s <urn:p> 1 }").ok().header("Hindsight-Served"));
+    }
   }
 
   /** A retired primary answers only reads that name their version. */

@@ -1,18 +1,26 @@
 package dev.hindsight.conformance.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.catalog.Layout;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hindsight.catalog.Digests;
+import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.conformance.Shell;
+import dev.hindsight.core.Term;
+import dev.hindsight.wire.Fiber;
 import java.io.IOException;
-import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -22,153 +30,202 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /**
- * Mixes all kinds of write with claims, splits and dropped stores, kills each command at a random
- * request, and damages the folder. A standby and a restore must still equal their source.
+ * Mixes {@link RandomChanges} with dropped and restored stores, kills each command's process at a
+ * random moment, and damages the folder. A standby and a restore must still equal their source.
+ * With an odd seed, one store becomes {@code --no-copy} early on.
  */
 @Timeout(600)
 class RandomBackupTest extends OnTwoClusters {
   private static final int ROUNDS = Integer.getInteger("rounds", 12);
-  private static final List<String> PREFIXES = List.of("urn:x:", "urn:x:y:", "urn:é:", "_:g");
+  private static final long SEED = Long.getLong("seed", 1);
 
-  private final Random random = new Random(Long.getLong("seed", 1));
-  private int keys;
+  private final Random random = new Random(SEED);
+  private RandomChanges changes;
 
-  private <T> T any(List<T> choices) {
-    return choices.get(random.nextInt(choices.size()));
+  /** What a cluster holds. A name and its digest count alike. */
+  private record Content(List<String> quads, List<Set<Term>> graphs, List<JsonNode> prefixes) {
+    static Content of(Client cluster) {
+      JsonNode stores = cluster.get("/stores").json();
+      return new Content(
+          export(cluster),
+          stores.get("stores").valueStream().map(Content::graphsOf).toList(),
+          stores.findValues("prefixes"));
+    }
+
+    /** Those that it lists, and those under its prefixes, among all that the test may name. */
+    private static Set<Term> graphsOf(JsonNode store) {
+      Stream<String> claimed =
+          RandomChanges.allGraphs()
+              .filter(
+                  graph ->
+                      store
+                          .get("prefixes")
+                          .valueStream()
+                          .anyMatch(prefix -> graph.startsWith(prefix.asText())));
+      return Stream.concat(store.get("graphs").valueStream().map(JsonNode::asText), claimed)
+          .map(graph -> Digests.fullOf(GraphPrefix.parse(graph).start()))
+          .collect(Collectors.toSet());
+    }
+
+    void assertIn(Client cluster) {
+      Content found = of(cluster);
+      assertTrue(quads.equals(found.quads), "the quads differ");
+      assertEquals(prefixes, found.prefixes);
+      assertEquals(graphs, found.graphs);
+    }
   }
 
-  private String iri() {
-    return "<" + any(PREFIXES.subList(0, 3)) + random.nextInt(3) + ">";
+  /** The primary at one version, with the answers to the repeats of its keyed writes. */
+  private record Past(long version, Content content, List<Integer> repeats) {}
+
+  private Process start(Client at, Object... arguments) throws IOException {
+    return Shell.start(
+        folder, Stream.concat(Stream.of(arguments), Stream.of("--url", at.url(), saved)).toArray());
   }
 
-  private String quads(int count) {
-    String graph = random.nextInt(5) == 0 ? "_:g" + random.nextInt(3) : iri();
-    return IntStream.range(0, count)
-        .mapToObj(number -> "<urn:s:%d> <urn:p> \"a b\" %s .\n".formatted(number, graph))
-        .collect(Collectors.joining());
-  }
-
-  /** Many of these are refused, as when a graph is of the other store. */
-  private void change() {
-    String store = any(List.of("a", "b"));
-    String load = "/load?keep-labels=true&store=" + store;
-    switch (random.nextInt(16)) {
-      case 0, 1 -> write(primary, keys++).ok();
-      case 2, 3, 4, 5 ->
-          primary.send("POST", load, "application/n-quads", quads(any(List.of(1, 3, 2500))));
-      case 6 -> primary.send("POST", load + "&replace=true", "application/n-quads", quads(2));
-      case 7 ->
-          primary.send(
-              "POST",
-              "/load?keep-labels=true",
-              PATCH,
-              "TX .\nD " + quads(1) + "A " + quads(1) + "TC .\n");
-      case 8 ->
-          primary.update(
-              "%s SILENT %s TO %s".formatted(any(List.of("MOVE", "COPY", "ADD")), iri(), iri()));
-      case 9 ->
-          primary.update(
-              any(
-                  List.of(
-                      "DROP SILENT GRAPH " + iri(),
-                      "CREATE SILENT GRAPH " + iri(),
-                      "DELETE WHERE { <urn:s:1> ?p ?o }",
-                      "CLEAR ALL")));
-      case 10, 11, 12 ->
-          primary.send(
-              "POST",
-              "/claim?store=" + store + "&prefix=" + URLEncoder.encode(any(PREFIXES), UTF_8));
-      case 13 ->
-          primary.send(
-              "POST",
-              "/rollback?store=%s&to=%d"
-                  .formatted(store, Math.max(0, newest() - random.nextInt(4))));
-      case 14 -> {
-        LedgerClient ledger = first.ledger();
-        Layout layout = ledger.snapshot().join().layout();
-        ledger
-            .amend(new LayoutChange.SplitShard(any(layout.shardsOf(layout.store(store).id())).id()))
-            .join();
-        awaitWritable(primary);
-      }
-      default -> {
-        dropStoreB(first);
-        if (random.nextBoolean()) {
-          save();
-        }
-        addStoreB(first, primary);
+  /**
+   * Runs a command until it ends, has done enough, or is killed just after one of its first
+   * requests.
+   */
+  private void runAndKill(Client at, int requests, BooleanSupplier enough, Object... arguments)
+      throws IOException {
+    AtomicInteger left = new AtomicInteger(random.nextInt(requests));
+    Executor later =
+        CompletableFuture.delayedExecutor(1L << random.nextInt(8), TimeUnit.MILLISECONDS);
+    CompletableFuture<Void> due = new CompletableFuture<>();
+    try (BreakingProxy counter =
+        new BreakingProxy(
+            at,
+            _ -> {
+              if (left.getAndDecrement() == 0) {
+                due.completeAsync(() -> null, later);
+              }
+              return false;
+            },
+            true)) {
+      Process command = start(counter.client(), arguments);
+      try {
+        due.thenRun(command::destroyForcibly);
+        SmallCluster.await(() -> !command.isAlive() || enough.getAsBoolean());
+      } finally {
+        command.destroyForcibly().onExit().join();
       }
     }
   }
 
-  /** Runs a command until it ends, is killed at one of its first requests, or has done enough. */
-  private void runAndKill(Client at, int requests, BooleanSupplier enough, Object... arguments)
-      throws Exception {
-    AtomicInteger left = new AtomicInteger(random.nextInt(requests));
-    try (BreakingProxy proxy =
-        new BreakingProxy(at, _ -> left.getAndDecrement() == 0, random.nextBoolean())) {
-      Thread command = Thread.ofPlatform().start(() -> run(proxy.client(), arguments));
-      SmallCluster.await(
-          () -> proxy.broken.isDone() || !command.isAlive() || enough.getAsBoolean());
-      command.interrupt();
-      command.join();
+  private void changeBesideAFollower() throws IOException {
+    boolean drops = random.nextInt(4) == 0;
+    Process follower = start(primary, "backup", "--follow");
+    try {
+      for (int left = random.nextInt(1, 10); left > 0; left--) {
+        changes.change();
+        Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(random.nextInt(400)));
+      }
+      if (drops) {
+        changes.amend(new LayoutChange.DropStore("b"));
+      }
+    } finally {
+      follower.destroyForcibly().onExit().join();
+    }
+    if (drops) {
+      if (random.nextBoolean()) {
+        save();
+      }
+      changes.amend(new LayoutChange.AddStore("b", List.of(List.of("b"))));
+      awaitWritable(primary);
     }
   }
 
   private void damage() throws IOException {
     try (Stream<Path> files = Files.walk(saved)) {
       Path file =
-          any(
+          changes.any(
               files
-                  .filter(each -> each.toString().endsWith(".gz") && each.toFile().length() > 0)
+                  .filter(each -> Files.isRegularFile(each) && each.toFile().length() > 0)
                   .sorted()
                   .toList());
-      flipABit(file, (int) (random.nextDouble() * Files.size(file)));
+      int at = (int) (random.nextDouble() * Files.size(file));
+      switch (random.nextInt(3)) {
+        case 0 -> flipABit(file, at);
+        case 1 -> Files.write(file, Arrays.copyOf(Files.readAllBytes(file), at));
+        default -> Files.delete(file);
+      }
     }
   }
 
-  private List<Integer> repeatAll(Client client) {
+  private static List<Integer> repeat(Client client, int keys) {
     return IntStream.range(0, keys).mapToObj(key -> write(client, key).status()).toList();
   }
 
-  private void assertSameData() {
-    assertTrue(export(primary).equals(export(other)), "the quads differ");
-    assertSameHomes();
+  /** A repeat whose stores have all been dropped applies, so the repeats come first. */
+  private Past present() {
+    List<Integer> repeats = repeat(primary, changes.keys);
+    return new Past(newest(), Content.of(primary), repeats);
+  }
+
+  private static void assertHolds(Client copy, Past source) {
+    source.content.assertIn(copy);
+    assertEquals(source.repeats, repeat(copy, source.repeats.size()));
+    source.content.assertIn(copy);
+    write(copy, source.repeats.size()).ok();
+    assertEquals(source.content.quads.size() + 2, export(copy).size(), "a later key is free");
   }
 
   @Test
   void aStandbyAndARestoreHaveTheQuadsHomesAndKeysOfTheirSource() throws Exception {
+    changes = new RandomChanges(random, first, primary);
+    List<Past> versions = new ArrayList<>();
+    long lastDamaged = 0;
     save();
     for (int round = 0; round < ROUNDS; round++) {
-      for (int left = random.nextInt(1, 10); left > 0; left--) {
-        change();
+      if (round == 1 && SEED % 2 != 0) {
+        primary.send("POST", "/claim/no-copy", "text/plain", "b").ok();
       }
-      runAndKill(primary, 6, () -> false, "backup", saved);
+      changeBesideAFollower();
+      if (round > 0 && random.nextInt(4) == 0) {
+        // It is refused if that version is damaged, or a graph has gone to the other store.
+        run(primary, "restore", "--store=a", saved, "--to", changes.any(versions).version);
+      }
+      versions.add(present());
+      runAndKill(primary, 6, () -> false, "backup");
       if (random.nextInt(4) == 0) {
         damage();
+        lastDamaged = newest();
+        runAndKill(primary, 12, () -> false, "backup");
       }
       save();
-      runAndKill(other, 20, this::hasCaughtUp, "restore", "--follow", saved);
+      runAndKill(other, 20, this::hasCaughtUp, "restore", "--follow");
       if (random.nextBoolean() || round == ROUNDS - 1) {
-        runAndKill(other, Integer.MAX_VALUE, this::hasCaughtUp, "restore", "--follow", saved);
-        assertSameData();
+        runAndKill(other, Integer.MAX_VALUE, this::hasCaughtUp, "restore", "--follow");
+        assertTrue(hasCaughtUp(), Files.readString(folder.resolve("log")));
+        versions.getLast().content.assertIn(other);
       }
     }
-    write(primary, keys++).ok();
+    changes.change();
+    write(primary, changes.keys++).ok();
+    Past last = present();
+    // Either the primary hands over its last writes, or the folder has them.
+    Object[] promote = {"promote"};
+    if (random.nextBoolean()) {
+      save();
+      promote = new Object[] {"promote", "--leave-primary"};
+    }
+    runAndKill(other, 12, () -> false, promote);
+    runAndKill(other, 24, () -> false, promote);
+    assertEquals(0, start(other, promote).waitFor(), Files.readString(folder.resolve("log")));
+    assertHolds(other, last);
+
     save();
-    runAndKill(other, 12, () -> false, "promote", "--leave-primary", saved);
-    assertEquals(0, promoteAlone());
-    assertSameData();
-    Client promoted = other;
-    try (SmallCluster third = new SmallCluster(folder.resolve("third"))) {
-      other = third.gateway();
-      runAndKill(other, 12, () -> false, "restore", saved);
-      assertEquals(0, run(other, "restore", saved));
-      assertSameData();
-      List<Integer> statuses = repeatAll(primary);
-      for (Client copy : List.of(promoted, other)) {
-        assertEquals(statuses, repeatAll(copy));
-        assertEquals(export(primary).size(), export(copy).size());
+    for (Past wanted : List.of(last, changes.any(versions))) {
+      try (SmallCluster fresh = new SmallCluster(folder.resolve("at-" + wanted.version))) {
+        Client restored = fresh.gateway();
+        runAndKill(restored, 16, () -> false, "restore", "--to", wanted.version);
+
+        if (run(restored, "restore", saved, "--to", wanted.version) == 0) {
+          assertHolds(restored, wanted);
+        } else {
+          assertTrue(wanted.version < lastDamaged, "a sound version was refused");
+        }
       }
     }
   }

@@ -19,6 +19,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A standby that follows a growing backup. */
 class StandbyTest extends OnTwoClusters {
@@ -301,5 +303,33 @@ class StandbyTest extends OnTwoClusters {
     return Folders.list(Path.of(System.getProperty("java.io.tmpdir"))).stream()
         .filter(file -> file.toString().endsWith(".rdfp.gz") && file.toFile().length() > 0)
         .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNameOfAStoreThatMayNotBeCopiedKeepsOneHome(boolean taken) throws Exception {
+    primary = first.gatewayNotCopying("b");
+    if (taken) {
+      save();
+    }
+    insert(primary, "b", "urn:doc:1").ok();
+    attach();
+    if (taken) {
+      primary.update("DROP GRAPH <urn:doc:1>").ok();
+      primary.send("POST", "/claim?store=a&take=true", "text/plain", "urn:doc:1").ok();
+    } else {
+      primary.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
+      primary.update("DROP ALL").ok();
+    }
+    primary
+        .update("INSERT DATA { GRAPH <urn:doc:1> { <urn:s> <urn:p> 2 } <urn:s> <urn:p> 3 }")
+        .ok();
+    save();
+    try (SmallCluster third = new SmallCluster(folder.resolve("third"))) {
+      assertEquals(0, run(third.gateway(), "restore", saved));
+    }
+    assertEquals(0, promoteAlone());
+    assertEquals(export(primary), export(other));
+    assertSameHomes();
   }
 }

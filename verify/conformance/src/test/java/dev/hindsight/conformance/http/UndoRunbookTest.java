@@ -132,6 +132,20 @@ class UndoRunbookTest extends OnTwoClusters {
   }
 
   @Test
+  void aGraphWhosePrefixALaterWriteHasReleasedComesBackInItsStore() throws IOException {
+    primary.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
+    insert(primary, "b", "urn:doc:1").ok();
+    List<String> before = export(primary);
+    long bad = version(primary.update("DELETE WHERE { ?s ?p ?o }"));
+    primary
+        .send("POST", "/load?store=b&replace=true", "text/turtle", OnSmallCluster.numbered(2))
+        .ok();
+    primary.send("POST", "/rollback?store=b&to=" + bad).ok();
+    runSection(WAYS.getFirst(), "b", bad);
+    assertEquals(before, export(primary, "/data?only-store=b"));
+  }
+
+  @Test
   void writesThatAreReplayedElsewhereMakeTheirGraphsInTheSameStores() {
     insert(primary, "b", "urn:old").ok();
     primary.send("POST", "/claim?store=b&prefix=urn:old:").ok();

@@ -1,0 +1,9 @@
+# `add-replica` waited for a replica that had been dropped
+
+Status: fixed
+
+- **Found by** a tester of the operator's tools.
+- **How it showed.** Beside a drain of the same node, it had not returned after 150 s.
+- **Cause.** It waited up to six hours for the node to serve the shard, without looking at the layout.
+- **Fix.** It fails as soon as the replica has left the node, or the shard was split.
+- **Test.** `OperatorCommandsTest.aReplicaThatIsDroppedWhileItCatchesUpIsNotWaitedFor`.

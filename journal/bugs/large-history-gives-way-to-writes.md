@@ -1,0 +1,9 @@
+# Changes or rollback states of over a tenth of a filling disk end before their time
+
+Status: open
+
+- **Found by** a review of the journal.
+- **How it showed.** The oldest are dropped once they take more than is free. Readers get `VERSION_GONE`.
+- **Cause.** History and new writes need the same room.
+- **What was tried.** [A tenth is now assured, and more while there is room](history-ends-while-the-disk-has-room.md). Assuring all of it was rejected on paper: a nightly replacement of a tenth of the disk keeps seven tenths within the week, and the node then takes no writes until they expire. That needs a command with which an operator gives history up.
+- **Test.** `ChangeLogTest.changesOfMoreThanATenthOutlastAFillingDisk`, expected to fail.
