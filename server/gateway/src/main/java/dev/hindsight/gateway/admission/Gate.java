@@ -93,9 +93,6 @@ final class Gate {
   /** How often a request that waits is judged again. */
   static final long REVIEW_NANOS = 100 * MILLI;
 
-  /** Work may take so much longer than it is expected to. */
-  private static final double MARGIN = 1.2;
-
   final Refusal refusal;
   private final Refusal delayed;
   private final double waitShare;
@@ -163,7 +160,7 @@ final class Gate {
   static boolean isHopeless(double neededNanos, long ageNanos, long leftNanos) {
     double progress =
         Math.min(1, 2.0 * (double) ageNanos / ((double) ageNanos + (double) leftNanos));
-    return progress * progress * (MARGIN * neededNanos + REVIEW_NANOS) >= (double) leftNanos;
+    return progress * progress * (neededNanos + REVIEW_NANOS) >= (double) leftNanos;
   }
 
   /** Hears for how long a newcomer's connection had been without a request. */

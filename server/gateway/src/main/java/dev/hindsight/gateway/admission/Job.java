@@ -353,7 +353,7 @@ public abstract class Job implements Congestion, AutoCloseable {
     reportedNanos = usedNanos;
     resumePace();
     double speed = heavySpeed();
-    permit.expect(meter.leftNanos(usedNanos), speed);
+    permit.expect(meter.leftNanos(usedNanos), Math.min(speed, permit.speedAfter(usedNanos)));
     long leftNanos = leftNanos();
     if (!isAnswering()
         && isHeldUp()

@@ -58,7 +58,10 @@ public final class Permits {
   private static final int GAPS_REMEMBERED = 256;
 
   /** The speed of work that is known in time is averaged over about so long. */
-  private static final double SPEED_REMEMBERED_NANOS = 2e9;
+  private static final double SPEED_REMEMBERED_NANOS = 1e9;
+
+  /** Work that has not begun may take so much longer than it is expected to. */
+  private static final double MARGIN = 1.2;
 
   private enum State {
     WAITING,
@@ -73,8 +76,19 @@ public final class Permits {
     int held;
     long work;
 
+    /** The speed that its holders have lately found. 0 unless work is known in time. */
+    double speed;
+
+    long speedNanos;
+
     Line(Object client) {
       this.client = client;
+    }
+
+    void noteSpeed(double latest, long now) {
+      double weight = speed == 0 ? 1 : (double) (now - speedNanos) / SPEED_REMEMBERED_NANOS;
+      speed += (latest - speed) * Math.min(1, weight);
+      speedNanos = now;
     }
 
     int size() {
@@ -113,10 +127,10 @@ public final class Permits {
       return waiting() > 0;
     }
 
-    /** Whether its client holds none that was granted earlier. */
-    boolean isClientsFirst() {
+    /** How many its client holds that were granted earlier. */
+    long rank() {
       synchronized (Permits.this) {
-        return held.stream().filter(it -> it.line == line).findFirst().orElse(this) == this;
+        return held.stream().takeWhile(it -> it != this).filter(it -> it.line == line).count();
       }
     }
 
@@ -126,10 +140,15 @@ public final class Permits {
       }
     }
 
+    /** The speed of all holders together, if they get on as this one has with its work so far. */
+    double speedAfter(long workNanos) {
+      return (double) Math.max(1, held()) * (double) workNanos / (double) Math.max(1, heldNanos());
+    }
+
     /** Says how much of its work is left, and at what speed all holders' work is done just now. */
     void expect(long left, double speed) {
       synchronized (Permits.this) {
-        noteSpeed(speed, clock.nanos());
+        line.noteSpeed(speed, clock.nanos());
         if (state != State.GONE) {
           count(line, left - work);
           work = left;
@@ -169,11 +188,6 @@ public final class Permits {
   private long endedNanos;
   private boolean reviewDue;
 
-  /** 0 unless work is known in time. */
-  private double meanSpeed;
-
-  private long speedNanos;
-
   public Permits(String what, Capacity capacity, Clock clock) {
     this.capacity = capacity;
     this.clock = clock;
@@ -209,18 +223,14 @@ public final class Permits {
       long leftNanos,
       boolean refusable) {
     long now = clock.nanos();
-    noteSpeed(speed, now);
     Line line = lines.get(client);
+    double found = line == null || line.speed == 0 ? speed : Math.min(speed, line.speed);
     if (refusable && (always || !isFreeFor(line))) {
-      judge(line, workNanos, 1 / speed, leftNanos, now);
+      judge(line, workNanos, 1 / found, leftNanos, now);
     }
-    return join(client, workNanos, leftNanos, now);
-  }
-
-  private void noteSpeed(double speed, long now) {
-    double weight = meanSpeed == 0 ? 1 : (double) (now - speedNanos) / SPEED_REMEMBERED_NANOS;
-    meanSpeed += (speed - meanSpeed) * Math.min(1, weight);
-    speedNanos = now;
+    Permit permit = join(client, workNanos, leftNanos, now);
+    permit.line.noteSpeed(found, now);
+    return permit;
   }
 
   /** Takes a permit at once, for work that has begun and cannot wait. Newcomers wait instead. */
@@ -250,7 +260,7 @@ public final class Permits {
 
   /** By the work that has been done. */
   private double nanosPerWork() {
-    return meanSpeed > 0 ? 1 / meanSpeed : Math.max((double) usualNanos / permits, gapNanos);
+    return Math.max((double) usualNanos / permits, gapNanos);
   }
 
   /** Clients take turns, so of each other's work no more goes first than a request's own has. */
@@ -420,13 +430,14 @@ public final class Permits {
     long now = clock.nanos();
     List<Permit> hopeless = new ArrayList<>();
     for (Line line : List.copyOf(turns)) {
+      double nanosPerWork = line.speed > 0 ? 1 / line.speed : nanosPerWork();
       long workBehind = line.waiting.stream().mapToLong(permit -> permit.work).sum();
       for (Permit permit : List.copyOf(line.waiting)) {
         workBehind -= permit.work;
         double first = fairWork(work - workBehind, line.work - workBehind, lines.size());
         long waitedNanos = now - permit.sinceNanos;
         if (Gate.isHopeless(
-            first * nanosPerWork(), waitedNanos, permit.allowedNanos - waitedNanos)) {
+            MARGIN * first * nanosPerWork, waitedNanos, permit.allowedNanos - waitedNanos)) {
           end(permit, false);
           hopeless.add(permit);
         }

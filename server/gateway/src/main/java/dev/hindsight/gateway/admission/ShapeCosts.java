@@ -26,8 +26,11 @@ final class ShapeCosts {
   /** What a heavy query is taken to need if nothing says more. */
   private static final long GUESSED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A run of unknown length is taken to need at least this much of its work so far again. */
-  private static final double LEAST_REST = 0.3;
+  /**
+   * A run of unknown length is taken to need this much of its time again, for each earlier run of
+   * its client. So a crowd thins out while its first can still end.
+   */
+  private static final double LEAST_REST = 0.35;
 
   /** With so many in hand, a client's shapes are suspect unless they are known to be quick. */
   private static final int MANY_SURPRISES = 4;
@@ -118,10 +121,14 @@ final class ShapeCosts {
      */
     double leastTimeNanos(Permits.Permit permit, long usedNanos, double speed) {
       double knownNanos = (double) Math.max(0, cost().heavyNanos - usedNanos);
-      if (permit.isClientsFirst()) {
+      long rank = permit.rank();
+      if (rank == 0) {
         return knownNanos / speed;
       }
-      double rest = knownNanos > 0 ? knownNanos / (double) Math.max(1, usedNanos) : LEAST_REST;
+      double rest =
+          knownNanos > 0
+              ? knownNanos / (double) Math.max(1, usedNanos)
+              : LEAST_REST * (double) rank;
       return rest * (double) permit.heldNanos();
     }
 

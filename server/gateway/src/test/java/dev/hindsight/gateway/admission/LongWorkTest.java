@@ -27,6 +27,7 @@ class LongWorkTest extends Simulation {
   private final List<Long> latencies = new ArrayList<>();
   private long timeoutNanos = PATIENT;
   private int slowdown = 1;
+  private int unseenSlowdown = 1;
   private int refused;
   private long latestRefusalNanos;
 
@@ -67,7 +68,8 @@ class LongWorkTest extends Simulation {
   private void compute(Permit permit, ShapeCosts.Meter meter, long used, long all, long arrival) {
     double speed = 1.0 / slowdown;
     long age = now - arrival;
-    permit.expect(meter.leftNanos(used), speed);
+    permit.expect(
+        meter.leftNanos(used), used == 0 ? speed : Math.min(speed, permit.speedAfter(used)));
     if (used >= all) {
       latencies.add(now - arrival);
       meter.end(used, true, false);
@@ -79,7 +81,7 @@ class LongWorkTest extends Simulation {
       permit.release();
     } else {
       after(
-          SLICE * slowdown * heavy.held(),
+          SLICE * slowdown * unseenSlowdown * heavy.held(),
           () -> compute(permit, meter, used + SLICE, all, arrival));
     }
   }
@@ -163,6 +165,22 @@ class LongWorkTest extends Simulation {
     run();
     assertAllInTime();
     assertTrue(latencies.size() >= 40, latencies.size() + " served");
+  }
+
+  /** As when several loops send their work to one replica. */
+  @Test
+  void aSlowdownThatOnlyTheirPaceShowsSoonGivesQuickRefusals() {
+    burst("shape", SECOND, 1);
+    timeoutNanos = 12 * SECOND;
+    unseenSlowdown = 2;
+    for (long at = 0; at < 90 * SECOND; at += SECOND / 2) {
+      after(at, () -> send("shape", SECOND, 200 * MILLI));
+    }
+    after(20 * SECOND, () -> latestRefusalNanos = 0);
+    run();
+    assertAllInTime();
+    assertEquals(0, latestRefusalNanos);
+    assertTrue(latencies.size() >= 45, latencies.size() + " served");
   }
 
   @Test
