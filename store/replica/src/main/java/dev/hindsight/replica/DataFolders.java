@@ -7,6 +7,7 @@ import dev.hindsight.core.DurableFiles;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.storage.DiskReserve;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.StoredView;
 import dev.hindsight.writer.protocol.ReplicaRequest;
@@ -42,6 +43,7 @@ final class DataFolders implements AutoCloseable {
     final long number;
     final ShardStore store;
     volatile long narrowAtMillis = Long.MIN_VALUE;
+    volatile boolean wasPutOff;
 
     /** Views below this version may show subjects of other shards. */
     volatile long inRangeFrom;
@@ -242,9 +244,7 @@ final class DataFolders implements AutoCloseable {
     }
   }
 
-  /**
-   * For a replica that has caught up: deletes replaced data, and starts any rewrite that is due.
-   */
+  /** For a replica that has caught up: deletes replaced data. */
   synchronized void tidy() throws IOException {
     Data data = current;
     if (hasLeftovers) {
@@ -252,6 +252,24 @@ final class DataFolders implements AutoCloseable {
         Folders.delete(pathOf(old));
       }
       hasLeftovers = false;
+    }
+  }
+
+  /** Whether it is a half whose first rewrite has neither ended nor failed. It does not block. */
+  boolean awaitsFirstRewrite() {
+    Data data = current;
+    return !data.isInRange() && !data.wasPutOff;
+  }
+
+  /**
+   * For a replica that has caught up: starts any rewrite that is due.
+   *
+   * @param second whether the other half goes first, if the disk has no room for both
+   */
+  synchronized void rewriteIfDue(boolean second) {
+    Data data = current;
+    if (second && DiskReserve.spareBytes(folder.toFile()) < data.store.diskBytes()) {
+      return;
     }
     if (!data.isInRange() && Timers.SYSTEM.nowMillis() >= data.narrowAtMillis) {
       data.narrowAtMillis = Long.MAX_VALUE;
@@ -267,6 +285,7 @@ final class DataFolders implements AutoCloseable {
       Files.createFile(pathOf(data.number).resolve(IN_RANGE));
     } catch (IOException | HindsightException failure) {
       LOG.info("shard {} will be rewritten later: {}", shard.id(), failure.getMessage());
+      data.wasPutOff = true;
       data.narrowAtMillis = Timers.SYSTEM.nowMillis() + NARROW_RETRY_MILLIS;
     }
   }

@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ final class HostedShard {
   private final Surroundings world;
   private final ShardFolders folders;
   private final LongSupplier keepersFirstEra;
+  private final BooleanSupplier otherHalfGoesFirst;
   private final int shard;
   private final CompletableFuture<HindsightException> stopping = new CompletableFuture<>();
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
@@ -61,11 +63,13 @@ final class HostedShard {
       Surroundings world,
       ShardFolders folders,
       LongSupplier keepersFirstEra,
+      BooleanSupplier otherHalfGoesFirst,
       Layout layout,
       int shard) {
     this.world = world;
     this.folders = folders;
     this.keepersFirstEra = keepersFirstEra;
+    this.otherHalfGoesFirst = otherHalfGoesFirst;
     this.layout = layout;
     this.shard = shard;
   }
@@ -349,6 +353,9 @@ final class HostedShard {
     boolean caughtUp = replica.state() == Replica.State.SERVING;
     tidy(() -> disk.past().maintain(caughtUp, layout()));
     tidy(() -> disk.maintain(caughtUp));
+    if (caughtUp && !disk.isInRange()) {
+      disk.data().rewriteIfDue(otherHalfGoesFirst.getAsBoolean());
+    }
   }
 
   private void tidy(Blocking.Step step) {

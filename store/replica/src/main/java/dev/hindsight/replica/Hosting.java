@@ -158,7 +158,14 @@ final class Hosting implements AutoCloseable {
       if (hosted != null) {
         hosted.place(layout);
       } else if (!shard.retired() || folders.has(shard.id()) || isSourceOfHeirs(layout, shard)) {
-        hosted = new HostedShard(world, folders, keeper::firstEra, layout, shard.id());
+        hosted =
+            new HostedShard(
+                world,
+                folders,
+                keeper::firstEra,
+                () -> otherHalfGoesFirst(layout, shard),
+                layout,
+                shard.id());
         hosted.start();
 
         next[shard.id()] = hosted;
@@ -168,6 +175,20 @@ final class Hosting implements AutoCloseable {
 
     ids = IntStream.range(0, next.length).filter(id -> next[id] != null).toArray();
     followed = layout;
+  }
+
+  /**
+   * All replicas rewrite the halves of a split in the same order. Where only one fits, it can then
+   * be moved away to make room for the other.
+   */
+  private boolean otherHalfGoesFirst(Layout layout, Shard half) {
+    return childrenOf(layout, layout.shard(half.parent()))
+        .filter(other -> other.id() < half.id())
+        .flatMap(other -> Stream.ofNullable(get(other.id())))
+        .anyMatch(
+            other ->
+                !(other.life() instanceof HostedShard.Life life)
+                    || life.disk().data().awaitsFirstRewrite());
   }
 
   /** A split shard still names the nodes that its heirs have left. */

@@ -133,6 +133,10 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     return data.isInRange();
   }
 
+  DataFolders data() {
+    return data;
+  }
+
   ShardStore store() {
     return data.store();
   }

@@ -13,6 +13,7 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.core.Clock;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
@@ -90,6 +91,32 @@ class LoadAcrossSplitTest {
           cluster.ledger.amend(new ShardingSettings(cluster.ledger.latest()).holding(List.of())));
       Fiber.await(commit);
       assertEquals(new HashSet<>(all), cluster.content("a"));
+    }
+  }
+
+  @Test
+  void aSmallLoadDoesNotWaitThroughOneHoldAfterAnother(@TempDir Path folder) {
+    try (LocalCluster cluster = new LocalCluster(folder)) {
+      Runnable hold =
+          () ->
+              Fiber.await(
+                  cluster.ledger.amend(
+                      new ShardingSettings(cluster.ledger.latest()).holding(List.of("a"))));
+      hold.run();
+      BulkLoad load = Fiber.await(cluster.writer.beginLoad(Write.EMPTY));
+      try (Inlet inserts = load.inserter()) {
+        quads(RIGHT, 0, 300).forEach(inserts::add);
+      }
+      CompletableFuture<Long> commit = load.commit();
+      try (var _ = Clock.hurry(40)) {
+        await(
+            () -> {
+              hold.run();
+              return commit.isDone();
+            });
+      }
+      Fiber.await(commit);
+      assertEquals(new HashSet<>(quads(RIGHT, 0, 300)), cluster.content("a"));
     }
   }
 

@@ -59,6 +59,7 @@ final class LoadSegments {
   private final Map<LoadContents.Side, LoadStatistics> statistics = new ConcurrentHashMap<>();
   private final Path folder;
   private final Uploads uploads;
+  private final LoadBrake.Waits waits;
   private final Semaphore runSlots;
   private final Map<LaneKey, Lane> lanes = new ConcurrentHashMap<>();
   private final Set<Term> homeless = ConcurrentHashMap.newKeySet();
@@ -84,6 +85,7 @@ final class LoadSegments {
     layout = catalog.layout();
     limits = new LoadLimits(catalog, graphs);
     runSlots = workshop.runSlots();
+    waits = committer.brake.new Waits();
   }
 
   Inlet inlet(boolean deleting) {
@@ -229,7 +231,7 @@ final class LoadSegments {
 
   private void ship(Lane lane, SegmentBuilder.Built built) {
     for (Path path : built.files()) {
-      while (committer.brake.holds(lane.shard) && uploads.mayWait()) {
+      while (waits.holds(lane.shard, path.toFile().length()) && uploads.mayWait()) {
         // A split shard that stays for this load's files may have the room that it waits for.
         uploads.followSplits(committer.catalogs().layout());
         Fiber.sleepNanos(LoadBrake.PAUSE_NANOS);

@@ -34,10 +34,9 @@ public final class Disks {
       return Math.max(1, freeBytes + heldBytes);
     }
 
-    /** Once the files that pass are gone. What is kept gives way only until as much is free. */
+    /** Once the files that pass are gone. What is still kept by now will not give way then. */
     long roomToCome() {
-      long besideData = capacity() - dataBytes;
-      return besideData - Math.min(keptBytes, besideData / 2);
+      return capacity() - dataBytes - keptBytes;
     }
 
     double fill() {

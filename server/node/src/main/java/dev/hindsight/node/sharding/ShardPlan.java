@@ -104,6 +104,11 @@ final class ShardPlan {
         .toList();
   }
 
+  /** Whether a move or a rewrite is under way on a node's disk. */
+  boolean isBeingRelieved(String node) {
+    return moving.contains(disks.of(node)) || rewriting.contains(disks.of(node));
+  }
+
   /** The nodes where further loads might take the room that their relief needs. */
   List<String> crowded() {
     return disks.fullestFirst().stream()
@@ -162,13 +167,33 @@ final class ShardPlan {
     if (splits.canSplit(shard)) {
       disks.holders(shard).map(disks::of).forEach(awaitingRelief::add);
     }
-    Optional<String> full = splits.tooFullToSplit(shard);
-    if (full.isPresent()) {
-      obstacle = "%s has no room to split %s".formatted(full.get(), layout.nameOf(shard));
+    List<String> full = splits.tooFullToSplit(shard);
+    if (!full.isEmpty() && !splitsInTurns(shard, full)) {
+      obstacle = "%s has no room to split %s".formatted(full.getFirst(), layout.nameOf(shard));
     } else if (action == null
         && disks.holders(shard).map(disks::of).noneMatch(rewriting::contains)) {
       action = new Split(shard, reason);
     }
+  }
+
+  /**
+   * Whether nodes with no room for both halves can rewrite one, move it away, and then rewrite the
+   * other. Each needs a disk of its own to move it to. A shard that can leave whole does that.
+   */
+  private boolean splitsInTurns(Shard shard, List<String> full) {
+    Set<Disk> taken = new HashSet<>();
+    for (String from : full) {
+      if (disks.fill(from) <= FILLING
+          || options(shard, from, 1, WORTHWHILE, 1).findAny().isPresent()) {
+        return false;
+      }
+      options(shard, from, 2, WORTHWHILE, 1)
+          .map(option -> disks.of(option.to))
+          .filter(target -> !taken.contains(target))
+          .findFirst()
+          .ifPresent(taken::add);
+    }
+    return taken.size() == full.size() && splits.hasRoomForOneHalf(shard);
   }
 
   /** A shard is split only if none can leave whole, and a half can. */
@@ -184,7 +209,7 @@ final class ShardPlan {
                 option ->
                     disks.bytes(option.shard) <= splits.bound(option.shard)
                         || !splits.isDivisible(option.shard)
-                        || splits.tooFullToSplit(option.shard).isPresent())
+                        || !splits.tooFullToSplit(option.shard).isEmpty())
             .toList();
     if (!options.isEmpty()) {
       awaitingRelief.add(disk);
@@ -232,32 +257,42 @@ final class ShardPlan {
    * split.
    */
   private Stream<Option> options(Disk source, int parts) {
-    double limit = (parts == 1 ? WORTHWHILE : WORTH_A_SPLIT) * source.fill();
-    List<String> targets =
-        disks.nodes().stream()
-            .filter(node -> disks.fill(node) < limit && !settings.isDrained(node))
-            .toList();
+    double gain = parts == 1 ? WORTHWHILE : WORTH_A_SPLIT;
+    return source.nodes.stream()
+        .flatMap(
+            from ->
+                disks.shardsOn(from).stream()
+                    .flatMap(shard -> options(shard, from, parts, gain, parts)));
+  }
+
+  /**
+   * For one of so many parts of a replica.
+   *
+   * @param gain a target ends no fuller than this part of what its source is
+   * @param roomFor how many such parts must fit on the target, each with its merge
+   */
+  private Stream<Option> options(Shard shard, String from, int parts, double gain, int roomFor) {
+    Disk source = disks.of(from);
+    double limit = gain * source.fill();
+    long bytes = disks.bytes(shard) / parts;
+    if (bytes <= source.capacity() / DISK_PER_LEAST_MOVE
+        || shard.isMirror(from)
+        || !isAtRest(shard)) {
+      return Stream.empty();
+    }
     Stream.Builder<Option> options = Stream.builder();
-    for (String from : source.nodes) {
-      for (Shard shard : disks.shardsOn(from)) {
-        long bytes = disks.bytes(shard) / parts;
-        if (targets.isEmpty()
-            || bytes <= source.capacity() / DISK_PER_LEAST_MOVE
-            || shard.isMirror(from)
-            || !isAtRest(shard)) {
-          continue;
-        }
-        for (String to : targets) {
-          Disk target = disks.of(to);
-          long arriving = bytes + mirroredBytes(shard, from, to);
-          if (target.fillWith(arriving) <= limit
-              && target.freeBytes >= 2L * parts * arriving
-              && rules.allow(layout, disks, shard, from, to)) {
-            options.add(
-                new Option(
-                    shard, from, to, Math.max(source.fillWith(-bytes), target.fillWith(arriving))));
-          }
-        }
+    for (String to : disks.nodes()) {
+      Disk target = disks.of(to);
+      if (target.fill() >= limit || settings.isDrained(to)) {
+        continue;
+      }
+      long arriving = bytes + mirroredBytes(shard, from, to);
+      if (target.fillWith(arriving) <= limit
+          && target.freeBytes >= 2L * roomFor * arriving
+          && rules.allow(layout, disks, shard, from, to)) {
+        options.add(
+            new Option(
+                shard, from, to, Math.max(source.fillWith(-bytes), target.fillWith(arriving))));
       }
     }
     return options.build();

@@ -40,6 +40,9 @@ final class Sharder {
   /** Without a step in this time no room seems to be coming, and loads may take what there is. */
   static final Duration LONGEST_HOLD = Duration.ofMinutes(5);
 
+  /** The same where nothing is moved or rewritten. Files that pass are gone after a minute. */
+  private static final Duration LONGEST_IDLE_HOLD = Duration.ofSeconds(80);
+
   static final Duration IDLE_PAUSE = Duration.ofSeconds(5);
   private static final Duration BUSY_PAUSE = Duration.ofMillis(500);
   private static final Duration BETWEEN_WARNINGS = Duration.ofMinutes(10);
@@ -321,9 +324,8 @@ final class Sharder {
       List<String> crowded = settings.isOn() ? plan.crowded() : List.of();
       if (crowded.isEmpty()) {
         uncrowdedNanos = nanos.getAsLong();
-      } else if (hasPassed(LONGEST_HOLD, uncrowdedNanos) && hasPassed(LONGEST_HOLD, changedNanos)) {
-        crowded = List.of();
       }
+      crowded = crowded.stream().filter(this::mayGetRoom).toList();
       boolean same = crowded.equals(settings.heldNodes());
       if (!same
           || (!crowded.isEmpty()
@@ -338,6 +340,11 @@ final class Sharder {
                 ? "Loads go on"
                 : "Loads wait for room on " + String.join(", ", crowded));
       }
+    }
+
+    private boolean mayGetRoom(String node) {
+      Duration longest = plan.isBeingRelieved(node) ? LONGEST_HOLD : LONGEST_IDLE_HOLD;
+      return !hasPassed(longest, uncrowdedNanos) || !hasPassed(longest, changedNanos);
     }
 
     private String nameOf(Move move) {

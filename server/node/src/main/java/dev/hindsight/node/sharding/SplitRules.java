@@ -5,7 +5,6 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.node.sharding.Disks.Disk;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.ToLongFunction;
 
 /**
@@ -58,15 +57,19 @@ record SplitRules(Layout layout, Disks disks, long chosenBound) {
             <= 2 * layout.heirsOf(layout.shard(grandparent)).stream().mapToLong(disks::bytes).sum();
   }
 
-  Optional<String> tooFullToSplit(Shard shard) {
+  List<String> tooFullToSplit(Shard shard) {
     return tooFullToSplit(shard, disk -> disk.freeBytes);
   }
 
+  boolean hasRoomForOneHalf(Shard shard) {
+    return tooFullToSplit(shard, disk -> 2 * disk.freeBytes).isEmpty();
+  }
+
   /**
-   * A node whose disk could not take the halves beside the whole. Other shards' merges get no room
-   * set aside, since they are put off when there is none.
+   * The nodes whose disks could not take the halves beside the whole. Other shards' merges get no
+   * room set aside, since they are put off when there is none.
    */
-  private Optional<String> tooFullToSplit(Shard shard, ToLongFunction<Disk> room) {
+  private List<String> tooFullToSplit(Shard shard, ToLongFunction<Disk> room) {
     List<Disk> used = disks.holders(shard).map(disks::of).toList();
     return disks
         .holders(shard)
@@ -77,7 +80,7 @@ record SplitRules(Layout layout, Disks disks, long chosenBound) {
 
               return room.applyAsLong(disk) < halves + halves / 4;
             })
-        .findFirst();
+        .toList();
   }
 
   /**

@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharderTest {
   private static final List<String> FIRST = List.of("n0", "n1", "n2");
@@ -259,7 +258,6 @@ class SharderTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aShardThatFillsOverHalfOfItsDisksIsSpreadToo() {
     ModelCluster cluster = new ModelCluster(6, store("a", 1, FIRST));
     cluster.storeBytes.put(0, 12 * GIB);
@@ -281,7 +279,6 @@ class SharderTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void noLoadWaitsForMinutesWhileNothingMakesRoom() {
     ModelCluster cluster = new ModelCluster(3, store("a", 1, FIRST));
     cluster.storeBytes.put(0, 6 * GIB);
@@ -371,5 +368,22 @@ class SharderTest {
   @Test
   void aShardIsSplitBesideKeptStates() {
     assertEquals(4, fullOfKeptStates().live().count());
+  }
+
+  @Test
+  void aShardWithRoomForOneHalfIsSplitOnlyIfEveryReplicaCanPassItOn() {
+    ModelCluster cluster = new ModelCluster(5, store("a", 1, FIRST));
+    cluster.storeBytes.put(0, 12 * GIB);
+    cluster.run(cluster.planner(), 100);
+    assertEquals(List.of(), cluster.changes);
+  }
+
+  @Test
+  void noLoadWaitsForKeptStatesThatHaveNotGivenWay() {
+    ModelCluster cluster = new ModelCluster(3, store("a", 2, FIRST));
+    cluster.storeBytes.put(0, 7 * GIB);
+    cluster.keptBytes = 10 * GIB;
+    cluster.run(cluster.planner(), 10);
+    assertSettled(cluster);
   }
 }
