@@ -1,9 +1,10 @@
-# A nearly full copy passes its limit by over a tenth
+# A nearly full copy passed its limit by over a tenth
 
-Status: open
+Status: fixed
 
 - **Found by** a check of exports beside loads.
 - **How it showed.** A copy reached 1.33 times its limit, where the manual allows 1.1. The test reaches 1.21.
-- **Cause.** `RewriteThrottle` pauses a job only once the copy is past the bound, so each worker adds the chunk that it has begun. The smaller the copy, the more that counts. Dropping tables for a new scope is not throttled at all, and has no test.
-- **What was tried.** Nothing yet. A worker would have to book a chunk's room before it rewrites it.
-- **Test.** `ServingCopiesTest.loadsBesideASlowReaderTakeACopyAtMostATenthOverItsLimit`, expected to fail.
+- **Cause.** `RewriteThrottle` paused a job only once the copy was past the bound, so each worker added the chunk that it had begun. The smaller the copy, the more that counted. Each job also waited its own five seconds for the same stalled reader, which is the likely cause of a patch that waited 20 s.
+- **Fix.** A job pauses while the next chunks would not fit and readers from before it are still open. Once a reader has outlasted one wait, later jobs give up at once. The store then lags, and its queries go to the replicas.
+- **Test.** `ServingCopiesTest.loadsBesideASlowReaderTakeACopyAtMostATenthOverItsLimit`. The shorter waits show only in timings, and have no test.
+- **Not covered.** Dropping some stores' rows of a shared predicate, for a new scope, cannot be left half done, and is not throttled.

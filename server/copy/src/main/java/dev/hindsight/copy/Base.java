@@ -187,7 +187,7 @@ final class Base {
 
   private Workers workers(int threadCount) {
     CompactStore tables = requireNonNull(copy.tables());
-    RewriteThrottle throttle = new RewriteThrottle(tables, room);
+    RewriteThrottle throttle = new RewriteThrottle(tables, room, threadCount);
     return new Workers(
         threadCount,
         () -> {

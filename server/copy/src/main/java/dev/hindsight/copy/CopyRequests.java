@@ -73,9 +73,15 @@ final class CopyRequests implements Network.Handler {
     return (coming ? Lending.Answer.LATER : Lending.Answer.NO).encode().toBytes();
   }
 
-  /** Stages a load, so that its commit can be applied at once. */
+  /**
+   * Stages a load, so that its commit can be applied at once. An idle gateway does so too, since
+   * catching up later takes longer than a build, until its copy is due to be built anew anyway.
+   */
   private CompletableFuture<?> expect(List<ShardBatch> load) {
-    if (!upkeep.isWanted()) {
+    Kept current = held.current();
+    if (current == null
+        || (!upkeep.isWanted()
+            && (current.copy().lagging() != 0 || upkeep.isWorn(current.copy())))) {
       return CompletableFuture.completedFuture(null);
     }
     // Its shards may be newer than all that this gateway has heard of.

@@ -1,6 +1,7 @@
 package dev.hindsight.copy;
 
 import dev.hindsight.compact.CompactStore;
+import dev.hindsight.compact.Readers;
 import dev.hindsight.wire.Fiber;
 import java.util.concurrent.TimeUnit;
 
@@ -16,18 +17,30 @@ final class RewriteThrottle {
 
   private final CompactStore tables;
   private final Room room;
+  private final Readers readers;
+  private final int threads;
+  private boolean countsReaders;
   private long waitedNanos;
   private boolean refused;
 
   RewriteThrottle(CompactStore tables, Room room) {
-    this.tables = tables;
-    this.room = room;
+    this(tables, room, 1);
   }
 
-  /** Waits while there is no room and readers hold replaced chunks. False if they take too long. */
+  RewriteThrottle(CompactStore tables, Room room, int threads) {
+    this.tables = tables;
+    this.room = room;
+    this.threads = threads;
+    readers = tables.readers();
+  }
+
+  /**
+   * Waits while there is no room for the next chunks, and readers hold those that they replace.
+   * False if they take too long. Nothing waits for a reader that has outlasted one wait already.
+   */
   synchronized boolean awaitRoom() {
-    while (tables.withoutRewritten(room::usedBytes) > room.peakBytes() && isHeld()) {
-      if (waitedNanos >= PATIENCE_NANOS) {
+    for (long heldNanos; isTight() && (heldNanos = heldNanos()) >= 0; ) {
+      if (Math.max(waitedNanos, heldNanos) >= PATIENCE_NANOS) {
         refused = true;
         return false;
       }
@@ -37,9 +50,18 @@ final class RewriteThrottle {
     return true;
   }
 
-  private boolean isHeld() {
-    tables.reclaim();
-    return tables.retiredBytes() > 0;
+  /** Each thread may begin a chunk, which may grow, and one more may be being folded. */
+  private boolean isTight() {
+    long nextBytes = (threads + 1) * readers.largestChunkBytes();
+    return tables.withoutRewritten(room::usedBytes) + nextBytes > room.peakBytes();
+  }
+
+  private long heldNanos() {
+    if (!countsReaders) {
+      countsReaders = true;
+      readers.outdate();
+    }
+    return readers.longestOutdatedNanos();
   }
 
   /** Whether the job was cut short, and so does not show how small the copy can be. */

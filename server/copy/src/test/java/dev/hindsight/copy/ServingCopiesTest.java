@@ -57,7 +57,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real writers, replicas and a ledger. What a copy claims to cover must equal a plain model. */
 @Timeout(180)
@@ -508,7 +507,6 @@ class ServingCopiesTest {
 
   /** Otherwise it catches up one load at a time, which can take longer than a new build. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void anIdleGatewayTakesInALoadBeforeItsCommit() {
     AtomicInteger fetches = new AtomicInteger();
     cluster.toPeers =
@@ -566,9 +564,7 @@ class ServingCopiesTest {
     assertEquals(1, holder.copies.status().builds());
   }
 
-  /** Rewriting stops only once the copy is past that bound. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void loadsBesideASlowReaderTakeACopyAtMostATenthOverItsLimit() {
     CopyCluster.Holder writer = cluster.holder("writer", CopyCluster.SETTINGS);
     write(writer, List.of(), List.of(), distinct(0, 20 * LOADED, GRAPHS.getFirst()));

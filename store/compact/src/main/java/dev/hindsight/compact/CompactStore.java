@@ -416,9 +416,8 @@ public final class CompactStore implements AutoCloseable {
     return tables.retiredBytes();
   }
 
-  /** Frees the replaced chunks whose views have been closed. */
-  public void reclaim() {
-    lifetime.whileOpen(tables::reclaim);
+  public Readers readers() {
+    return new Readers(tables, lifetime);
   }
 
   /** A count that includes its memory, less the chunks that are replaced or being rewritten. */

@@ -3,6 +3,7 @@ package dev.hindsight.compact;
 import dev.hindsight.core.Background;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.OpenVersions;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -17,6 +18,7 @@ final class Lifetime {
 
   Lifetime(Runnable free) {
     this.free = free;
+    OpenVersions.opened();
   }
 
   boolean tryEnter() {
@@ -36,6 +38,7 @@ final class Lifetime {
 
   void leave() {
     if (users.decrementAndGet() == 0) {
+      OpenVersions.released();
       // Freeing stops every thread briefly, and the caller may be an event loop.
       Background.threads("free").newThread(free).start();
     }

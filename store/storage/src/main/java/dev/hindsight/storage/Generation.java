@@ -1,5 +1,6 @@
 package dev.hindsight.storage;
 
+import dev.hindsight.core.OpenVersions;
 import dev.hindsight.core.Slice;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -59,6 +60,7 @@ final class Generation {
     newest = stackWith(recent);
     published = commits;
     sealed.terms.retain();
+    OpenVersions.opened();
   }
 
   /**
@@ -106,6 +108,7 @@ final class Generation {
     if (holders.decrementAndGet() == 0) {
       sealed.terms.release();
       deltaLink.release();
+      OpenVersions.released();
     }
   }
 

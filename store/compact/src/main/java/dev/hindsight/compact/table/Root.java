@@ -24,6 +24,9 @@ public final class Root {
 
   final KeyFilters keyFilters;
 
+  /** When its successor came. Under the lock of the tables. */
+  long replacedNanos;
+
   private final AtomicInteger holders = new AtomicInteger(1);
 
   Root() {

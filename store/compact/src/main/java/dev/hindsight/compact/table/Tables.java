@@ -67,6 +67,7 @@ public final class Tables {
   private volatile long changeCount;
   private volatile long deferredCount;
   private volatile long chunkCount;
+  private volatile long largestChunkBytes;
   private final AtomicLong rewrittenBytes = new AtomicLong();
 
   /** New buffers for each fold would be nearly half of a gateway's garbage under many writes. */
@@ -328,6 +329,7 @@ public final class Tables {
       root.keyFilters.add(number, chunk);
       changeCount = changeCount + chunk.changeCount();
       chunkCount = chunkCount + 1;
+      largestChunkBytes = Math.max(largestChunkBytes, chunk.blob.bytes());
     }
     publish(root.with(number, floor, table.with(index, span)));
   }
@@ -361,6 +363,7 @@ public final class Tables {
     Root previous = root;
     root = next;
     if (!previous.release()) {
+      previous.replacedNanos = System.nanoTime();
       olderRoots.add(previous);
     }
     reclaim();
@@ -379,6 +382,21 @@ public final class Tables {
           }
           return unreachable;
         });
+  }
+
+  /** Makes the present readers count for {@link #longestHeldNanos}. */
+  public synchronized void turnOver() {
+    publish(root.with(0, 0));
+  }
+
+  /** For how long readers have held a root since it was replaced, or -1 if they hold none. */
+  public synchronized long longestHeldNanos() {
+    reclaim();
+    return olderRoots.isEmpty() ? -1 : System.nanoTime() - olderRoots.getFirst().replacedNanos;
+  }
+
+  public long largestChunkBytes() {
+    return largestChunkBytes;
   }
 
   /** What replaced chunks take until their readers have ended. */
