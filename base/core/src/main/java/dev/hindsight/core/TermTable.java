@@ -1,8 +1,15 @@
 package dev.hindsight.core;
 
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
 
-/** Terms in one growing array, numbered densely from 1. For one thread at a time. */
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Terms in one growing array, numbered densely from 1. Their text can {@linkplain #moveTextTo move
+ * to disk}, and they keep their ids. For one thread at a time.
+ */
 public final class TermTable implements Terms {
   private static final int MAX_SPARE_BYTES = 128 << 10;
 
@@ -25,6 +32,15 @@ public final class TermTable implements Terms {
   private long[] hashes = new long[32];
   private int[] buckets = new int[64];
   private int size;
+
+  /** The text of the terms up to this id is not in the array. */
+  private int moved;
+
+  /** What has moved, by its first id. */
+  private final NavigableMap<Integer, Piece> pieces = new TreeMap<>();
+
+  /** A former array. The end of its last term is its length, since the next one starts at 0. */
+  private record Piece(MovedText text, long position, int length, int lastId) {}
 
   @Override
   public int intern(byte[] array, int offset, int length) {
@@ -82,7 +98,34 @@ public final class TermTable implements Terms {
 
   @Override
   public void read(int id, Slice into) {
-    into.set(arena, ends[id - 1], ends[id] - ends[id - 1]);
+    if (id > moved) {
+      into.set(arena, ends[id - 1], ends[id] - ends[id - 1]);
+    } else {
+      readMoved(id, into);
+    }
+  }
+
+  private Slice readMoved(int id, Slice into) {
+    Piece piece = requireNonNull(pieces.floorEntry(id)).getValue();
+    int length = (id == piece.lastId ? piece.length : ends[id]) - ends[id - 1];
+    piece.text.read(piece.position + ends[id - 1], into.reserve(length), length);
+    if (into.hash() != hashes[id]) {
+      throw new HindsightException(ErrorCode.CORRUPT, "a temporary file of terms is damaged");
+    }
+    return into;
+  }
+
+  /** The text that is in memory. */
+  public int textBytes() {
+    return ends[size];
+  }
+
+  /** Frees the memory of all text so far. Slices that point at it stay valid. */
+  public void moveTextTo(MovedText text) {
+    pieces.put(moved + 1, new Piece(text, text.append(arena, ends[size]), ends[size], size));
+    moved = size;
+    ends[size] = 0;
+    arena = new byte[FIRST_BYTES];
   }
 
   /** The term's {@link Term#hash}. */
@@ -104,14 +147,20 @@ public final class TermTable implements Terms {
     return arena.length + 20L * ends.length;
   }
 
-  /** Forgets every term but the first {@code kept}. Their ids will be given out again. */
+  /**
+   * Forgets every term but the first {@code kept}. Their ids will be given out again. Terms whose
+   * text has moved go only if all do.
+   */
   public void truncate(int kept) {
-    if (kept == 0 && (size > MAX_CLEARED_TERMS || arena.length > 2 * MAX_DOUBLED_BYTES)) {
+    if (kept == 0
+        && (moved > 0 || size > MAX_CLEARED_TERMS || arena.length > 2 * MAX_DOUBLED_BYTES)) {
       arena = new byte[FIRST_BYTES];
       ends = new int[32];
       hashes = new long[32];
       buckets = new int[64];
       size = 0;
+      moved = 0;
+      pieces.clear();
     }
     if (kept == 0 && size > buckets.length / CLEARED_PER_TERM) {
       Arrays.fill(buckets, UNBOUND);
@@ -119,7 +168,7 @@ public final class TermTable implements Terms {
     }
     int mask = buckets.length - 1;
     // Newest first: no older term's probe sequence passes over a newer term's bucket.
-    for (; size > kept; size--) {
+    for (; size > Math.max(kept, moved); size--) {
       int bucket = (int) hashes[size] & mask;
       while (buckets[bucket] != size) {
         bucket = (bucket + 1) & mask;
@@ -140,12 +189,16 @@ public final class TermTable implements Terms {
     int mask = buckets.length - 1;
     for (int bucket = (int) hash & mask; ; bucket = (bucket + 1) & mask) {
       int id = buckets[bucket];
-      if (id == UNBOUND
-          || (hashes[id] == hash
-              && Arrays.equals(arena, ends[id - 1], ends[id], array, offset, offset + length))) {
+      if (id == UNBOUND || (hashes[id] == hash && hasText(id, array, offset, length))) {
         return bucket;
       }
     }
+  }
+
+  private boolean hasText(int id, byte[] array, int offset, int length) {
+    return id > moved
+        ? Arrays.equals(arena, ends[id - 1], ends[id], array, offset, offset + length)
+        : Slice.compare(readMoved(id, new Slice()), new Slice().set(array, offset, length)) == 0;
   }
 
   private void grow() {

@@ -30,6 +30,8 @@ public abstract class Run implements Scope {
   /** As read, as a term and as characters; and the result as it grows, and in those forms. */
   private static final int COPIES_OF_TEXT = 6;
 
+  private static final int NARROW_SLOTS = 64;
+
   private static final int UNTIMED = Integer.MIN_VALUE;
 
   /** Just under a power of two, since a chunk's array doubles as it grows. */
@@ -102,8 +104,16 @@ public abstract class Run implements Scope {
 
   protected abstract Deadline deadline();
 
-  /** The memory that this run's terms take. */
+  /** The memory that this run's terms take, or would take if none were on disk. */
   protected abstract long termBytes();
+
+  protected abstract long termBytesOnDisk();
+
+  /**
+   * The last resort, for terms that cannot be forgotten because a join holds their ids. Says
+   * whether it freed memory.
+   */
+  abstract boolean movesTextToDisk();
 
   /** What it holds beyond that and what operators reserve: buffers, and room for more terms. */
   protected abstract long overheadBytes();
@@ -152,7 +162,7 @@ public abstract class Run implements Scope {
     return Long.MAX_VALUE;
   }
 
-  /** The folder for what spills. Only plans that a gateway has built ask for it. */
+  /** The folder for what spills. */
   protected Path scratch() {
     throw new UnsupportedOperationException("this run cannot spill");
   }
@@ -296,6 +306,34 @@ public abstract class Run implements Scope {
     return firstMatches != null && firstMatches.isOriginOf(batch) ? firstMatches : null;
   }
 
+  /**
+   * The size of batches for a plan with so many slots. Wide rows come fewer at a time, and far
+   * fewer with hundreds of slots, since as many steps may each copy them.
+   */
+  protected static int batchRowsFor(int slots, int usualRows) {
+    long cellsPerRow = Math.max(NARROW_SLOTS, (long) slots * slots / (2 * NARROW_SLOTS));
+    return Math.clamp((long) usualRows * NARROW_SLOTS / cellsPerRow, 1, usualRows);
+  }
+
+  /**
+   * Reserves the columns that a step has added or copied, if its rows are wide: each of hundreds of
+   * steps keeps its own until the later ones are done. Gives what to release then.
+   */
+  final long reserveNewColumns(Batch input, Batch output) {
+    int[][] columns = output.columns();
+    if (columns.length <= NARROW_SLOTS) {
+      return 0;
+    }
+    long bytes = 0;
+    for (int slot = 0; slot < Math.min(columns.length, input.columns().length); slot++) {
+      if (columns[slot] != null && columns[slot] != input.columns()[slot]) {
+        bytes += (long) Integer.BYTES * columns[slot].length;
+      }
+    }
+    reserve(bytes);
+    return bytes;
+  }
+
   /** The rows at which a batch is full. */
   public final int batchRows() {
     return batchRows;
@@ -386,15 +424,24 @@ public abstract class Run implements Scope {
   /** Accounts for memory that an operator holds, and fails the run if it is too much. */
   public final void reserve(long bytes) {
     reservedBytes += bytes;
-    if (bytesHeld() > memoryLimitBytes) {
+    if (fits() || (movesTextToDisk() && fits())) {
+      return;
+    }
+    if (bytesInMemory() > memoryLimitBytes) {
       throw new HindsightException(
           ErrorCode.MEMORY_LIMIT,
           "the query needs more than its limit of " + (memoryLimitBytes >> 20) + " MiB of memory");
     }
-    if (!tryCharging()) {
-      HindsightException refusal = memory.refusalOf(chargeableBytes());
-      throw refusal.code() == ErrorCode.OVERLOADED ? shortage() : refusal;
-    }
+    HindsightException refusal = memory.refusalOf(chargeableBytes());
+    throw refusal.code() == ErrorCode.OVERLOADED ? shortage() : refusal;
+  }
+
+  private boolean fits() {
+    return bytesInMemory() <= memoryLimitBytes && tryCharging();
+  }
+
+  private long bytesInMemory() {
+    return bytesHeld() - termBytesOnDisk();
   }
 
   /** Charges the node's account with what the run holds now, unless there is no room. */
@@ -403,7 +450,7 @@ public abstract class Run implements Scope {
   }
 
   private long chargeableBytes() {
-    return bytesHeld() + overheadBytes() + textBytes;
+    return bytesInMemory() + overheadBytes() + textBytes;
   }
 
   @Override
@@ -414,12 +461,9 @@ public abstract class Run implements Scope {
     }
   }
 
-  /** Fails the run unless it may replace arrays that it holds with new ones of this size. */
-  protected final void checkRoomToGrow(long bytes) {
-    reserve(0);
-    if (!memory.account().canCopyInto(bytes)) {
-      throw shortage();
-    }
+  /** Whether it may replace arrays that it holds with new ones of this size. */
+  final boolean hasRoomToGrow(long bytes) {
+    return memory.account().canCopyInto(bytes);
   }
 
   /** For the end of the run, however it ends. */

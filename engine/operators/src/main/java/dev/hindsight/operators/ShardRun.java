@@ -10,6 +10,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.core.Terms;
 import dev.hindsight.functions.TermValues;
+import dev.hindsight.operators.spill.TemporaryFile;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
 import java.util.Arrays;
@@ -38,6 +39,11 @@ public abstract class ShardRun extends Run implements TermValues.Source {
 
   private static final int PAGE_BYTES = 2 << 20;
   private static final int KEPT_TERM_BYTES = 4 << 20;
+  private static final int LEAST_MOVED_BYTES = 1 << 20;
+
+  /** One array could not hold twice as much. */
+  private static final int MOST_TEXT_BYTES = 1 << 30;
+
   private static final int PROBE_EFFORT = 8;
   private static final int ANNOUNCEMENT_GROWTH = 2;
 
@@ -50,6 +56,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   /** Terms that the shard lacks. Their ids here are negative. */
   private @Nullable TermTable strangers;
 
+  private @Nullable TemporaryFile movedText;
   private @Nullable TermValues values;
   private @Nullable Term[] recentTerms = {};
   private int[] recentIds = NO_ROWS;
@@ -117,9 +124,53 @@ public abstract class ShardRun extends Run implements TermValues.Source {
       strangers = TermTable.SPARES.borrow();
     }
     if (!strangers.hasRoom(1, length) && strangers.find(array, offset, length) == UNBOUND) {
-      checkRoomToGrow(strangers.bytesToGrow(1, length));
+      checkRoomToGrow(strangers, 1, length);
     }
     return -strangers.intern(array, offset, length);
+  }
+
+  private void checkRoomToGrow(TermTable table, int terms, int bytes) {
+    reserve(0);
+    if (table.textBytes() > MOST_TEXT_BYTES || !hasRoomToGrow(table.bytesToGrow(terms, bytes))) {
+      movesTextToDisk();
+    }
+    if (!hasRoomToGrow(table.bytesToGrow(terms, bytes))) {
+      throw shortage();
+    }
+  }
+
+  /** Whether the text of its terms may go to its {@link #scratch} folder now. */
+  protected boolean mayMoveText() {
+    return false;
+  }
+
+  @Override
+  final boolean movesTextToDisk() {
+    TermTable table = strangers;
+    if (table == null || table.textBytes() < LEAST_MOVED_BYTES || !mayMoveText()) {
+      return false;
+    }
+    TemporaryFile file = movedText == null ? new TemporaryFile(scratch()) : movedText;
+    movedText = file;
+    return Fiber.inOneGo(
+        table.textBytes(),
+        () -> {
+          file.checkRoom();
+          table.moveTextTo(file);
+          return true;
+        });
+  }
+
+  @Override
+  protected final long termBytesOnDisk() {
+    return movedText == null ? 0 : movedText.size();
+  }
+
+  private void dropMovedText() {
+    if (movedText != null) {
+      movedText.close();
+      movedText = null;
+    }
   }
 
   /** Computed terms recur within a run, and a search of the dictionary is dear. */
@@ -180,6 +231,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   protected final void forgetStrangers() {
     if (strangers != null) {
       strangers.truncate(0);
+      dropMovedText();
     }
   }
 
@@ -205,7 +257,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   protected final void prepareForStrangers() {
     TermTable table = strangers;
     if (table != null && table.size() > 2 * PAGE_TERMS && !table.hasRoom(PAGE_TERMS, PAGE_BYTES)) {
-      checkRoomToGrow(table.bytesToGrow(PAGE_TERMS, PAGE_BYTES));
+      checkRoomToGrow(table, PAGE_TERMS, PAGE_BYTES);
       Fiber.inOneGo(
           table.size(),
           () -> {
@@ -220,17 +272,19 @@ public abstract class ShardRun extends Run implements TermValues.Source {
     if (strangers != null) {
       TermTable.SPARES.giveBack(strangers);
       strangers = null;
+      dropMovedText();
     }
   }
 
   @Override
   protected final long termBytes() {
-    return strangers == null ? 0 : strangers.bytesUsed();
+    return strangers == null ? 0 : strangers.bytesUsed() + termBytesOnDisk();
   }
 
   @Override
   protected long overheadBytes() {
-    return scratch.ownBytes() + (strangers == null ? 0 : strangers.bytesHeld() - termBytes());
+    return scratch.ownBytes()
+        + (strangers == null ? 0 : strangers.bytesHeld() - strangers.bytesUsed());
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.hindsight.copy.CopySettings;
 import dev.hindsight.copy.SegmentService;
 import dev.hindsight.copy.placement.PlacementLoop;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.gateway.http.HttpServer;
@@ -290,7 +291,7 @@ public final class Node {
         keep(ReplicaServer.start(folder, network, ledger, config.namesWith(Role.LEDGER)));
 
     CountedViews counted = new CountedViews(replica);
-    FragmentService.start(network, counted);
+    FragmentService.start(network, counted, MemoryAccount.PROCESS, folder);
     reads = counted::counts;
     KeyFilterService.start(network, replica);
     keep(SegmentService.start(network, replica, folder.resolve("extracts")));

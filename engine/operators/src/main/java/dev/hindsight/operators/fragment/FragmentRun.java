@@ -19,6 +19,7 @@ import dev.hindsight.operators.ShardRun;
 import dev.hindsight.operators.TupleSet;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,7 @@ final class FragmentRun extends ShardRun {
   private final Cursors cursors;
   private final Backlog.Entry entry;
   private final Deadline deadline;
+  private final Path scratch;
   private final @Nullable Footprint footprint;
   private Encoder body = Encoder.SPARES.borrow();
   private Slice slice = new Slice();
@@ -102,6 +104,7 @@ final class FragmentRun extends ShardRun {
       Cursors cursors,
       Backlog.Entry entry,
       MemoryAccount account,
+      Path scratch,
       Demand first) {
     super(
         view,
@@ -110,7 +113,7 @@ final class FragmentRun extends ShardRun {
         footprint,
         nowMillis,
         fragment.items().length,
-        BATCH_ROWS,
+        batchRowsFor(fragment.slots(), BATCH_ROWS),
         MEMORY_LIMIT_BYTES,
         account);
     this.fragment = fragment;
@@ -120,6 +123,7 @@ final class FragmentRun extends ShardRun {
     this.footprint = footprint;
     this.cursors = cursors;
     this.entry = entry;
+    this.scratch = scratch;
     demand = first;
   }
 
@@ -137,6 +141,7 @@ final class FragmentRun extends ShardRun {
       releaseMemory();
       demand.answer(page);
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
+      releaseStrangers();
       releaseMemory();
       demand.fail(failure);
     }
@@ -163,6 +168,17 @@ final class FragmentRun extends ShardRun {
     return !hasWritten && bytesHeld() > PAGE_BYTES
         ? new HindsightException(ErrorCode.MEMORY_LIMIT, "other queries hold a replica's memory")
         : super.shortage();
+  }
+
+  /** Until it has had rows, the gateway can still do the work itself. */
+  @Override
+  protected boolean mayMoveText() {
+    return hasWritten;
+  }
+
+  @Override
+  protected Path scratch() {
+    return scratch;
   }
 
   @Override

@@ -23,6 +23,7 @@ import dev.hindsight.wire.Network;
 import dev.hindsight.wire.RunQueue;
 import dev.hindsight.wire.Service;
 import io.netty.util.concurrent.EventExecutor;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,7 @@ public final class FragmentService implements Network.Handler {
 
   private final ShardViews shards;
   private final MemoryAccount account;
+  private final Path scratch;
   private final Cursors cursors = new Cursors();
   private final Map<EventExecutor, Backlog> backlogs = new ConcurrentHashMap<>();
   private final Cache<Id, Compiled> compiled =
@@ -49,7 +51,8 @@ public final class FragmentService implements Network.Handler {
           .<Id, Compiled>weigher((_, code) -> code.bytes())
           .build();
 
-  private FragmentService(ShardViews shards, MemoryAccount account) {
+  private FragmentService(ShardViews shards, MemoryAccount account, Path scratch) {
+    this.scratch = scratch;
     this.account = account;
     this.shards = shards;
   }
@@ -59,7 +62,13 @@ public final class FragmentService implements Network.Handler {
   }
 
   public static FragmentService start(Network network, ShardViews shards, MemoryAccount account) {
-    FragmentService service = new FragmentService(shards, account);
+    return start(network, shards, account, Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  /** Fragments keep the text that they have no memory for in the folder {@code scratch}. */
+  public static FragmentService start(
+      Network network, ShardViews shards, MemoryAccount account, Path scratch) {
+    FragmentService service = new FragmentService(shards, account, scratch);
     network.serve(Service.FRAGMENT, service);
     return service;
   }
@@ -131,6 +140,7 @@ public final class FragmentService implements Network.Handler {
                     cursors,
                     entry,
                     account,
+                    scratch,
                     first);
 
             run.announcePast(header.quietEntries());

@@ -1,10 +1,7 @@
 package dev.hindsight.operators.spill;
 
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.wire.Fiber;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +28,6 @@ public final class ExternalSort implements AutoCloseable {
 
   /** However little room there is, the merge asks for enough to read several lists at once. */
   private static final int LEAST_READER_BYTES = 512 << 10;
-
-  private interface Task {
-    List<byte[][]> run() throws IOException;
-  }
 
   private final Path folder;
   private final long chunkBytes;
@@ -145,37 +139,24 @@ public final class ExternalSort implements AutoCloseable {
   }
 
   /** Waits for the task before, starts this one, and returns what that one gave. */
-  private List<byte[][]> start(Task task) {
+  private List<byte[][]> start(Supplier<List<byte[][]>> task) {
     List<byte[][]> before = Fiber.await(pending);
-    pending =
-        CompletableFuture.supplyAsync(
-            () -> {
-              try {
-                return task.run();
-              } catch (IOException failure) {
-                throw new HindsightException(
-                    ErrorCode.MEMORY_LIMIT,
-                    "the query does not fit in memory, and the gateway's disk failed it: "
-                        + failure,
-                    failure);
-              }
-            },
-            thread);
+    pending = CompletableFuture.supplyAsync(task, thread);
     return before;
   }
 
-  private SpillFile.Reader write(SpillFile.Reader records) throws IOException {
+  private SpillFile.Reader write(SpillFile.Reader records) {
     file = file == null ? new SpillFile(folder) : file;
     return file.write(records);
   }
 
-  private List<byte[][]> beginMerge(Chunk last) throws IOException {
+  private List<byte[][]> beginMerge(Chunk last) {
     written.add(last.sorted());
     merge = new Merge(written);
     return nextPiece();
   }
 
-  private List<byte[][]> nextPiece() throws IOException {
+  private List<byte[][]> nextPiece() {
     List<byte[][]> records = new ArrayList<>();
     long bytes = 0;
     for (byte[][] record; bytes < PIECE_BYTES && (record = merge.next()) != null; ) {

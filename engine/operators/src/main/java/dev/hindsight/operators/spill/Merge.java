@@ -1,6 +1,5 @@
 package dev.hindsight.operators.spill;
 
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -29,7 +28,7 @@ final class Merge implements SpillFile.Reader {
 
   private final PriorityQueue<Head> heads = new PriorityQueue<>();
 
-  Merge(List<SpillFile.Reader> lists) throws IOException {
+  Merge(List<SpillFile.Reader> lists) {
     for (SpillFile.Reader reader : lists) {
       byte[][] first = reader.next();
       if (first != null) {
@@ -39,7 +38,7 @@ final class Merge implements SpillFile.Reader {
   }
 
   @Override
-  public byte @Nullable [][] next() throws IOException {
+  public byte @Nullable [][] next() {
     Head least = heads.poll();
     if (least == null) {
       return null;

@@ -1,25 +1,15 @@
 package dev.hindsight.operators.spill;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
-import java.io.Closeable;
-import java.io.EOFException;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.UUID;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -29,25 +19,21 @@ import org.jspecify.annotations.Nullable;
  * <p>A record is its number of fields, and for each how many bytes it shares with that field of the
  * record before, then the rest. Records fill blocks, whose places and checksums stay in memory.
  */
-final class SpillFile implements Closeable {
+final class SpillFile implements AutoCloseable {
   private static final int BLOCK_BYTES = 32 << 10;
   private static final byte[][] NO_RECORD = {};
 
   /** Gives records in the order that they were written, and then null. */
   interface Reader {
-    byte @Nullable [][] next() throws IOException;
+    byte @Nullable [][] next();
   }
 
   private record Block(long position, int length, long checksum) {}
 
-  private final Path folder;
-  private final FileChannel file;
-  private long size;
+  private final TemporaryFile file;
 
-  SpillFile(Path folder) throws IOException {
-    this.folder = folder;
-    Path path = folder.resolve("spill-" + UUID.randomUUID());
-    file = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
+  SpillFile(Path folder) {
+    file = new TemporaryFile(folder);
   }
 
   /**
@@ -57,15 +43,8 @@ final class SpillFile implements Closeable {
     return 2 * BLOCK_BYTES + longestRecord;
   }
 
-  Reader write(Reader records) throws IOException {
-    long usable = folder.toFile().getUsableSpace();
-    if (size > usable / 3) {
-      throw new HindsightException(
-          ErrorCode.MEMORY_LIMIT,
-          "the query needs more than a quarter of the gateway's free disk, which is "
-              + ((size + usable) >> 20)
-              + " MiB");
-    }
+  Reader write(Reader records) {
+    file.checkRoom();
     Deque<Block> blocks = new ArrayDeque<>();
     Encoder out = new Encoder(2 * BLOCK_BYTES);
     byte[][] previous = NO_RECORD;
@@ -86,12 +65,10 @@ final class SpillFile implements Closeable {
     return new BlockReader(blocks);
   }
 
-  private Block flush(Encoder out) throws IOException {
-    Block block = new Block(size, out.size(), checksum(out.array(), out.size()));
-    ByteBuffer bytes = ByteBuffer.wrap(out.array(), 0, out.size());
-    while (bytes.hasRemaining()) {
-      size += file.write(bytes, size);
-    }
+  private Block flush(Encoder out) {
+    Block block =
+        new Block(
+            file.append(out.array(), out.size()), out.size(), checksum(out.array(), out.size()));
     out.clear();
     return block;
   }
@@ -103,7 +80,7 @@ final class SpillFile implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     file.close();
   }
 
@@ -118,7 +95,7 @@ final class SpillFile implements Closeable {
     }
 
     @Override
-    public byte @Nullable [][] next() throws IOException {
+    public byte @Nullable [][] next() {
       while (!in.hasMore()) {
         if (blocks.isEmpty()) {
           return null;
@@ -141,17 +118,13 @@ final class SpillFile implements Closeable {
       return record;
     }
 
-    private byte[] read(Block block) throws IOException {
-      ByteBuffer bytes = ByteBuffer.allocate(block.length);
-      while (bytes.hasRemaining()) {
-        if (file.read(bytes, block.position + bytes.position()) < 0) {
-          throw new EOFException("a temporary file ends early");
-        }
-      }
-      if (checksum(bytes.array(), block.length) != block.checksum) {
+    private byte[] read(Block block) {
+      byte[] bytes = new byte[block.length];
+      file.read(block.position, bytes, block.length);
+      if (checksum(bytes, block.length) != block.checksum) {
         throw new HindsightException(ErrorCode.CORRUPT, "a temporary file of the query is damaged");
       }
-      return bytes.array();
+      return bytes;
     }
   }
 }

@@ -56,7 +56,7 @@ final class Difference {
     var unlimited = new Budget(Double.POSITIVE_INFINITY, _ -> 0);
     try (QueryRun run =
         new QueryRun(
-            federation, query, ShardView.empty(), 0, unlimited, ResultSink.DISCARD, false)) {
+            federation, query, ShardView.empty(), 0, 0, unlimited, ResultSink.DISCARD, false)) {
       return scan.run(
           run,
           Batch.unit(SLOTS),

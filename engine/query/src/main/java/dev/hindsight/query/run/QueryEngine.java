@@ -133,7 +133,14 @@ public final class QueryEngine {
       }
       try (QueryRun run =
           new QueryRun(
-              federation, query, view, plan.outline().items(), budget, sink, attempt > 1)) {
+              federation,
+              query,
+              view,
+              plan.outline().items(),
+              compiled.built().slots(),
+              budget,
+              sink,
+              attempt > 1)) {
         sink.served(compiled.served());
         return run.execute(compiled, plan.outputs(), watch);
       } catch (ShardCall.CutShort failure) {

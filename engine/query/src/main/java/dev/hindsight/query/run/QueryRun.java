@@ -73,6 +73,10 @@ final class QueryRun extends ShardRun implements AutoCloseable {
 
   private int openCalls;
   private long pageBytes;
+
+  /** What it held when it first kept its tables, or 0. */
+  private long tableBytes;
+
   private boolean sentSinceWait;
   private final boolean isRetry;
   private boolean disturbed;
@@ -92,6 +96,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
       Query query,
       ShardView view,
       int items,
+      int slots,
       Budget budget,
       ResultSink sink,
       boolean disturbed) {
@@ -102,7 +107,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
         query.footprint(),
         System.currentTimeMillis(),
         items,
-        federation.limits().batchRows(),
+        batchRowsFor(slots, federation.limits().batchRows()),
         federation.limits().queryBytes(),
         query.congestion().memory(federation.memory()));
     this.federation = federation;
@@ -221,6 +226,11 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   }
 
   @Override
+  protected boolean mayMoveText() {
+    return true;
+  }
+
+  @Override
   protected Path scratch() {
     return federation.scratch();
   }
@@ -228,12 +238,26 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   @Override
   public void forgetTermsIfMany() {
     long worthwhile = bytesHeld() == termBytes() ? FORGET_TERMS_BYTES : FORGET_BYTES;
-    if (readyToForget(Math.min(worthwhile, spillBytes() / 2))) {
+    if (!keepsTables() && readyToForget(Math.min(worthwhile, spillBytes() / 2))) {
+      tableBytes = 0;
       forgetStrangers();
       forgetAll();
     } else if (bytesHeld() > FORGET_BYTES) {
       prepareForStrangers();
     }
+  }
+
+  /**
+   * A join's table whose text has gone to disk would be built anew for each batch. So it stays
+   * until the run holds twice as much.
+   */
+  private boolean keepsTables() {
+    long reserved = bytesHeld() - termBytes();
+    if (termBytesOnDisk() == 0 || reserved == 0 || reserved > spillBytes()) {
+      return false;
+    }
+    tableBytes = tableBytes == 0 ? bytesHeld() : tableBytes;
+    return bytesHeld() < 2 * tableBytes;
   }
 
   /** Notes a call, to be sent with its round and closed with the run. */

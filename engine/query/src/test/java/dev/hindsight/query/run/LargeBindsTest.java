@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An answer that streams may compute more terms than fit in memory. */
 class LargeBindsTest {
@@ -92,14 +91,12 @@ class LargeBindsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void insideAnOptionalThatMultipliesOneRow() {
     assertGivesEveryNumber(
         query("?u", ":s1 :k ?k OPTIONAL { ?s :p ?o %s }").on(federation.copy(Coverage.ALL)));
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void insideAJoinedSubquery() {
     assertGivesEveryNumber(
         query("?u", "{ SELECT ?k { :s1 :k ?k } LIMIT 1 } { SELECT DISTINCT ?u { ?s :p ?o %s } }")
@@ -107,11 +104,21 @@ class LargeBindsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void insideAMinus() {
     assertGivesEveryNumber(
         query("?n", "?x :p ?n MINUS { ?s :p ?o %s BIND(?u AS ?n) }")
             .on(federation.copy(Coverage.ALL)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ":s1 :k ?k OPTIONAL { ?s :p ?o %s }",
+        "?s :p ?o %s OPTIONAL { ?s :k ?k FILTER(?k != ?u) }",
+        "?s :p ?o %1$s { SELECT DISTINCT ?u { ?s :p ?o %1$s } }"
+      })
+  void amidAJoinOnTheStores(String pattern) {
+    assertGivesEveryNumber(query("?u", pattern));
   }
 
   private static Query query(String pattern) {
