@@ -51,7 +51,7 @@ final class CanonicalOrder {
 
   static Tree sort(Tree tree) {
     CanonicalOrder order = new CanonicalOrder();
-    Node root = order.node(tree, 0);
+    Node root = order.node(tree, 0, 0);
     int classes = 0;
     while (order.visits < VISIT_BUDGET) {
       order.hash(root);
@@ -78,7 +78,12 @@ final class CanonicalOrder {
     return sorted(root);
   }
 
-  private Node node(Tree tree, int depth) {
+  /**
+   * The BINDs of a group, or a SELECT's expressions, are written side by side, though each is an
+   * operand of the next. So they count as {@code chained}, and not toward the depth.
+   */
+  private Node node(Tree tree, int depth, int chained) {
+    SizeLimit.CHAINED.check(chained);
     if (depth > Tree.MAX_DEPTH) {
       throw new HindsightException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -91,7 +96,8 @@ final class CanonicalOrder {
             : null;
     Node node = new Node(tree, symbol);
     for (Tree child : tree.children()) {
-      node.children.add(node(child, depth + 1));
+      boolean link = node.children.isEmpty() && tree.tag() == Tag.EXTEND;
+      node.children.add(link ? node(child, depth, chained + 1) : node(child, depth + 1, chained));
     }
     return node;
   }

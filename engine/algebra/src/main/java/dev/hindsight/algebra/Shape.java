@@ -15,6 +15,18 @@ import org.jspecify.annotations.Nullable;
  */
 public record Shape(
     String id, Algebra root, List<Integer> outputs, int slots, int parameters, int bytes) {
+  /** A shape of up to this length is prepared within milliseconds, and without yielding. */
+  public static final int MOST_NARROW_BYTES = 16 << 10;
+
+  /** About the heap for its outline and plans. Each of their steps has sets of variables. */
+  public long preparedBytes() {
+    return bytes * (64L + slots / 32);
+  }
+
+  public boolean isWide() {
+    return bytes > MOST_NARROW_BYTES;
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Shape shape && id.equals(shape.id);

@@ -4,12 +4,13 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 
 /**
- * How wide a query may be. Parsing and planning take time that grows with the square of these, and
- * no deadline stops them, so each is checked as early as it can be counted.
+ * How wide a query may be. Parsing and planning take time that grows with the square of these, so
+ * each is checked as early as it can be counted.
  */
 public enum SizeLimit {
   VARIABLES(8192, "variables, with blank nodes and the middles of paths"),
-  JOINED(4096, "patterns and filters in one group, or too many large groups"),
+  JOINED(4096, "patterns and filters in one group"),
+  CHAINED(4096, "BINDs and selected expressions in a row"),
   STEPS(65_536, "patterns, filters, branches or sort keys"),
   RELATIVE_IRI(16_384, "characters in a relative IRI and its base"),
   /** What a replica makes room for. */

@@ -116,7 +116,7 @@ final class Execution {
 
   /** Returns a higher budget to go on with, or 0 to start again with a better plan. */
   private double overrun(RunStats soFar) {
-    next = selector.plan(knownClass, () -> replan(soFar));
+    next = selector.plan(knownClass, query.deadline(), () -> replan(soFar));
     budget = BUDGET_GROWTH * Math.max(budget, soFar.work().micros());
     return next.id() == plan.choices().id() ? budget : 0;
   }

@@ -71,7 +71,7 @@ final class KnownShapes {
       return known;
     }
     if (sightings.again(id.hashCode()) || decisions.concern(id)) {
-      return kept.get(id, _ -> new KnownShape(shape, KnownShape.Arrival.RETURNING));
+      return keep(shape, KnownShape.Arrival.RETURNING);
     }
     if (takeRation()) {
       return remember(shape);
@@ -84,7 +84,13 @@ final class KnownShapes {
   }
 
   KnownShape remember(Shape shape) {
-    return kept.get(shape.id(), _ -> new KnownShape(shape, KnownShape.Arrival.NEW));
+    return keep(shape, KnownShape.Arrival.NEW);
+  }
+
+  /** Its outline is made outside the cache's lock. */
+  private KnownShape keep(Shape shape, KnownShape.Arrival arrival) {
+    KnownShape fresh = new KnownShape(shape, arrival);
+    return kept.get(shape.id(), _ -> fresh);
   }
 
   void done(KnownShape shape) {

@@ -67,6 +67,8 @@ public final class Learner implements QueryRunner, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(Background.threads("learning"));
   private final ExecutorService planning =
       Executors.newFixedThreadPool(2, Thread.ofPlatform().name("planning-", 0).daemon().factory());
+  private final ExecutorService widePlanning =
+      Executors.newFixedThreadPool(2, Background.threads("wide-planning"));
   private final List<SampleBuffer> recorders = new CopyOnWriteArrayList<>();
 
   @SuppressWarnings("ThreadLocalUsage") // One for each learner, which lives as long as its threads.
@@ -100,7 +102,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
       List<String> gateways) {
     this.engine = engine;
     log = new LogClient(planners, network, thread, this::hearFromLog);
-    selector = new Selector(decisions, log::fanOuts, planning);
+    selector = new Selector(decisions, log::fanOuts, planning, widePlanning);
     laboratory = new TrialRunner(engine, loops, snapshots, thread, log);
     ticksPerExchange =
         Math.clamp(
@@ -160,7 +162,10 @@ public final class Learner implements QueryRunner, AutoCloseable {
     Selection selection = shape == null ? null : shape.knownClassOf(query).selection.get();
     if (selection == null) {
       return FIRST_ESTIMATE_SHARE
-          * selector.select(knownClassOf(query), query.catalog()).forecast().mean();
+          * selector
+              .select(knownClassOf(query), query.catalog(), query.deadline())
+              .forecast()
+              .mean();
     }
     return skipsHistory(query)
         ? selection.baseline().choices().costMicros()
@@ -190,6 +195,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
     Choices choices =
         selector.plan(
             knownClass,
+            query.deadline(),
             () -> Optimizer.within(query.stores(), outline, query.parameters(), query.catalog()));
     PreparedPlan plan = new PreparedPlan(outline, choices);
     Selection selection = Selection.ofBaseline(query.catalog(), plan, WITHIN_RIGHTS, 0);
@@ -231,7 +237,10 @@ public final class Learner implements QueryRunner, AutoCloseable {
     Estimates estimates = plain ? Estimates.CATALOG : selector.beliefs(knownClass).likeliest();
     PreparedPlan costed =
         knownClass.prepare(
-            selector.plan(knownClass, () -> knownClass.cost(query.catalog(), estimates, choices)));
+            selector.plan(
+                knownClass,
+                query.deadline(),
+                () -> knownClass.cost(query.catalog(), estimates, choices)));
     Map<String, Object> report = Reports.explanation(knownClass, selection, costed, source, actual);
     Reports.addTimes(report, clock);
     return report;
@@ -308,11 +317,12 @@ public final class Learner implements QueryRunner, AutoCloseable {
     }
     thread.close();
     planning.shutdown();
+    widePlanning.shutdown();
   }
 
   /** The guard vouches for a learned plan only on queries that it could replay. */
   private Selection select(KnownClass knownClass, Query query) {
-    Selection selection = selector.select(knownClass, query.catalog());
+    Selection selection = selector.select(knownClass, query.catalog(), query.deadline());
     boolean mixed =
         !ShapeClass.isOnCopy(knownClass.shapeClass())
             && query.mayReadCopy(knownClass.shape.outline);

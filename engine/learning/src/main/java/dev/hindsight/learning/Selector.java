@@ -6,6 +6,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.learning.history.Decision;
 import dev.hindsight.learning.history.SharedFanOuts;
+import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
@@ -44,21 +45,35 @@ final class Selector {
   private final Decisions decisions;
   private final Supplier<SharedFanOuts> shared;
   private final Executor offLoop;
+  private final Executor forWideShapes;
 
   Selector(Decisions decisions, Supplier<SharedFanOuts> shared, Executor offLoop) {
+    this(decisions, shared, offLoop, offLoop);
+  }
+
+  /** Wide shapes can take seconds to plan, so no other waits in line behind them. */
+  Selector(
+      Decisions decisions,
+      Supplier<SharedFanOuts> shared,
+      Executor offLoop,
+      Executor forWideShapes) {
+    this.forWideShapes = forWideShapes;
     this.decisions = decisions;
     this.shared = shared;
     this.offLoop = offLoop;
   }
 
   /** The selection as of the catalog's statistics, or later ones. Call it in a fiber. */
-  Selection select(KnownClass knownClass, Catalog catalog) {
+  Selection select(KnownClass knownClass, Catalog catalog, Deadline deadline) {
     Selection known = knownClass.selection.get();
     if (isFresh(known, catalog)) {
       return requireNonNull(known);
     }
     if (isQuick(knownClass)) {
       return refresh(knownClass, catalog);
+    }
+    if (isWide(knownClass)) {
+      return plan(knownClass, deadline, () -> refresh(knownClass, catalog));
     }
     CompletableFuture<Selection> mine = new CompletableFuture<>();
     CompletableFuture<Selection> theirs = knownClass.planning.compareAndExchange(null, mine);
@@ -69,11 +84,28 @@ final class Selector {
     return Fiber.await(theirs == null ? mine : theirs);
   }
 
-  /** Plans on the caller's loop if that is quick, and else waits for another thread to. */
+  /**
+   * Plans on the caller's loop if that is quick, and else waits for another thread to. The search
+   * for a wide shape ends at the deadline.
+   */
+  <T> T plan(KnownClass knownClass, Deadline deadline, Supplier<T> planning) {
+    return plan(
+        knownClass,
+        isWide(knownClass) && !isQuick(knownClass)
+            ? () -> Optimizer.until(deadline, planning)
+            : planning);
+  }
+
+  /** The same for a plan that outlasts any one request. */
   <T> T plan(KnownClass knownClass, Supplier<T> planning) {
     return isQuick(knownClass)
         ? planning.get()
-        : Fiber.await(CompletableFuture.supplyAsync(planning, offLoop));
+        : Fiber.await(
+            CompletableFuture.supplyAsync(planning, isWide(knownClass) ? forWideShapes : offLoop));
+  }
+
+  private static boolean isWide(KnownClass knownClass) {
+    return knownClass.shape.outline.shape().isWide();
   }
 
   /** A plan whose detours are planned on what history knows when they are needed. */

@@ -263,16 +263,18 @@ class LearnerTest {
     Selector selector = new Selector(decisions, () -> SharedFanOuts.NONE, Runnable::run);
     KnownClass knownClass =
         new KnownShape(query.shape(), KnownShape.Arrival.NEW).knownClassOf(query);
-    selector.select(knownClass, stores.catalog());
+    selector.select(knownClass, stores.catalog(), Deadline.afterMillis(60_000));
     mistrustTheBaseline(knownClass);
     stores.overcount(1, Term.iri("urn:x:a"), 40_000);
-    assertTrue(selector.select(knownClass, stores.catalog()).isLearned());
+    assertTrue(
+        selector.select(knownClass, stores.catalog(), Deadline.afterMillis(60_000)).isLearned());
 
     decisions.add(decisions.next(shapeId(), knownClass.key, null, 0, "revoked"));
     knownClass.update(current -> selector.decided(knownClass, current));
     stores.overcount(1, Term.iri("urn:x:a"), 400_000);
 
-    assertFalse(selector.select(knownClass, stores.catalog()).isLearned());
+    assertFalse(
+        selector.select(knownClass, stores.catalog(), Deadline.afterMillis(60_000)).isLearned());
   }
 
   @Test
@@ -485,7 +487,7 @@ class LearnerTest {
     mistrustTheBaseline(knownClass);
     SharedFanOuts others = new SharedFanOuts(Map.of(0L, Moments.of(0, 1)));
     return new Selector(new Decisions(), () -> others, Runnable::run)
-        .select(knownClass, stores.catalog())
+        .select(knownClass, stores.catalog(), Deadline.afterMillis(60_000))
         .isLearned();
   }
 

@@ -199,7 +199,10 @@ final class ConjunctionOperator implements Operator {
       public boolean accept(Batch output) {
         run.count(leg.counter(), 0, output.size());
         run.passed(output.size());
-        return restart == null && follow(leg.next(), output);
+        long bytes = run.reserveNewColumns(rows, output);
+        boolean wanted = restart == null && follow(leg.next(), output);
+        run.release(bytes);
+        return wanted;
       }
 
       @Override

@@ -1,16 +1,22 @@
 package dev.hindsight.operators;
 
+import dev.hindsight.wire.DeepStacks;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** Runs stages one into the next, and counts the rows around each for the predictor. */
 final class SequenceOperator implements Operator {
+
   private final Plan.Stage[] stages;
   private final Operator[] operators;
 
   /** For each stage, the later ones that prefetch from its input. */
   private final int[][] followers;
+
+  /** The stages that begin a new piece of stack. */
+  private final BitSet beginsPiece = new BitSet();
 
   SequenceOperator(List<Plan.Stage> list) {
     this(list, Operators.compileInTurn(list.stream().map(Plan.Stage::plan).toList()));
@@ -26,6 +32,13 @@ final class SequenceOperator implements Operator {
             IntStream.range(at + 1, list.size())
                 .filter(later -> list.get(later).anchor() == at)
                 .toArray());
+    for (int at = 0, steps = 0; at < stages.length; at++) {
+      if (steps >= DeepStacks.STEPS_PER_PIECE) {
+        beginsPiece.set(at);
+        steps = 0;
+      }
+      steps += stages[at].plan() instanceof Plan.Conjunction join ? join.members().size() : 1;
+    }
   }
 
   @Override
@@ -45,6 +58,15 @@ final class SequenceOperator implements Operator {
     if (at == stages.length) {
       return sink.accept(input);
     }
+    if (!beginsPiece.get(at)) {
+      return runStage(at, run, input, sink);
+    }
+    boolean[] wanted = {false};
+    DeepStacks.inNewPiece(() -> wanted[0] = runStage(at, run, input, sink));
+    return wanted[0];
+  }
+
+  private boolean runStage(int at, Run run, Batch input, Sink sink) {
     Plan.Stage stage = stages[at];
     prefetchFollowers(at, run, input);
     run.countInput(stage.item(), input);
@@ -56,11 +78,15 @@ final class SequenceOperator implements Operator {
             output -> {
               run.count(stage.item(), 0, output.size());
               run.passed(output.size());
-              return runFrom(
-                  at + 1,
-                  run,
-                  stage.dead().length == 0 ? output : output.without(stage.dead()),
-                  sink);
+              long bytes = run.reserveNewColumns(input, output);
+              boolean more =
+                  runFrom(
+                      at + 1,
+                      run,
+                      stage.dead().length == 0 ? output : output.without(stage.dead()),
+                      sink);
+              run.release(bytes);
+              return more;
             });
     run.leave(outer);
     return wanted;

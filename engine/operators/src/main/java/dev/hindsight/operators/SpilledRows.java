@@ -62,7 +62,7 @@ final class SpilledRows implements AutoCloseable {
         record[1 + i] = bytesOf(batch.value(slots.get(i), row));
       }
       sort.add(record);
-      run.spend(TermRows.EFFORT);
+      run.spend(TermRows.EFFORT + (long) keys.size() + slots.size());
     }
   }
 

@@ -1,18 +1,35 @@
 package dev.hindsight.query;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.algebra.Shape;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.Terms;
+import dev.hindsight.operators.Deadline;
+import dev.hindsight.query.plan.Coverage;
+import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.run.PreparedPlan;
+import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Loops;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Queries of thousands of patterns, within the stated limits. */
 class WideQueriesTest {
@@ -27,7 +44,6 @@ class WideQueriesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void othersRunWhileOneIsPrepared() {
     Shape wide =
         shapeOf("ASK {" + repeated(2000, "?s <urn:p> ?o# FILTER(?o# != ?none)", " ") + "}");
@@ -54,16 +70,80 @@ class WideQueriesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void thirtyGroupsOfTwoThousandPatternsAreAccepted() {
     String group = "{" + repeated(2000, "?s <urn:p> <urn:o#>", " . ") + "}";
     assertDoesNotThrow(() -> Outline.of(shapeOf("ASK {" + repeated(30, group, " UNION ") + "}")));
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void twoThousandAggregatesAreAccepted() {
     assertDoesNotThrow(
         () -> shapeOf("SELECT " + repeated(2000, "(SUM(?o + #) AS ?n#)", " ") + " { ?s ?p ?o }"));
+  }
+
+  /** Each such path multiplies what is known of their namespaces, unless that is bounded. */
+  @Test
+  void manyPathsBetweenTwoVariablesAreAnswered(@TempDir Path folder) {
+    try (TestFederation stores = new TestFederation(folder, 1)) {
+      stores.insert(0, List.of(edge(1, 2)));
+      String paths = repeated(40, "?a <urn:p>+ ?b", " . ");
+      assertEquals(1, stores.select("SELECT * { ?a <urn:p> ?b . " + paths + " }").size());
+    }
+  }
+
+  private static Quad edge(int from, int to) {
+    return new Quad(
+        Term.iri("urn:s" + from), Term.iri("urn:p"), Term.iri("urn:s" + to), Term.iri("urn:g"));
+  }
+
+  /** Groups are booked after each batch, and a full one of these can take more than the heap. */
+  @Test
+  void aThousandAggregatesAreAnsweredInShortBatches(@TempDir Path folder) {
+    try (TestFederation stores = new TestFederation(folder, 1)) {
+      stores.insert(0, IntStream.range(0, 600).mapToObj(i -> edge(i, 0)).toList());
+      String text =
+          "SELECT " + repeated(1000, "(SUM(#) AS ?n#)", " ") + " { ?s <urn:p> ?o } GROUP BY ?s";
+      Query query = stores.query(Queries.parse(text, null)).on(stores.copy(Coverage.ALL));
+      List<Integer> batches = new ArrayList<>();
+      ResultSink sink =
+          new ResultSink() {
+            @Override
+            public void rows(int[][] columns, int count, Terms terms) {
+              assertEquals(Term.integer(999), terms.term(columns[999][count - 1]));
+              batches.add(count);
+            }
+
+            @Override
+            public boolean reset() {
+              return batches.isEmpty();
+            }
+          };
+      Outline outline = Fiber.start(stores.loops().next(), () -> Outline.of(query.shape())).join();
+      var plan =
+          new PreparedPlan(
+              outline, Optimizer.choose(outline, query.catalog(), 0, Estimates.CATALOG));
+      stores.run(
+          new QueryEngine(stores, Endpoints.NONE), query, plan, Double.POSITIVE_INFINITY, sink);
+      assertEquals(600, batches.stream().mapToInt(rows -> rows).sum());
+      assertTrue(batches.size() > 1, batches.toString());
+    }
+  }
+
+  @Test
+  void planningEndsWithItsRequest(@TempDir Path folder) {
+    try (TestFederation stores = new TestFederation(folder, 1)) {
+      stores.insert(0, List.of(edge(1, 2)));
+      Outline outline = Outline.of(shapeOf("ASK {" + repeated(500, "?s <urn:p> ?o#", " . ") + "}"));
+      Deadline deadline = Deadline.afterMillis(600_000);
+      Supplier<Object> cancelledMidway =
+          () -> {
+            deadline.cancel();
+            return Optimizer.choose(outline, stores.catalog(), 0, Estimates.CATALOG);
+          };
+      assertEquals(
+          ErrorCode.CANCELLED,
+          assertThrows(HindsightException.class, () -> Optimizer.until(deadline, cancelledMidway))
+              .code());
+    }
   }
 }

@@ -32,6 +32,8 @@ public final class Queries {
   private static final long BASE_STACK_BYTES = 1 << 20;
   private static final long STACK_BYTES_PER_SEPARATOR = 256;
 
+  private static final long CHAIN_STACK_BYTES = 16 << 20;
+
   private static final StencilCache STENCILS = new StencilCache();
   private static final BoundStencils BOUND = new BoundStencils();
 
@@ -122,11 +124,11 @@ public final class Queries {
       return parse.get();
     }
     // Jena recurses once for each triple and each operation, so long data needs a long stack.
-    Thread.Builder roomy =
-        Thread.ofPlatform()
-            .daemon()
-            .name("update-parser")
-            .stackSize(BASE_STACK_BYTES + STACK_BYTES_PER_SEPARATOR * separators);
+    return onOwnStack(BASE_STACK_BYTES + STACK_BYTES_PER_SEPARATOR * separators, parse);
+  }
+
+  private static <T> T onOwnStack(long stackBytes, Supplier<T> parse) {
+    Thread.Builder roomy = Thread.ofPlatform().daemon().name("deep-parser").stackSize(stackBytes);
     LongConsumer meter = ParseMeter.current();
     try {
       return CompletableFuture.supplyAsync(() -> ParseMeter.during(meter, parse), roomy::start)
@@ -145,15 +147,24 @@ public final class Queries {
   }
 
   static Translation translate(String text, String base) {
-    return withinStack(() -> Translator.translate(JenaParser.parse(text, base)));
+    return withRoomForChains(() -> Translator.translate(JenaParser.parse(text, base)));
   }
 
   static Translation translate(String text, String base, Bindings bindings) {
-    return withinStack(
+    return withRoomForChains(
         () ->
             Translator.translate(
                 JenaParser.parse(withoutByteOrderMark(text), base, bindings),
                 new Names().binding(bindings)));
+  }
+
+  /** A chain within the limits must not depend on the caller's stack. The work may run twice. */
+  private static Translation withRoomForChains(Supplier<Translation> work) {
+    try {
+      return work.get();
+    } catch (StackOverflowError _) {
+      return onOwnStack(CHAIN_STACK_BYTES, () -> withinStack(work));
+    }
   }
 
   /** Jena recurses on a long chain such as {@code 1+1+...}, which no count of brackets reveals. */

@@ -68,6 +68,9 @@ final class Translator {
     Algebra root = Modifiers.translate(query, outputs, names);
     names.bindings().requireAllUsed();
     Canonical canonical = Canonical.of(root, names.slots(outputs), names.parameters());
+    if (canonical.shape().isWide()) {
+      ParseMeter.current().accept(canonical.shape().preparedBytes());
+    }
 
     ParsedQuery parsed =
         new ParsedQuery(

@@ -48,7 +48,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
   private static final double VERY_HEAVY_MICROS = 10_000;
   private static final int TICKS_PER_SWEEP = 120;
   private static final int MOST_SHAPES = 1024;
-  private static final int MOST_SHAPE_BYTES = 16 << 10;
+  private static final int MOST_SHAPE_BYTES = Shape.MOST_NARROW_BYTES;
   private static final long UNUSED_NANOS = TimeUnit.MINUTES.toNanos(20);
   private static final long NEVER_USED_NANOS = TimeUnit.MINUTES.toNanos(5);
 

@@ -186,9 +186,10 @@ final class Hosting implements AutoCloseable {
         .filter(other -> other.id() < half.id())
         .flatMap(other -> Stream.ofNullable(get(other.id())))
         .anyMatch(
-            other ->
-                !(other.life() instanceof HostedShard.Life life)
-                    || life.disk().data().awaitsFirstRewrite());
+            other -> {
+              HostedShard.Life life = other.life();
+              return life == null || life.disk().data().awaitsFirstRewrite();
+            });
   }
 
   /** A split shard still names the nodes that its heirs have left. */

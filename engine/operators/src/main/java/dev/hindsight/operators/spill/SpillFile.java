@@ -1,6 +1,5 @@
 package dev.hindsight.operators.spill;
 
-
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;

@@ -231,10 +231,14 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
 
   /** Empty if a shape's answers depend on more than the data. */
   private Optional<Dependence> dependenceOf(Shape shape) {
-    return dependences.get(
-        shape.id(),
-        _ ->
-            Optional.of(Outline.of(shape)).filter(Outline::dependsOnDataAlone).map(Dependence::of));
+    Optional<Dependence> known = dependences.getIfPresent(shape.id());
+    if (known == null) {
+      // Outside the cache's lock, since a wide shape's outline lets other fibers run.
+      known =
+          Optional.of(Outline.of(shape)).filter(Outline::dependsOnDataAlone).map(Dependence::of);
+      dependences.put(shape.id(), known);
+    }
+    return known;
   }
 
   @Override

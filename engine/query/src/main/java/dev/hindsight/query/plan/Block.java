@@ -16,6 +16,14 @@ record Block(int id, List<Item> items, Slots hidden) {
     return items.size() > MOST_SEARCHED_ITEMS;
   }
 
+  Slots mentioned() {
+    Slots all = Slots.NONE;
+    for (Item item : items) {
+      all = all.plus(item.variables().mentioned());
+    }
+    return all;
+  }
+
   boolean repeatable() {
     return items.stream().allMatch(Item::repeatable);
   }

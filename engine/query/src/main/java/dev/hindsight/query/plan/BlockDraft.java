@@ -2,7 +2,9 @@ package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Operand;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A block in the making. It works out which earlier items each new one must follow.
@@ -17,12 +19,15 @@ final class BlockDraft {
   private final ShapeNumbers numbering;
   private final List<Item> items = new ArrayList<>();
 
-  /** For each item, the variables that no later one may bind before it has run. */
-  private final List<Slots> guarded = new ArrayList<>();
+  /** By variable, the positions of the items that may bind it. */
+  private final Map<Integer, Slots> binders = new HashMap<>();
+
+  /** By variable, those of the items that must run before any later one binds it. */
+  private final Map<Integer, Slots> guards = new HashMap<>();
 
   private Slots fragile = Slots.NONE;
-  private Slots anyGuarded = Slots.NONE;
-  private boolean anyDraws;
+  private Slots all = Slots.NONE;
+  private Slots drawing = Slots.NONE;
 
   BlockDraft(ShapeNumbers numbering) {
     this.numbering = numbering;
@@ -73,35 +78,38 @@ final class BlockDraft {
   private void append(
       Operation operation, Variables variables, Slots needs, Slots follows, Slots ownFragile) {
     boolean draws = draws(operation);
-    Slots after = Slots.NONE;
-    anyDraws |= draws;
-    // Most items follow none, and comparing thousands in pairs would hold the loop for seconds.
-    boolean mayFollow =
-        anyDraws
-            || !follows.isEmpty()
-            || !variables.endpoints().isEmpty()
-            || anyGuarded.meets(variables.possible());
-    for (int position = 0; mayFollow && position < items.size(); position++) {
-      Item earlier = items.get(position);
-      if (draws
-          || earlier.draws()
-          || earlier.variables().possible().meets(follows)
-          || earlier.variables().possible().meets(variables.endpoints())
-          || guarded.get(position).meets(variables.possible())) {
-        after = after.with(position);
-      }
-    }
-
-    Slots predecessors = after;
-    Variables all = variables.join(Variables.reading(variables.endpoints()));
+    int position = items.size();
+    Slots after =
+        draws
+            ? all
+            : drawing
+                .plus(positionsIn(binders, follows.plus(variables.endpoints())))
+                .plus(positionsIn(guards, variables.possible()));
+    Variables used = variables.join(Variables.reading(variables.endpoints()));
     items.add(
         numbering.item(
-            items.size(),
-            id ->
-                new Item(id, operation, all, needs, predecessors, isRepeatable(operation), draws)));
-    guarded.add(ownFragile.plus(variables.endpoints()));
-    anyGuarded = anyGuarded.plus(guarded.getLast());
+            position,
+            id -> new Item(id, operation, used, needs, after, isRepeatable(operation), draws)));
+    Slots own = Slots.NONE.with(position);
+    note(binders, used.possible(), own);
+    note(guards, ownFragile.plus(variables.endpoints()), own);
+    all = all.plus(own);
+    drawing = draws ? drawing.plus(own) : drawing;
     fragile = fragile.plus(ownFragile);
+  }
+
+  private static Slots positionsIn(Map<Integer, Slots> index, Slots variables) {
+    Slots positions = Slots.NONE;
+    for (int slot : variables.toArray()) {
+      positions = positions.plus(index.getOrDefault(slot, Slots.NONE));
+    }
+    return positions;
+  }
+
+  private static void note(Map<Integer, Slots> index, Slots variables, Slots position) {
+    for (int slot : variables.toArray()) {
+      index.merge(slot, position, Slots::plus);
+    }
   }
 
   private static boolean draws(Operation operation) {

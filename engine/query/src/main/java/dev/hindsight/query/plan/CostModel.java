@@ -232,9 +232,7 @@ final class CostModel {
       case Operation.Subquery subquery -> {
         Slots substituted = subquery.substituted();
         Partial inner =
-            optimizer.apply(
-                subquery.body(),
-                Flow.unit(flow.origins().length).after(Variables.bound(substituted), 1));
+            optimizer.apply(subquery.body(), flow.unit().after(Variables.bound(substituted), 1));
         yield new Effect(
             joined(item, flow, modified(subquery, inner.flow())),
             inner.micros() * Math.max(1, flow.distinct(substituted)),
@@ -290,11 +288,11 @@ final class CostModel {
   }
 
   private Partial alone(Block block, Flow flow) {
-    return optimizer.apply(block, Flow.unit(flow.origins().length));
+    return optimizer.apply(block, flow.unit());
   }
 
   private static Flow from(int slot, double rows, Flow flow) {
-    return Flow.unit(flow.origins().length).after(Variables.bound(Slots.NONE.with(slot)), rows);
+    return flow.unit().after(Variables.bound(Slots.NONE.with(slot)), rows);
   }
 
   /** The fan-out of joining a table, on the guess that shared variables are its key. */
@@ -325,7 +323,7 @@ final class CostModel {
     Flow flow = after;
     for (int slot : item.variables().possible().minus(before.possible()).toArray()) {
       Flow.Origin inner =
-          effect.nested.isEmpty() ? null : effect.nested.getFirst().flow().origins()[slot];
+          effect.nested.isEmpty() ? null : effect.nested.getFirst().flow().knownOrigin(slot);
       flow =
           flow.withOrigin(
               slot,

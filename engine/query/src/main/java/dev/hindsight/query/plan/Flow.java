@@ -1,13 +1,16 @@
 package dev.hindsight.query.plan;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the optimizer believes about the rows at one point of a plan.
  *
- * @param origins for each slot, how it came to be bound; null if it is not
+ * @param origins for each slot, how it came to be bound; null if it is not. They are in pages,
+ *     since each step of a plan keeps its own, and shares the pages that it does not change
  */
-record Flow(double rows, Slots certain, Slots possible, @Nullable Origin[] origins) {
+record Flow(double rows, Slots certain, Slots possible, @Nullable Origin[][] origins) {
+  private static final int PAGE = 128;
   private static final double MAX_ROWS = 1e15;
 
   /**
@@ -20,11 +23,22 @@ record Flow(double rows, Slots certain, Slots possible, @Nullable Origin[] origi
   record Origin(double distinct, double domain, long signature) {}
 
   static Flow unit(int slots) {
-    return new Flow(1, Slots.NONE, Slots.NONE, new Origin[slots]);
+    @Nullable Origin[][] pages = new Origin[Math.ceilDiv(slots, PAGE)][];
+    Arrays.fill(pages, new Origin[Math.min(slots, PAGE)]);
+    return new Flow(1, Slots.NONE, Slots.NONE, pages);
+  }
+
+  /** The one empty row, with room for the same slots. */
+  Flow unit() {
+    return unit(origins.length == 0 ? 0 : origins.length * origins[0].length);
+  }
+
+  @Nullable Origin knownOrigin(int slot) {
+    return origins[slot / PAGE][slot % PAGE];
   }
 
   Origin origin(int slot) {
-    Origin origin = origins[slot];
+    Origin origin = knownOrigin(slot);
     return origin == null ? new Origin(rows, 1, 0) : origin;
   }
 
@@ -46,8 +60,9 @@ record Flow(double rows, Slots certain, Slots possible, @Nullable Origin[] origi
   }
 
   Flow withOrigin(int slot, Origin origin) {
-    @Nullable Origin[] copy = origins.clone();
-    copy[slot] = origin;
+    @Nullable Origin[][] copy = origins.clone();
+    copy[slot / PAGE] = copy[slot / PAGE].clone();
+    copy[slot / PAGE][slot % PAGE] = origin;
     return new Flow(rows, certain, possible, copy);
   }
 

@@ -6,6 +6,7 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.wire.DeepStacks;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,6 +31,7 @@ final class Normalizer {
   private final Shape shape;
   private final ShapeNumbers numbering;
   private final ExistsCases existsCases;
+  private int chainLength;
 
   private Normalizer(Shape shape) {
     this.shape = shape;
@@ -141,6 +143,16 @@ final class Normalizer {
                     other != at && analysis.of(waiting.get(other)).possible().meets(endpoints));
   }
 
+  /** A chain of left operands can be thousands long. */
+  private void flattenChained(BlockDraft draft, Algebra operand, Slots outside, Context context) {
+    if (++chainLength % DeepStacks.STEPS_PER_PIECE == 0) {
+      DeepStacks.inNewPiece(() -> flatten(draft, operand, outside, context));
+    } else {
+      flatten(draft, operand, outside, context);
+    }
+    chainLength--;
+  }
+
   private void tail(
       BlockDraft draft, Algebra algebra, Algebra operand, Slots outside, Context context) {
     boolean draws = chance.drawsForEachRow(algebra);
@@ -158,7 +170,7 @@ final class Normalizer {
           analysis.of(algebra).join(Variables.bound(Slots.of(context.graph()))));
       return;
     }
-    flatten(draft, operand, outside, draws ? context.counting() : context);
+    flattenChained(draft, operand, outside, draws ? context.counting() : context);
     switch (algebra) {
       case Algebra.LeftJoin(_, var right, var conditions) -> {
         BlockDraft inner = new BlockDraft(numbering);

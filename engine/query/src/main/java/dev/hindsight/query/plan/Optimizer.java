@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Term;
+import dev.hindsight.operators.Deadline;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,8 @@ public final class Optimizer {
   private static final double WIDE_SEARCH_MICROS = 600;
 
   private static final List<Choices.Method> ALL_METHODS = List.of(Choices.Method.values());
+
+  private static final ScopedValue<Deadline> DEADLINE = ScopedValue.newInstance();
 
   private record Option(int position, Choices.Method method) {}
 
@@ -79,6 +83,12 @@ public final class Optimizer {
             estimates,
             this::plan);
     this.policy = policy;
+  }
+
+  /** Runs searches that end with their request. It is for a thread that runs no fibers. */
+  public static <T> T until(Deadline deadline, Supplier<T> planning) {
+    deadline.check();
+    return ScopedValue.where(DEADLINE, deadline).call(planning::get);
   }
 
   /** The cheapest plan found. With {@link Estimates#CATALOG}, the baseline. */
@@ -229,10 +239,7 @@ public final class Optimizer {
 
   private Partial plan(Block block, Flow outer) {
     Flow entry = outer.without(block.hidden());
-    Slots mentioned = Slots.NONE;
-    for (Item item : block.items()) {
-      mentioned = mentioned.plus(item.variables().mentioned());
-    }
+    Slots mentioned = block.mentioned();
     var situation =
         new Situation(
             block.id(),
@@ -265,6 +272,9 @@ public final class Optimizer {
       Block block, Flow entry, long entryKey, int width, double bound) {
     List<Partial> level = List.of(Partial.start(block, entry));
     for (int placed = 0; placed < block.items().size(); placed++) {
+      if (DEADLINE.isBound()) {
+        DEADLINE.get().check();
+      }
       Map<Slots, Partial> bySet = new LinkedHashMap<>();
       for (Partial plan : level) {
         List<Option> options = policy.consider(plan, legal(plan));

@@ -48,6 +48,7 @@ public final class Outline {
     classPlaces = ShapeClass.places(items);
   }
 
+  /** For a {@linkplain Shape#isWide wide} shape it lets other fibers run, so hold no lock. */
   public static Outline of(Shape shape) {
     return Normalizer.outline(shape);
   }

@@ -3,6 +3,7 @@ package dev.hindsight.query.plan;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.algebra.SizeLimit;
+import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -11,7 +12,7 @@ import java.util.function.IntFunction;
 final class ShapeNumbers {
   private final Shape shape;
   private final List<Item> items = new ArrayList<>();
-  private long squaredSizes;
+
   private int blocks;
   private int slots;
   private int parameters;
@@ -30,10 +31,12 @@ final class ShapeNumbers {
     return parameters++;
   }
 
-  /** Adds an item at a position in its block. The blocks' sizes count by their squares. */
+  /** Adds an item at a position in its block. */
   Item item(int position, IntFunction<Item> numbered) {
-    squaredSizes += 2L * position + 1;
-    SizeLimit.JOINED.check((int) Math.sqrt((double) squaredSizes));
+    if (shape.isWide()) {
+      Fiber.breathe();
+    }
+    SizeLimit.JOINED.check(position + 1);
     SizeLimit.STEPS.check(items.size() + 1);
     items.add(numbered.apply(items.size()));
     return items.getLast();

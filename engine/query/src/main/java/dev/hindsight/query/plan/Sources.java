@@ -28,9 +28,6 @@ public final class Sources {
 
   private final Block root;
 
-  /** That a variable's term must be in some namespaces for a row to survive. */
-  private record Bound(int slot, Namespaces namespaces) {}
-
   /** A subject or an object that is a variable. */
   private record VariableEnd(int item, int slot, NamespaceProof proof) {}
 
@@ -61,7 +58,7 @@ public final class Sources {
             && known != null
             && known.summary == catalog.summary()
             && known.allowed == this.allowed;
-    resolve(outline.root(), List.of(), isKnown ? known : null);
+    resolve(outline.root(), new NamespaceBounds(), isKnown ? known : null);
     if (acrossPatterns && !isKnown) {
       outline.proven = new Proven(catalog.summary(), this.allowed, masks);
     }
@@ -109,19 +106,19 @@ public final class Sources {
     return catalog.layout();
   }
 
-  private long resolve(Block block, List<Bound> outer, @Nullable Proven known) {
+  private long resolve(Block block, NamespaceBounds outer, @Nullable Proven known) {
     List<Item> patterns = new ArrayList<>(block.items());
     patterns.removeIf(item -> !(item.operation() instanceof Pattern));
     for (Item item : patterns) {
       masks[item.id()] =
           known != null ? known.masks[item.id()] : allowed & holders((Pattern) item.operation());
     }
-    List<Bound> bounds = outer;
+    NamespaceBounds bounds = outer;
     for (boolean changed = acrossPatterns && known == null; changed; ) {
-      bounds = new ArrayList<>(outer);
+      bounds = outer.only(block.mentioned());
       List<VariableEnd> ends = variableEnds(patterns);
       for (VariableEnd end : ends) {
-        bounds.add(new Bound(end.slot, end.proof.all()));
+        bounds.add(end.slot, end.proof.all());
       }
       addBoundsOfWalks(block, bounds);
       changed = false;
@@ -136,12 +133,11 @@ public final class Sources {
     long all = 0;
     for (Item item : block.items()) {
       // A bound passes into an OPTIONAL or a negation only for variables that are bound before it.
-      List<Bound> inner =
+      NamespaceBounds inner =
           switch (item.operation()) {
             case Operation.Union _ -> bounds;
-            case Operation.Extension _, Operation.Exists _ ->
-                bounds.stream().filter(bound -> item.needs().has(bound.slot)).toList();
-            default -> List.of();
+            case Operation.Extension _, Operation.Exists _ -> bounds.only(item.needs());
+            default -> new NamespaceBounds();
           };
       for (Block nested : item.operation().blocks()) {
         long stores = resolve(nested, inner, known);
@@ -164,24 +160,23 @@ public final class Sources {
     return all;
   }
 
-  private void addBoundsOfWalks(Block block, List<Bound> bounds) {
+  private void addBoundsOfWalks(Block block, NamespaceBounds bounds) {
     for (Item item : block.items()) {
       if (item.operation() instanceof Operation.Walk walk) {
-        List<Bound> known = List.copyOf(bounds);
+        NamespaceBounds known = bounds.only(item.variables().mentioned());
         for (WalkReach way : WalkReach.of(walk.closure())) {
-          known.stream()
-              .filter(bound -> bound.slot == way.fromSlot())
-              .map(bound -> way.from(bound.namespaces, catalog.summary(), allowed))
-              .forEach(reached -> bounds.add(new Bound(way.toSlot(), reached)));
+          for (Namespaces start : known.of(way.fromSlot())) {
+            bounds.add(way.toSlot(), way.from(start, catalog.summary(), allowed));
+          }
         }
       }
     }
   }
 
-  private boolean narrow(VariableEnd end, List<Bound> bounds) {
+  private boolean narrow(VariableEnd end, NamespaceBounds bounds) {
     long before = masks[end.item];
-    for (Bound bound : bounds) {
-      masks[end.item] &= bound.slot == end.slot ? end.proof.stores(bound.namespaces) : -1L;
+    for (Namespaces bound : bounds.of(end.slot)) {
+      masks[end.item] &= end.proof.stores(bound);
     }
     return masks[end.item] != before;
   }
