@@ -1,11 +1,15 @@
 package dev.hindsight.rdf;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The order that the names of some patches mean. */
 public final class NameOrder {
@@ -21,28 +25,71 @@ public final class NameOrder {
   private static final Pattern VERSION =
       Pattern.compile("(?<![\\d.])\\d+\\.(\\d+0|\\d+\\.\\d+)(?!\\.?\\d)");
 
+  /** The day and the month, in either order, and the year. */
+  private static final Pattern YEAR_LAST =
+      Pattern.compile("(?<!\\d[-._]?)([0-3]?\\d)[-._]([0-3]?\\d)[-._]((?:19|20)\\d\\d)(?!\\d)");
+
   private static final Comparator<String> BY_NUMBERS =
       Comparator.comparing(NameOrder::key).thenComparing(Comparator.naturalOrder());
 
   private NameOrder() {}
 
   /**
-   * Counters go by number, with 2 before 10. Other names of one layout, such as those in
-   * hexadecimal, go as text. Empty if either order may be meant, as for 1.9 and 1.11.
+   * Counters go by number, with 2 before 10, and dates by the calendar. Other names of one layout,
+   * such as those in hexadecimal, go as text. Empty if two orders may be meant, as for 1.9 and
+   * 1.11.
    */
   public static Optional<Comparator<String>> of(List<String> names) {
+    List<Optional<Comparator<String>>> orders =
+        readings(names).stream()
+            .map(
+                reading ->
+                    ofStems(names.stream().map(reading).toList())
+                        .map(order -> Comparator.comparing(reading, order)))
+            .toList();
+    long outcomes =
+        orders.stream()
+            .map(order -> order.map(each -> names.stream().sorted(each).toList()))
+            .distinct()
+            .count();
+    return outcomes == 1 ? orders.getFirst() : Optional.empty();
+  }
+
+  /** From a name to its stem, in each way that its dates can be read with the year first. */
+  private static List<UnaryOperator<String>> readings(List<String> names) {
+    List<MatchResult> dates =
+        names.stream().flatMap(name -> YEAR_LAST.matcher(name).results()).toList();
+    List<UnaryOperator<String>> readings = new ArrayList<>();
+    for (int month : List.of(1, 2)) {
+      if (dates.stream().allMatch(date -> Integer.parseInt(date.group(month)) <= 12)) {
+        String yearFirst = "$3-$" + month + "-$" + (3 - month);
+        readings.add(name -> YEAR_LAST.matcher(Syntax.stemOf(name)).replaceAll(yearFirst));
+      }
+    }
+    return dates.isEmpty() || readings.isEmpty() ? List.of(Syntax::stemOf) : readings;
+  }
+
+  private static Optional<Comparator<String>> ofStems(List<String> names) {
     List<String> asText = names.stream().sorted().toList();
     boolean areVersions = names.stream().anyMatch(VERSION.asPredicate());
+    // Such as 2of12 and 10of12. Letters among digits are otherwise a sign of a code.
+    boolean areCounters = haveOneLayout(names, "\\d+");
     if (IntStream.range(1, asText.size())
-        .allMatch(at -> agreeOrCount(asText.get(at - 1), asText.get(at), areVersions))) {
+        .allMatch(
+            at -> agreeOrCount(asText.get(at - 1), asText.get(at), areVersions, areCounters))) {
       return Optional.of(BY_NUMBERS);
     }
-    return names.stream().map(name -> name.replaceAll("\\p{Alnum}", "0")).distinct().count() == 1
+    return haveOneLayout(names, "\\p{Alnum}")
         ? Optional.of(Comparator.naturalOrder())
         : Optional.empty();
   }
 
-  private static boolean agreeOrCount(String first, String second, boolean areVersions) {
+  private static boolean haveOneLayout(List<String> names, String varying) {
+    return names.stream().map(name -> name.replaceAll(varying, "0")).distinct().count() == 1;
+  }
+
+  private static boolean agreeOrCount(
+      String first, String second, boolean areVersions, boolean areCounters) {
     if (BY_NUMBERS.compare(first, second) <= 0) {
       return true;
     }
@@ -51,8 +98,9 @@ public final class NameOrder {
             .substring(0, Arrays.mismatch(first.toCharArray(), second.toCharArray()))
             .replaceFirst("\\d+$", "");
     return (areVersions || !shared.matches("(?s).*\\d\\."))
-        && COUNTER.matcher(first.substring(shared.length())).matches()
-        && COUNTER.matcher(second.substring(shared.length())).matches();
+        && (areCounters
+            || Stream.of(first, second)
+                .allMatch(name -> COUNTER.matcher(name.substring(shared.length())).matches()));
   }
 
   /** Puts each number's length before it. */

@@ -1,5 +1,7 @@
 package dev.hindsight.rdf;
 
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
@@ -83,9 +85,14 @@ public final class Patch implements AutoCloseable {
     endsAbruptly = false;
   }
 
-  /** Whether the last file ended on a row, with neither a line end nor the end of a transaction. */
-  public boolean endsAbruptly() {
-    return endsAbruptly;
+  /** Refuses the last file if it ended on a row, as one does that was cut there. */
+  public void requireWholeFile(String name) {
+    if (endsAbruptly) {
+      throw new HindsightException(
+          ErrorCode.BAD_DATA,
+          name
+              + ": the patch seems cut short: its last row has neither a line end nor a TC after it");
+    }
   }
 
   boolean isInTransaction() {

@@ -36,9 +36,13 @@ final class PatchFiles {
       this.firstRow = firstRow;
     }
 
-    /** Its name without the words at its end, which tell no order: 7-delete may precede 7-add. */
+    /**
+     * Its name without the words at its end, which tell no order: 7-delete may precede 7-add. A
+     * single letter counts on.
+     */
     String number() {
-      return name.replaceFirst("(?<=\\d)\\P{Alnum}\\D*$", "");
+      return name.replaceFirst(
+          "(?<=\\d)(\\P{Alnum}\\p{Alpha}(?!\\p{Alnum}))?+\\P{Alnum}\\D*$", "$1");
     }
   }
 
@@ -47,7 +51,7 @@ final class PatchFiles {
   private long rows;
 
   void begin(String name) {
-    files.add(new File(name, rows));
+    files.add(new File(Syntax.stemOf(name), rows));
   }
 
   /** The rows of all files so far. */

@@ -187,8 +187,11 @@ public record RdfReader(
               ErrorCode.BAD_DATA, 0, 0, entry.getName() + " is itself an archive; unpack it first");
         } else {
           found = true;
-          patchFiles += syntax == Syntax.PATCH ? 1 : 0;
           read(file, document.as(name, syntax), sinks);
+          if (syntax == Syntax.PATCH) {
+            patchFiles++;
+            patches.apply(document).requireWholeFile(name);
+          }
         }
       }
     }
@@ -205,9 +208,8 @@ public record RdfReader(
     return ZipArchiveInputStream.matches(start, start.length);
   }
 
-  /** File managers hide files of their own in archives, some under the names of the real ones. */
   private static boolean isOfFileManager(String name, byte[] start) {
-    return name.matches("(?s)(.*/)?(__MACOSX/(.*/)?\\._[^/]*|\\.DS_Store)")
+    return Syntax.isOfFileManager(name)
         || Arrays.equals(APPLE_DOUBLE, Arrays.copyOf(start, APPLE_DOUBLE.length));
   }
 

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import javax.xml.XMLConstants;
 import org.jspecify.annotations.Nullable;
 import org.xml.sax.Attributes;
@@ -20,6 +21,11 @@ import org.xml.sax.Attributes;
  */
 final class RdfXmlParser extends XmlDocument {
   private static final String OWL = "http://www.w3.org/2002/07/owl#";
+
+  /** The roots that WebDAV, SOAP and other services give a failure. */
+  private static final Pattern SERVERS_ERROR =
+      Pattern.compile("(?i)error(s|response)?|envelope|fault|.*exception(report)?");
+
   private static final String RDF = "http://www.w3.org/1999/02/22-rdf-syntax-ns#";
   private static final String ITS = "http://www.w3.org/2005/11/its";
   private static final Term TYPE = rdf("type");
@@ -103,6 +109,9 @@ final class RdfXmlParser extends XmlDocument {
     }
     if (root && namespace.equals("http://www.w3.org/2005/sparql-results#")) {
       throw bad("it is the result of a SELECT or an ASK, and not RDF/XML; export with CONSTRUCT");
+    }
+    if (root && SERVERS_ERROR.matcher(local).matches() && attributes.getIndex(RDF, "about") < 0) {
+      throw bad("it is a server's error message, and not RDF/XML");
     }
     if (namespace.equals(OWL) && isOfOwlXml(local, attributes)) {
       throw bad(ForeignFormat.OWL_XML.problem());

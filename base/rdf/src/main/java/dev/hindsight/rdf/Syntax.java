@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The RDF syntaxes that can be loaded, with the names that they go by. */
@@ -56,6 +57,17 @@ public enum Syntax {
     String extension = extensionOf(name);
     // Such a file is mostly the output of diff.
     return extension.equals("patch") ? null : named(extension);
+  }
+
+  /** A file's name without the endings that tell its syntax and its compression. */
+  static String stemOf(String name) {
+    String plain = PACKED.matcher(name).replaceFirst("");
+    return named(extensionOf(name)) == null ? plain : StringUtils.substringBeforeLast(plain, ".");
+  }
+
+  /** File managers hide files of their own in archives, some under the names of the real ones. */
+  public static boolean isOfFileManager(String entry) {
+    return entry.matches("(?s)(.*/)?(__MACOSX/(.*/)?\\._[^/]*|\\.DS_Store)");
   }
 
   /** In lower case, and not that of its compression. */

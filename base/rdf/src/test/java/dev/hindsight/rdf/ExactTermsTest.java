@@ -55,6 +55,8 @@ class ExactTermsTest {
     assertThrows(HindsightException.class, () -> Reading.of(json, Syntax.JSON_LD));
     String page = "<html xmlns='http://www.w3.org/1999/xhtml'><body>Not found</body></html>";
     assertThrows(HindsightException.class, () -> Reading.of(page, Syntax.RDF_XML));
+    String failure = "<error xmlns='DAV:'><message>not found</message></error>";
+    assertThrows(HindsightException.class, () -> Reading.of(failure, Syntax.RDF_XML));
     String rows =
         "<sparql xmlns='http://www.w3.org/2005/sparql-results#'><head/><results/></sparql>";
     assertThrows(HindsightException.class, () -> Reading.of(rows, Syntax.RDF_XML));

@@ -34,11 +34,16 @@ final class Stencil {
 
   /**
    * The constants of a query that {@link #fill} can replace. A template's predicates are not among
-   * them: in CONSTRUCT WHERE, the same tokens are predicates of the shape.
+   * them: in CONSTRUCT WHERE, the same tokens are predicates of the shape. Nor is any of a template
+   * with a search, whose arguments are part of the shape too.
    */
   static Set<Term> replaceable(ParsedQuery query) {
     Set<Term> terms = new HashSet<>(List.of(query.parameters()));
     terms.addAll(query.described());
+    Place search = new Place.Fixed(TextQueries.PREDICATE);
+    if (query.template().stream().anyMatch(triple -> triple.predicate().equals(search))) {
+      return terms;
+    }
     for (TemplateTriple triple : query.template()) {
       for (Place place : List.of(triple.subject(), triple.object())) {
         if (place instanceof Place.Fixed(Term term)) {

@@ -13,8 +13,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,10 +83,14 @@ public final class LoadCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Usage.require(parallel >= 1, "--parallel must be at least 1");
     Usage.require(!(replace && delete), "give --replace or --delete, not both");
-    List<Path> files = new ArrayList<>();
+    Map<Path, List<Path>> contents = new HashMap<>();
     for (Path path : paths) {
-      files.addAll(LoadPlan.expand(path));
+      contents.put(path, LoadPlan.expand(path));
     }
+    boolean patches = contents.values().stream().flatMap(List::stream).allMatch(this::isPatch);
+    List<Path> files =
+        (patches ? PatchOrder.of(paths) : paths)
+            .stream().flatMap(path -> requireNonNull(contents.get(path)).stream()).toList();
     for (Path file : files) {
       Usage.require(
           format != null || file.equals(Upload.STANDARD_INPUT) || LoadPlan.isRdf(file),
@@ -95,11 +99,9 @@ public final class LoadCommand implements Callable<Integer> {
               .orElse("cannot tell the syntax of " + file + " from its name; give --format"));
     }
     Usage.require(
-        files.stream().map(this::isPatch).distinct().count() == 1,
+        patches || files.stream().noneMatch(this::isPatch),
         "a patch cannot be loaded along with other kinds of file; load them in turn");
-    if (isPatch(files.getFirst())) {
-      files = PatchOrder.of(files);
-    }
+
     totalBytes = sizeOf(files);
     long start = System.nanoTime();
     try (GatewayClient client = gateway.connect();

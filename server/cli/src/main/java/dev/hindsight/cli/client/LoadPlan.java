@@ -104,7 +104,12 @@ final class LoadPlan {
     }
     try (ZipFile zip = new ZipFile(file.toFile())) {
       return Optional.of(
-          zip.stream().filter(entry -> Syntax.ofFile(entry.getName()) != null).toList());
+          zip.stream()
+              .filter(
+                  entry ->
+                      Syntax.ofFile(entry.getName()) != null
+                          && !Syntax.isOfFileManager(entry.getName()))
+              .toList());
     } catch (IOException unreadable) {
       return Optional.empty();
     }

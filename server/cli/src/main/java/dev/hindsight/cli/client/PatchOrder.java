@@ -3,12 +3,12 @@ package dev.hindsight.cli.client;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.rdf.NameOrder;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 
@@ -17,14 +17,19 @@ import org.apache.commons.lang3.StringUtils;
  * before 2. Their numbers then decide.
  */
 final class PatchOrder {
+  private static final Pattern SERIES = Pattern.compile("(\\D*).*");
+  private static final Pattern SERIES_AND_NUMBER = Pattern.compile("(\\D*\\d*).*");
+
   private PatchOrder() {}
 
   static List<Path> of(List<Path> listed) {
-    List<Path> numbered = byNumbers(listed);
     // Most locales pass over case and punctuation.
-    if (listed.equals(numbered)
-        || !(isSorted(listed, Path::toString)
-            || isSorted(listed, path -> lowerCase(path).replaceAll("\\p{Punct}| ", "")))) {
+    if (!isSorted(listed, Path::toString)
+        && !isSorted(listed, path -> lowerCase(path).replaceAll("\\p{Punct}| ", ""))) {
+      return ofSeveralWords(listed);
+    }
+    List<Path> numbered = runs(listed, SERIES).stream().flatMap(PatchOrder::sorted).toList();
+    if (listed.equals(numbered)) {
       return listed;
     }
     Usage.require(
@@ -35,24 +40,35 @@ final class PatchOrder {
     return numbered;
   }
 
-  /** Sorts each series, whose paths first differ in a number. */
-  private static List<Path> byNumbers(List<Path> patches) {
+  /** No one wildcard gave the list, but one may have given a part of it. */
+  private static List<Path> ofSeveralWords(List<Path> listed) {
+    return Stream.of(SERIES, SERIES_AND_NUMBER)
+        .map(start -> runs(listed, start))
+        .filter(parts -> parts.size() > 1)
+        .findFirst()
+        .map(parts -> parts.stream().flatMap(part -> of(part).stream()).toList())
+        .orElse(listed);
+  }
+
+  /** The runs of paths that start alike, after what all of them share. */
+  private static List<List<Path>> runs(List<Path> patches, Pattern start) {
     int shared =
         StringUtils.stripEnd(
                 StringUtils.getCommonPrefix(
                     patches.stream().map(Path::toString).toArray(String[]::new)),
                 "0123456789")
             .length();
-    return patches.stream()
-        .collect(
-            Collectors.groupingBy(
-                path -> path.toString().substring(shared).replaceFirst("\\d.*", ""),
-                LinkedHashMap::new,
-                Collectors.toList()))
-        .values()
-        .stream()
-        .flatMap(PatchOrder::sorted)
-        .toList();
+    List<List<Path>> runs = new ArrayList<>();
+    String last = null;
+    for (Path patch : patches) {
+      String key = start.matcher(patch.toString().substring(shared)).replaceFirst("$1");
+      if (!key.equals(last)) {
+        runs.add(new ArrayList<>());
+      }
+      runs.getLast().add(patch);
+      last = key;
+    }
+    return runs;
   }
 
   private static Stream<Path> sorted(List<Path> series) {

@@ -22,7 +22,8 @@ class PatchOrderTest {
 
   @Test
   void aFolderGoesByNumbers(@TempDir Path folder) throws IOException {
-    List<Path> files = patches("p-1 p-02 p-9 p-10 q-1").stream().map(folder::resolve).toList();
+    List<Path> files =
+        patches("p-1 p-1.1 p-02 p-9 p-9-2 p-10 q-1").stream().map(folder::resolve).toList();
     Files.createDirectory(folder.resolve("v1"));
     for (Path file : files) {
       Files.createFile(file);
@@ -41,6 +42,14 @@ class PatchOrderTest {
     "1.10 1.11 1.9, 1.9 1.10 1.11",
     "2026.11.1 2026.11.2 2026.9.29, 2026.9.29 2026.11.1 2026.11.2",
     "a B, a B",
+    "p-1 p-10 p-2 fix, p-1 p-2 p-10 fix",
+    "jan/1 jan/10 jan/2 feb/1 feb/10 feb/2, jan/1 jan/2 jan/10 feb/1 feb/2 feb/10",
+    "m9/1 m9/10 m9/2 m10/1 m10/10 m10/2, m9/1 m9/2 m9/10 m10/1 m10/2 m10/10",
+    "10of12 1of12 2of12, 1of12 2of12 10of12",
+    "v1.2.1 v1.2 v1.3, v1.2 v1.2.1 v1.3",
+    "28.12.2026 30.12.2026 4.1.2027, 28.12.2026 30.12.2026 4.1.2027",
+    "01-04-2027 12-28-2026 12-30-2026, 12-28-2026 12-30-2026 01-04-2027",
+    "8 9 10 11, 8 9 10 11",
     "3 2 1, 3 2 1",
     "11 10 9, 11 10 9"
   })
@@ -60,6 +69,7 @@ class PatchOrderTest {
       try (var zip =
           new ZipOutputStream(Files.newOutputStream(folder.resolve(entry.charAt(0) + ".zip")))) {
         zip.putNextEntry(new ZipEntry(entry));
+        zip.putNextEntry(new ZipEntry("__MACOSX/._" + entry));
       }
     }
     Path unpacked = Files.createFile(folder.resolve("unpacked.nt"));

@@ -135,9 +135,11 @@ final class LoadIntake {
     return patch != null;
   }
 
-  /** Whether the last file was a patch that ended as a file does which was cut after a row. */
-  boolean endsAbruptly() {
-    return patch != null && patch.endsAbruptly();
+  /** Refuses the last file if it was a patch that seems cut. */
+  void requireWholeFile(String name) {
+    if (patch != null) {
+      patch.requireWholeFile(name);
+    }
   }
 
   /** Says where the next file's statements go if they name no graph. */

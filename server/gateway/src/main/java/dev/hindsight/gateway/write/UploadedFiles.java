@@ -436,12 +436,7 @@ public final class UploadedFiles {
     read(
         body,
         document(name, syntaxOf(format, type, name), other == null ? base : givenBase, delivery));
-    if (intake.endsAbruptly()) {
-      throw new HindsightException(
-          ErrorCode.BAD_DATA,
-          name
-              + ": the patch seems cut short: its last row has neither a line end nor a TC after it");
-    }
+    intake.requireWholeFile(name);
     return true;
   }
 

@@ -161,18 +161,17 @@ class PatchesTest extends OnSmallCluster {
 
   @Test
   void thePatchesOfAnArchiveGoByTheirNumbers() throws IOException {
-    ByteArrayOutputStream archive = new ByteArrayOutputStream();
-    try (ZipOutputStream zip = new ZipOutputStream(archive)) {
-      zip.putNextEntry(new ZipEntry("prefixes.rdfp"));
-      zip.write("PA \"u\" \"urn:\" .\n".getBytes(UTF_8));
-      for (int step : new int[] {10, 9, 11, 8}) {
-        zip.putNextEntry(new ZipEntry(step + ".rdfp"));
-        zip.write(dose(step, false).getBytes(UTF_8));
-      }
-    }
-    client
-        .with("Content-Type", "application/zip")
-        .send("POST", "/load", archive.toByteArray())
+    loadArchive(
+            "prefixes.rdfp",
+            "PA \"u\" \"urn:\" .\n",
+            "10.rdfp",
+            dose(10, false),
+            "9.rdfp",
+            dose(9, false),
+            "11.rdfp",
+            dose(11, false),
+            "8.rdfp",
+            dose(8, false))
         .ok();
     assertEquals(List.of("s,p,11,store:a"), client.quads());
   }
@@ -261,19 +260,41 @@ class PatchesTest extends OnSmallCluster {
     assertAppliesAsArchived("2027-01-09-%s.rdfp", "2027-01-09-%s.rdfp");
   }
 
-  private void assertAppliesAsArchived(String deletion, String addition) throws IOException {
+  @Test
+  void theDigitOfACompressionNumbersNothing() throws IOException {
+    assertAppliesAsArchived("7-%s.rdfp.bz2", "7-%s.rdfp.bz2");
+  }
 
+  @Test
+  void aLetterAfterANumberCountsOn() throws IOException {
+    loadArchive("7-b.rdfp", dose(3, false), "7-a.rdfp", dose(2, false)).ok();
+    assertEquals(List.of("s,p,3,store:a"), client.quads());
+  }
+
+  @Test
+  void aCutPatchIsRefusedAnywhereInAnArchive() throws IOException {
+    Client.Reply reply =
+        loadArchive("1.rdfp", "D <urn:s> <urn:p> \"0\" .", "2.rdfp", dose(2, false));
+    assertEquals("400 BAD_DATA", reply.problem());
+    assertEquals(List.of(), client.quads());
+  }
+
+  private Client.Reply loadArchive(String... namesAndTexts) throws IOException {
     ByteArrayOutputStream archive = new ByteArrayOutputStream();
     try (ZipOutputStream zip = new ZipOutputStream(archive)) {
-      for (String step : List.of("Delete", "Add")) {
-        zip.putNextEntry(new ZipEntry((step.equals("Add") ? addition : deletion).formatted(step)));
-        zip.write((step.charAt(0) + " <urn:s> <urn:p> \"1\" .\n").getBytes(UTF_8));
+      for (int at = 0; at < namesAndTexts.length; at += 2) {
+        zip.putNextEntry(new ZipEntry(namesAndTexts[at]));
+        zip.write(namesAndTexts[at + 1].getBytes(UTF_8));
       }
     }
-    client
+    return client
         .with("Content-Type", "application/zip")
-        .send("POST", "/load", archive.toByteArray())
-        .ok();
+        .send("POST", "/load", archive.toByteArray());
+  }
+
+  private void assertAppliesAsArchived(String deletion, String addition) throws IOException {
+    String row = " <urn:s> <urn:p> \"1\" .\n";
+    loadArchive(deletion.formatted("Delete"), "D" + row, addition.formatted("Add"), "A" + row).ok();
     assertEquals(List.of("s,p,1,store:a"), client.quads());
   }
 

@@ -41,6 +41,20 @@ class TextQueryTest extends OnSmallCluster {
   }
 
   @Test
+  void theShortConstructKeepsItsAnswerOnceItSkipsTheParser() {
+    String query = "CONSTRUCT WHERE { ?s text:query (rdfs:label 'aspirin' 5) ; rdfs:label ?l }";
+    for (int asking = 0; asking < 5; asking++) {
+      assertTrue(
+          client
+              .with("Accept", "text/turtle")
+              .query(PREFIXES + query)
+              .ok()
+              .body()
+              .contains("Aspirin"));
+    }
+  }
+
+  @Test
   void takesJenasForms() {
     expect("b c w z", "SELECT * { ?s text:query 'warfarin' }");
     expect("a", "SELECT * { ?s text:query 'asp*'@en }");
