@@ -24,10 +24,10 @@ record Acknowledgements(Network network, LedgerClient ledger, Timers timers, Lag
    * The version of the write that had this idempotency key, if any, once that can be acknowledged.
    */
   CompletableFuture<OptionalLong> recall(String idempotencyKey) {
-    return recall(idempotencyKey, timers.nowMillis() + PATIENCE_MILLIS);
+    return recall(idempotencyKey, timers.nowMillis());
   }
 
-  private CompletableFuture<OptionalLong> recall(String idempotencyKey, long deadlineMillis) {
+  private CompletableFuture<OptionalLong> recall(String idempotencyKey, long beganMillis) {
     return ledger
         .submit(new Command.Recall(idempotencyKey))
         .thenCompose(
@@ -38,14 +38,15 @@ record Acknowledgements(Network network, LedgerClient ledger, Timers timers, Lag
                       when reason == Outcome.Reason.INVALID ->
                       throw new HindsightException(ErrorCode.BAD_REQUEST, message);
                   case Outcome.Refused(Outcome.Reason reason, String message)
-                      when reason == Outcome.Reason.UNAVAILABLE -> {
-                    if (timers.nowMillis() >= deadlineMillis) {
+                      when Attempt.isTurnedAway(outcome) -> {
+                    if (timers.nowMillis() - beganMillis
+                        >= (reason == Outcome.Reason.LATE ? ANSWER_MILLIS : PATIENCE_MILLIS)) {
                       throw Committer.notApplied(
                           new HindsightException(ErrorCode.STORE_UNREACHABLE, message));
                     }
                     yield CompletableFuture.completedFuture(idempotencyKey)
                         .thenComposeAsync(
-                            key -> recall(key, deadlineMillis),
+                            key -> recall(key, beganMillis),
                             task -> timers.after(RETRY_MILLIS, task));
                   }
                   default -> CompletableFuture.completedFuture(OptionalLong.empty());

@@ -118,11 +118,28 @@ final class Attempt {
     deadlineMillis = Math.min(timers.nowMillis() + patienceMillis, lastDeadlineMillis);
   }
 
-  /** Nor is losing a graph's home to another write, and long waits would only cost it chances. */
+  /**
+   * Nor is losing a graph's home to another write, or a round to a silent leader, and long waits
+   * would only cost it chances.
+   */
   private void raceAgain() {
     long renewed = Math.min(timers.nowMillis() + patienceMillis, lastRaceMillis);
     deadlineMillis = Math.max(deadlineMillis, renewed);
     rounds = Math.min(rounds, 1);
+  }
+
+  /**
+   * Nor is a node that is only late, until a call to it fails. Repeats a step later, unless that
+   * has gone on for as long as an answer may take.
+   */
+  private boolean outwaits(@Nullable Outcome outcome, Runnable step) {
+    if (!isRefusal(outcome, Outcome.Reason.LATE)
+        || isCancelled()
+        || timers.nowMillis() >= lastRaceMillis) {
+      return false;
+    }
+    timers.after(LAST_BACK_OFF_MILLIS, step);
+    return true;
   }
 
   private boolean isCancelled() {
@@ -297,9 +314,10 @@ final class Attempt {
                   || isRefusal(outcome, Outcome.Reason.ABORTED)) {
                 mayBeInLostLog = true;
                 conclude(round, outcome);
-              } else if (isRefusal(outcome, Outcome.Reason.UNAVAILABLE)) {
+              } else if (isTurnedAway(outcome)) {
                 HindsightException down = unavailable(round, ((Outcome.Refused) outcome).message());
-                if (!offersAgain(down, () -> settle(round, cause))) {
+                Runnable again = () -> settle(round, cause);
+                if (!outwaits(outcome, again) && !offersAgain(down, again)) {
                   unknown(down.getMessage());
                 }
               } else if (failure == null
@@ -311,6 +329,11 @@ final class Attempt {
 
   private static boolean isRefusal(@Nullable Outcome outcome, Outcome.Reason reason) {
     return outcome instanceof Outcome.Refused refused && refused.reason() == reason;
+  }
+
+  static boolean isTurnedAway(@Nullable Outcome outcome) {
+    return isRefusal(outcome, Outcome.Reason.UNAVAILABLE)
+        || isRefusal(outcome, Outcome.Reason.LATE);
   }
 
   /** The ledger's words, and the write's stores if those name none of them. */
@@ -343,10 +366,10 @@ final class Attempt {
         round.discard();
         endAsRepeat(first);
       }
-      case Outcome.Refused(Outcome.Reason reason, String message)
-          when reason == Outcome.Reason.UNAVAILABLE -> {
+      case Outcome.Refused(_, String message) when isTurnedAway(outcome) -> {
         HindsightException down = unavailable(round, message);
-        if (isCancelled() || !offersAgain(down, () -> submit(round))) {
+        Runnable again = () -> submit(round);
+        if (isCancelled() || !(outwaits(outcome, again) || offersAgain(down, again))) {
           round.discard();
           retry(down);
         }
@@ -357,7 +380,7 @@ final class Attempt {
           renewPatience();
           // A move changes the voters twice in a row, and each change is owed a try.
           rounds = 0;
-        } else if (reason == Outcome.Reason.GRAPH_HOME) {
+        } else if (reason == Outcome.Reason.GRAPH_HOME || reason == Outcome.Reason.ABORTED) {
           raceAgain();
         }
         if (reason != Outcome.Reason.EXPIRED) {

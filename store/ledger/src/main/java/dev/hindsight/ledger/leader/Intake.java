@@ -17,8 +17,15 @@ import java.util.stream.Collectors;
 
 /** Holds each command back until the nodes that it needs are known to be up, or down. */
 final class Intake {
+  /**
+   * Why a command is not proposed.
+   *
+   * @param mayPass whether the nodes that it needs are only late
+   */
+  record Obstacle(String why, boolean mayPass) {}
+
   private record Held(
-      Command command, long sinceMicros, CompletableFuture<Optional<String>> obstacle) {}
+      Command command, long sinceMicros, CompletableFuture<Optional<Obstacle>> obstacle) {}
 
   /** The worst verdict so far, and what it is about. */
   private static final class Finding {
@@ -44,7 +51,7 @@ final class Intake {
   }
 
   /** Gives why the command should not be proposed, or nothing. */
-  CompletableFuture<Optional<String>> admit(Command command, long nowMicros, View view) {
+  CompletableFuture<Optional<Obstacle>> admit(Command command, long nowMicros, View view) {
     Held one = new Held(command, nowMicros, new CompletableFuture<>());
     weigh(one, view);
     return one.obstacle;
@@ -97,18 +104,26 @@ final class Intake {
     }
     switch (finding.verdict) {
       case YES -> one.obstacle.complete(Optional.empty());
-      case NO -> one.obstacle.complete(Optional.of(finding.why.get()));
+      case NO, LATE ->
+          one.obstacle.complete(
+              Optional.of(
+                  new Obstacle(finding.why.get(), finding.verdict == Presence.Verdict.LATE)));
       case UNKNOWN -> held.add(one);
     }
   }
 
   private void weighSettling(Held one, View view, Finding finding) {
     int missing = view.roster().sufficient();
+    int late = 0;
     List<Integer> down = new ArrayList<>();
     for (Map.Entry<Integer, List<String>> store : view.roster().keepers().entrySet()) {
       switch (presence.ofMajority(store.getValue(), -1, one.sinceMicros)) {
         case YES -> missing--;
         case NO -> down.add(store.getKey());
+        case LATE -> {
+          down.add(store.getKey());
+          late++;
+        }
         case UNKNOWN -> {}
       }
       if (missing == 0) {
@@ -120,7 +135,7 @@ final class Intake {
     } else if (view.roster().isQuorum(down.size())) {
       // A writer may have no right to know the other stores' names.
       finding.add(
-          Presence.Verdict.NO,
+          view.roster().isQuorum(down.size() - late) ? Presence.Verdict.NO : Presence.Verdict.LATE,
           () ->
               "over half of the stores are unreachable%s, and nothing can be changed until they are back or waived"
                   .formatted(

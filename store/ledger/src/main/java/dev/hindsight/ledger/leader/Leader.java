@@ -6,6 +6,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.log.Entry;
@@ -126,8 +127,16 @@ public final class Leader {
   }
 
   /** The repeat of a write that has been executed needs no new entry. */
-  private CompletableFuture<Outcome> turnAway(Command command, String why) {
-    Outcome refusal = new Outcome.Refused(Outcome.Reason.UNAVAILABLE, why);
+  private CompletableFuture<Outcome> turnAway(Command command, Intake.Obstacle obstacle) {
+    boolean late =
+        obstacle.mayPass()
+            && setup.network().level() >= Release.SECOND_LEVEL
+            && (command instanceof Command.Commit
+                || command instanceof Command.Abort
+                || command instanceof Command.Recall);
+    Outcome refusal =
+        new Outcome.Refused(
+            late ? Outcome.Reason.LATE : Outcome.Reason.UNAVAILABLE, obstacle.why());
     if (!(command instanceof Command.Recall(String key))) {
       return CompletableFuture.completedFuture(refusal);
     }

@@ -37,6 +37,8 @@ final class Presence {
   /** In ascending order. */
   enum Verdict {
     NO,
+    /** Its answer is overdue, but the call has not failed yet. */
+    LATE,
     UNKNOWN,
     YES
   }
@@ -131,7 +133,7 @@ final class Presence {
    */
   Verdict forWrite(List<String> names, int shard, long sinceMicros) {
     Verdict verdict = ofMajority(names, shard, sinceMicros);
-    return verdict == Verdict.NO
+    return verdict.compareTo(Verdict.UNKNOWN) < 0
             && Roster.isMajority(
                 names,
                 name ->
@@ -157,9 +159,13 @@ final class Presence {
         && (shard < 0 || node.serving.get(shard))) {
       return Verdict.YES;
     }
-    return Math.max(node.heardMicros, node.failedMicros) >= sinceMicros || isOverdue(node)
-        ? Verdict.NO
-        : Verdict.UNKNOWN;
+    if (Math.max(node.heardMicros, node.failedMicros) >= sinceMicros) {
+      return Verdict.NO;
+    }
+    if (!isOverdue(node)) {
+      return Verdict.UNKNOWN;
+    }
+    return node.failedMicros > node.heardMicros ? Verdict.NO : Verdict.LATE;
   }
 
   private boolean isFresh(Node node, long sinceMicros) {
