@@ -37,7 +37,7 @@ final class FailingCluster implements AutoCloseable {
 
   FailingCluster(Path folder) {
     Tier.assumeFull();
-    cluster = new Cluster(folder, null);
+    cluster = new Cluster(folder, null, null);
     logs = new NodeLogs(folder);
     Runtime.getRuntime().addShutdownHook(onExit);
   }

@@ -2,8 +2,10 @@ package dev.hindsight.faults;
 
 import dev.hindsight.faults.check.Verdict;
 import dev.hindsight.faults.cluster.Cluster;
+import dev.hindsight.faults.history.Backup;
 import dev.hindsight.faults.history.ChangeReplay;
 import dev.hindsight.faults.history.Episode;
+import dev.hindsight.faults.history.Feature;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Route;
 import dev.hindsight.faults.history.RunClock;
@@ -15,7 +17,9 @@ import dev.hindsight.faults.load.ChangesClient;
 import dev.hindsight.faults.load.Client;
 import dev.hindsight.faults.load.Gateways;
 import dev.hindsight.faults.load.Rehearsal;
+import dev.hindsight.faults.load.Standby;
 import dev.hindsight.faults.load.Workload;
+import dev.hindsight.faults.model.Stock;
 import dev.hindsight.faults.report.RunFiles;
 import dev.hindsight.faults.report.Summary;
 import java.io.IOException;
@@ -25,6 +29,8 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +51,11 @@ import picocli.CommandLine.Option;
 public final class FaultsCommand implements Callable<Integer> {
   /** Above the gateways' ports, and below the nodes'. */
   private static final int RESTORED_PORT = 9;
+
+  private static final int STANDBY_PORT = 8;
+
+  private static final Set<Feature> NEED_OWN_CLUSTER =
+      EnumSet.range(Feature.STREAMS, Feature.UPGRADE);
 
   @Option(names = "--seed", description = "Chooses the faults and the requests.")
   private long seed = 1;
@@ -85,6 +96,22 @@ public final class FaultsCommand implements Callable<Integer> {
       description =
           "Further clients to run and check: graphs, tokens, rights, cancels, homes, writers.")
   private @Nullable List<Client> clients;
+
+  @Option(
+      names = "--features",
+      split = ",",
+      paramLabel = "NAME",
+      description =
+          "Also use and check these, and fail if one never serves: search, versions, patches,"
+              + " groups, streams, rollbacks, standby, splits; or all.")
+  private @Nullable List<String> features;
+
+  @Option(
+      names = "--upgrade-from",
+      paramLabel = "PROGRAM",
+      description =
+          "An earlier release's hindsight. The cluster starts with it, and is upgraded between faults.")
+  private @Nullable Path oldRelease;
 
   @Option(names = "--out", description = "A new folder for the cluster, report and timeline.")
   private @Nullable Path out;
@@ -171,13 +198,18 @@ public final class FaultsCommand implements Callable<Integer> {
         urls == null || urls.stream().allMatch(url -> url.toString().matches("https?://.+")),
         "--url must begin with http:// or https://");
     require(faketime == null || Files.isRegularFile(faketime), "no such file: " + faketime);
+    require(oldRelease == null || Files.isExecutable(oldRelease), "no such program: " + oldRelease);
+    require(
+        urls == null || Collections.disjoint(features(), NEED_OWN_CLUSTER),
+        "with --url, there can be no streams, rollbacks, standby, splits or upgrade");
+    require(stores.size() > 1 || !features().contains(Feature.STREAMS), "streams needs two stores");
     List<Fault> kinds = kinds();
     Path folder =
         out == null ? Files.createTempDirectory("hindsight-faults-") : Files.createDirectories(out);
     require(!Files.exists(folder.resolve("cluster")), folder + " holds an earlier run");
     System.out.println("Seed " + seed + "; results go to " + folder);
     Rehearsal.hold();
-    Cluster cluster = new Cluster(folder.resolve("cluster"), faketime);
+    Cluster cluster = new Cluster(folder.resolve("cluster"), faketime, oldRelease);
     History history = urls == null ? runLocal(cluster, kinds) : run(urls, null, kinds);
     Verdict verdict = Verdict.of(history);
     String summary = Summary.of(history, verdict);
@@ -203,13 +235,29 @@ public final class FaultsCommand implements Callable<Integer> {
         uncopied == null ? Set.of() : Set.copyOf(uncopied),
         routes == null ? usual : Set.copyOf(routes),
         rebuilds,
-        copyMemory != null);
+        copyMemory != null,
+        features());
+  }
+
+  private Set<Feature> features() {
+    Set<Feature> chosen =
+        oldRelease == null ? EnumSet.noneOf(Feature.class) : EnumSet.of(Feature.UPGRADE);
+    for (String name : features == null ? List.<String>of() : features) {
+      List<Feature> named =
+          EnumSet.complementOf(EnumSet.of(Feature.UPGRADE)).stream()
+              .filter(feature -> name.equals("all") || name.equals(feature.label()))
+              .toList();
+      require(!named.isEmpty(), "there is no feature '" + name + "'; see --help");
+      chosen.addAll(named);
+    }
+    return chosen;
   }
 
   private List<Fault> kinds() {
     Map<String, Fault> possible = new LinkedHashMap<>();
     for (Fault kind : Fault.values()) {
       if ((loopDisks || !kind.needsLoopDisks())
+          && (features().contains(Feature.SPLITS) || kind != Fault.AUTO_SPLIT)
           && (faketime != null || kind != Fault.CLOCK)
           && (relays >= Nemesis.RELAYS_OF_A_NODE || kind != Fault.RELAYS_DOWN)
           && (nodes == 0 || !(kind.needsOwnPlanners() || kind == Fault.FENCE))) {
@@ -220,9 +268,13 @@ public final class FaultsCommand implements Callable<Integer> {
     for (String name : faults == null ? possible.keySet() : faults) {
       require(
           possible.containsKey(name),
-          "'%s' is not one of %s; --loop-disks, --faketime, --relays 3 and --nodes 0 add more"
+          "'%s' is not one of %s; --loop-disks, --faketime, --relays 3, --nodes 0 and --features splits add more"
               .formatted(name, possible.keySet()));
       kinds.add(possible.get(name));
+    }
+    // Between other faults, the cluster seldom has the calm in which it splits.
+    if (features().contains(Feature.SPLITS) && !kinds.contains(Fault.AUTO_SPLIT)) {
+      kinds.add(Fault.AUTO_SPLIT);
     }
     return kinds;
   }
@@ -232,7 +284,9 @@ public final class FaultsCommand implements Callable<Integer> {
     List<String> options =
         new ArrayList<>(
             List.of(
-                "--stores=" + String.join(",", stores),
+                "--stores="
+                    + String.join(",", stores)
+                    + (features().contains(Feature.ROLLBACKS) ? "," + Stock.STORE : ""),
                 "--shards=" + shards,
                 "--replicas=" + replicas,
                 "--gateways=" + gatewayCount,
@@ -273,29 +327,66 @@ public final class FaultsCommand implements Callable<Integer> {
     String token =
         tokenFile == null ? null : Files.readString(tokenFile).replace("\uFEFF", "").strip();
     try (Gateways gateways = new Gateways(addresses, token, authority, clock);
-        Workload workload = new Workload(gateways, setting(), clock, seed);
-        ChangesClient stream = new ChangesClient(gateways, clock)) {
-      workload.start(reads, writes, clients == null ? List.of() : clients);
-      System.out.println("The load has begun.");
-      if (cluster == null) {
-        Thread.sleep(duration);
-        return workload.finish(false, List.of());
+        Workload workload = new Workload(gateways, setting(), clock, seed)) {
+      if (cluster != null) {
+        return underFaults(workload, cluster, kinds);
       }
-      Backups backups = new Backups(workload, clock, cluster.folder().resolve("saved"));
+      start(workload);
+      Thread.sleep(duration);
+      return workload.finish(false, List.of());
+    }
+  }
+
+  private void start(Workload workload) throws IOException, InterruptedException {
+    workload.start(reads, writes, clients == null ? List.of() : clients);
+    System.out.println("The load has begun.");
+  }
+
+  private History underFaults(Workload workload, Cluster cluster, List<Fault> kinds)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    Path saved = cluster.folder().resolve("saved");
+    try (ChangesClient stream = new ChangesClient(workload.gateways(), clock, null);
+        ChangesClient limited =
+            features().contains(Feature.STREAMS)
+                ? new ChangesClient(workload.gateways(), clock, workload.limitedReader())
+                : null;
+        Standby standby =
+            features().contains(Feature.STANDBY)
+                ? new Standby(workload, clock, saved, port + STANDBY_PORT, seed)
+                : null) {
+      if (standby != null) {
+        standby.start();
+      }
+      start(workload);
+      if (features().contains(Feature.SPLITS)) {
+        cluster.command("auto-shard", "on", "--bound=1m");
+      }
+      Backups backups = new Backups(workload, clock, saved);
+      List<ChangesClient> streams = limited == null ? List.of(stream) : List.of(stream, limited);
       List<Episode> episodes;
       try (backups) {
         backups.start();
         workload.startChurn();
-        stream.start();
+        streams.forEach(ChangesClient::start);
         episodes =
             new Nemesis(cluster, workload, clock, System.out).run(kinds, seed, duration, draws);
+      }
+      if (standby != null) {
+        standby.stop();
       }
       if (episodes.stream().allMatch(episode -> episode.problems().isEmpty())) {
         Thread.sleep(settle);
       }
       History history = workload.finish(true, episodes);
-      List<ChangeReplay> replays = stream.finish();
-      return history.with(backups.restoreLast(port + RESTORED_PORT), replays);
+      List<ChangeReplay> replays = new ArrayList<>();
+      for (ChangesClient each : streams) {
+        replays.addAll(each.finish());
+      }
+      List<Backup> compared = new ArrayList<>(backups.restoreLast(port + RESTORED_PORT));
+      if (standby != null) {
+        compared.addAll(standby.finish(port + RESTORED_PORT));
+      }
+      return history.with(compared, replays);
     }
   }
 

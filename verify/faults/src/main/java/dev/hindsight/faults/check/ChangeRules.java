@@ -7,14 +7,8 @@ import dev.hindsight.faults.history.History;
 record ChangeRules(History history, Verdict verdict) {
   void check() {
     for (ChangeReplay replay : history.replays()) {
-      boolean answered = replay.exchange().succeeded() || (replay.isGone() && mayBeGone(replay));
+      boolean answered = replay.exchange().succeeded() || new Excuses(history).mayBeGone(replay);
       verdict.expect(Promise.CHANGES, answered && replay.flaws().isEmpty(), replay::describe);
     }
-  }
-
-  private boolean mayBeGone(ChangeReplay replay) {
-    return history.episodes().stream()
-        .filter(episode -> episode.overlaps(replay.sinceMicros(), replay.exchange().end()))
-        .anyMatch(episode -> episode.forcesAStart() || episode.dropsAStore());
   }
 }

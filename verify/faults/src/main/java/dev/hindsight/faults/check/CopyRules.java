@@ -43,10 +43,7 @@ record CopyRules(History history, Verdict verdict) {
   }
 
   private boolean wasHit(Copies.Size from, Copies.Size to) {
-    return history.episodes().stream()
-        .anyMatch(
-            episode ->
-                episode.overlaps(from.micros(), to.micros())
-                    && episode.gateways().contains(to.gateway()));
+    return history.faultsKnown()
+        && new Excuses(history).isHit(to.gateway(), from.micros(), to.micros());
   }
 }

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -43,22 +44,17 @@ final class Horizon {
   void check(History history, Verdict verdict) {
     for (Read read : history.reads()) {
       Exchange query = read.exchange();
-      if (query.succeeded()) {
+      Read.Past past = read.past();
+      if (query.succeeded() && past != null) {
+        verdict.expect(Promise.EXACT, query.version() == past.version(), read::describe);
+      } else if (query.succeeded()) {
         verdict.expect(
             Promise.FRESH,
             query.version() >= before(query.start()),
             () -> read.view().describe() + " [" + query.describe() + "]" + after(query.start()));
       }
     }
-    for (Backup backup : history.backups()) {
-      Exchange command = backup.exchange();
-      if (command.succeeded()) {
-        verdict.expect(
-            Promise.BACKUP,
-            command.version() >= before(command.start()),
-            () -> backup.describe() + after(command.start()));
-      }
-    }
+    history.backups().forEach(backup -> check(backup, history, verdict));
     for (RuleRequest request : history.ruleRequests()) {
       Exchange write = request.exchange();
       if (write.succeeded()) {
@@ -85,5 +81,38 @@ final class Horizon {
                     () -> write.describe() + " has the version of " + owner.describe());
               });
     }
+  }
+
+  private void check(Backup backup, History history, Verdict verdict) {
+    Exchange command = backup.exchange();
+    if (!command.succeeded() || new Excuses(history).mayBeMistimed(backup)) {
+      return;
+    }
+    if (!backup.kind().followsChanges()) {
+      verdict.expect(
+          Promise.BACKUP,
+          command.version() >= before(command.start()),
+          () -> backup.describe() + after(command.start()));
+    }
+    Optional<String> flaw =
+        history.writes().stream()
+            .filter(write -> write.change().leavesReceipt())
+            .flatMap(write -> misplacement(write, command).stream())
+            .findFirst();
+    verdict.expect(Promise.BACKUP, flaw.isEmpty(), () -> backup.describe() + flaw.orElseThrow());
+  }
+
+  private static Optional<String> misplacement(Write write, Exchange backup) {
+    return write
+        .acknowledgement()
+        .filter(
+            answer ->
+                answer.version() > backup.version()
+                    ? answer.end() < backup.start()
+                    : write.attempts().getFirst().start() > backup.end())
+        .map(
+            answer ->
+                answer.version() > backup.version() ? " lacks the earlier " : " has the later ")
+        .map(words -> words + write.describe());
   }
 }

@@ -28,7 +28,8 @@ public enum Promise {
   COPIES_USED("I14 I15: once conditions have settled, every gateway answers mostly from copies"),
   COPIES_FIT("a copy keeps within its gateway's limit"),
   COPIES_STAY("I15: a pause moves no copy"),
-  EXERCISED("the run met each route, rebuild of a copy and learned plan that it was meant to test");
+  EXERCISED(
+      "the run met each route, feature, rebuild of a copy and learned plan that it was meant to test");
 
   private final String statement;
 

@@ -79,7 +79,11 @@ final class Replay {
   }
 
   private static boolean canJudge(View view, Receipts receipts) {
-    return receipts.complete() || (view.shape() != Shape.BALANCES && view.shape() != Shape.CELL);
+    return switch (view.shape()) {
+      case RANKING -> false;
+      case BALANCES, CELL -> receipts.complete();
+      default -> true;
+    };
   }
 
   private void add(Write write, Receipts receipts, Horizon horizon) {

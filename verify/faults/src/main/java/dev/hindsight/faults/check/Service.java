@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Checks how requests failed, when they were allowed to, and that the cluster came back. */
-record Service(History history, Verdict verdict) {
+record Service(History history, Excuses excuses, Verdict verdict) {
   private static final long GRACE_SECONDS = 5;
   private static final long LATEST_REFUSAL_MICROS = 1_000_000;
   private static final long LONGEST_GAP_MICROS = 10_000_000;
@@ -57,22 +57,18 @@ record Service(History history, Verdict verdict) {
       return;
     }
     check(attempt, false, Exchange.DEADLINE_SECONDS);
-    if (!metHealthyGateway(attempt)) {
+    if (excuses.isHit(attempt)) {
       return;
     }
     Supplier<String> evidence = evidence(change.toString(), attempt);
     if (!change.isBulk()) {
       checkRefusal(attempt, evidence);
     }
-    if (mustBeServed(attempt, history.stores())) {
-      // The manual says that a split fails the loads which are under way.
-      boolean metSplit =
-          change.isBulk()
-              && attempt.refused()
-              && during(attempt).stream().anyMatch(Episode::splitsAShard);
-      verdict.expect(
-          Promise.WRITABLE, attempt.succeeded() || attempt.overloaded() || metSplit, evidence);
-    }
+    checkServed(
+        Promise.WRITABLE,
+        attempt,
+        change instanceof Change.Restock ? history.allStores() : history.stores(),
+        evidence);
   }
 
   private void check(Read read) {
@@ -81,13 +77,17 @@ record Service(History history, Verdict verdict) {
       return;
     }
     check(query, true, read.view().deadlineSeconds());
-    if (!metHealthyGateway(query)) {
+    if (excuses.isHit(query)) {
       return;
     }
     Supplier<String> evidence = evidence(read.view().describe() + " " + read.mode(), query);
     checkRefusal(query, evidence);
-    if (mustBeServed(query, Forks.storesNeeded(read.view(), history.stores()))) {
-      verdict.expect(Promise.AVAILABLE, query.succeeded() || query.overloaded(), evidence);
+    Read.Past past = read.past();
+    if (past == null
+        || !query.code().equals("VERSION_GONE")
+        || !excuses.mayEndVersions(past.micros(), query.end())) {
+      checkServed(
+          Promise.AVAILABLE, query, Forks.storesNeeded(read.view(), history.allStores()), evidence);
     }
   }
 
@@ -96,7 +96,7 @@ record Service(History history, Verdict verdict) {
     if (!exchange.succeeded()) {
       verdict.expect(Promise.EXPLICIT, isExplicit(exchange, isQuery), evidence);
     }
-    if (metHealthyGateway(exchange)) {
+    if (!excuses.isHit(exchange)) {
       verdict.expect(
           Promise.PROMPT,
           exchange.micros() <= (deadlineSeconds + GRACE_SECONDS) * 1_000_000,
@@ -108,13 +108,16 @@ record Service(History history, Verdict verdict) {
     Exchange command = backup.exchange();
     if (!command.succeeded()) {
       boolean excused =
-          !metHealthyGateway(command)
-              || !mustBeServed(command, history.stores())
-              || history.queries().anyMatch(query -> query.overloaded() && query.overlaps(command));
+          backup.kind() == Backup.Kind.RESTORE_TO_TIME
+              ? excuses.mayLeaveAGap(command.start(), command.end(), true)
+                  || excuses.mayBeMistimed(backup)
+              : excuses.isHit(command)
+                  || excuses.lacksAMajority(command, history.allStores())
+                  || excuses.wasRefusedLikeOthers(command);
       verdict.expect(
           Promise.BACKUP,
           excused && !command.code().equals(Exchange.MALFORMED),
-          evidence(backup.restored() ? "restore" : "backup", command));
+          evidence(backup.kind().toString(), command));
     }
   }
 
@@ -128,7 +131,8 @@ record Service(History history, Verdict verdict) {
     check(exchange, isQuery, Exchange.DEADLINE_SECONDS);
     Supplier<String> evidence = evidence(request.verb() + " of token " + request.token(), exchange);
     checkRefusal(exchange, evidence);
-    checkServed(isQuery ? Promise.AVAILABLE : Promise.WRITABLE, exchange, evidence);
+    checkServed(
+        isQuery ? Promise.AVAILABLE : Promise.WRITABLE, exchange, history.stores(), evidence);
   }
 
   private void check(RuleRequest request) {
@@ -141,17 +145,19 @@ record Service(History history, Verdict verdict) {
     if (request.verb() != RuleRequest.Verb.FORBIDDEN_LOAD) {
       checkRefusal(exchange, evidence);
     }
-    checkServed(Promise.WRITABLE, exchange, evidence);
+    checkServed(Promise.WRITABLE, exchange, history.stores(), evidence);
   }
 
-  private void checkServed(Promise promise, Exchange exchange, Supplier<String> evidence) {
-    if (metHealthyGateway(exchange) && mustBeServed(exchange, history.stores())) {
-      verdict.expect(promise, exchange.succeeded() || exchange.overloaded(), evidence);
+  private void checkServed(
+      Promise promise, Exchange exchange, List<String> needed, Supplier<String> evidence) {
+    if (!excuses.isHit(exchange) && !excuses.lacksAMajority(exchange, needed)) {
+      verdict.expect(
+          promise, exchange.succeeded() || excuses.isRefusedForOverload(exchange), evidence);
     }
   }
 
   private void checkRefusal(Exchange exchange, Supplier<String> evidence) {
-    if (exchange.overloaded() && metHealthyGateway(exchange)) {
+    if (exchange.overloaded() && !excuses.isHit(exchange)) {
       verdict.expect(Promise.QUICK, exchange.micros() <= LATEST_REFUSAL_MICROS, evidence);
     }
   }
@@ -159,7 +165,7 @@ record Service(History history, Verdict verdict) {
   private void check(Cancellation cancellation) {
     Exchange listing = cancellation.listing();
     Exchange query = cancellation.query();
-    if (wasHealthy(listing.gateway(), cancellation.start(), listing.end())) {
+    if (!excuses.isHit(listing.gateway(), cancellation.start(), listing.end())) {
       boolean told = cancellation.hungUp() || (query != null && query.status() >= 400);
       verdict.expect(
           Promise.CANCELLED,
@@ -174,21 +180,6 @@ record Service(History history, Verdict verdict) {
 
   private List<Episode> during(Exchange exchange) {
     return history.episodes().stream().filter(episode -> episode.overlaps(exchange)).toList();
-  }
-
-  private boolean metHealthyGateway(Exchange exchange) {
-    return wasHealthy(exchange.gateway(), exchange.start(), exchange.end());
-  }
-
-  private boolean wasHealthy(int gateway, long from, long to) {
-    return history.faultsKnown()
-        && history.episodes().stream()
-            .noneMatch(e -> e.overlaps(from, to) && e.gateways().contains(gateway));
-  }
-
-  private boolean mustBeServed(Exchange exchange, List<String> stores) {
-    return during(exchange).stream()
-        .allMatch(episode -> !episode.outage() || episode.soundStores().containsAll(stores));
   }
 
   private Supplier<String> evidence(String what, Exchange exchange) {
@@ -207,7 +198,7 @@ record Service(History history, Verdict verdict) {
     boolean namesCause =
         switch (failure.code()) {
           case "STORE_UNREACHABLE" ->
-              Stream.of(history.stores(), history.otherStores(), List.of(Stock.STORE))
+              Stream.of(history.allStores(), List.of(Stock.STORE))
                   .flatMap(List::stream)
                   .anyMatch(failure.detail()::contains);
           case "LEDGER_UNREACHABLE", "DEADLINE", "VERSION_GONE", "NOT_READY", "OVERLOADED" -> true;

@@ -1,6 +1,5 @@
 package dev.hindsight.faults.check;
 
-import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.TokenRequest;
@@ -35,8 +34,7 @@ record Tokens(History history, Verdict verdict) {
                     .filter(r -> !r.presentsToken())
                     .map(TokenRequest::describe)
                     .toList();
-    if (life.stream()
-        .anyMatch(r -> r.confirmsRevocation() && r.exchange().end() < exchange.start())) {
+    if (life.stream().anyMatch(r -> showsItsEnd(r) && r.exchange().end() < exchange.start())) {
       verdict.expect(Promise.REVOKED, unknown, evidence);
     } else if (life.stream()
         .noneMatch(other -> other != request && mayHaveEnded(other, exchange))) {
@@ -44,14 +42,16 @@ record Tokens(History history, Verdict verdict) {
     }
   }
 
-  /** The manual says that a forced start ends the tokens made before it. */
+  /** A revocation that was in doubt, or a forced start, is certain once a gateway has shown it. */
+  private static boolean showsItsEnd(TokenRequest request) {
+    return request.confirmsRevocation()
+        || (request.presentsToken() && request.exchange().status() == 401);
+  }
+
   private boolean mayHaveEnded(TokenRequest earlier, Exchange later) {
     return switch (earlier.verb()) {
       case REVOKE -> !earlier.exchange().refused() && earlier.exchange().start() <= later.end();
-      case MAKE ->
-          history.episodes().stream()
-              .filter(Episode::forcesAStart)
-              .anyMatch(episode -> episode.overlaps(earlier.exchange().start(), later.end()));
+      case MAKE -> new Excuses(history).mayEndTokens(earlier.exchange().start(), later.end());
       case QUERY, UPDATE -> false;
     };
   }

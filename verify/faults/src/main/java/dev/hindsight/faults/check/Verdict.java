@@ -21,12 +21,14 @@ public final class Verdict {
     Receipts receipts = new Receipts(history, verdict);
     horizon.check(history, verdict);
     new Replay(history, receipts, horizon, verdict).check();
-    new Service(history, verdict).check();
+    new Rankings(history, verdict).check();
+    new Service(history, new Excuses(history), verdict).check();
     new Tokens(history, verdict).check();
     new Rules(history, verdict).check();
     new ChangeRules(history, verdict).check();
     Plans.check(history, verdict);
     new Routes(history, verdict).check();
+    new Features(history, verdict).check();
     new CopyRules(history, verdict).check();
     return verdict;
   }

@@ -11,8 +11,8 @@
  *       it.
  *   <li>Explicit, prompt: Each error has a documented code. A gateway that was not itself hit
  *       responds within 5 s of the deadline, and gives a 429 within 1 s.
- *   <li>Available: While only a minority is hit, it fails nothing except with 429, or a load whose
- *       shard is split. Some query and some write succeed in every 10 s.
+ *   <li>Available: While only a minority is hit, it fails nothing except with 429. Some query and
+ *       some write succeed in every 10 s.
  *   <li>Recovers: No node stops unasked, and all serve within two minutes of a fault's end.
  *   <li>Changes: An export with the change stream applied equals a later export. The change stream
  *       is gone only after a forced start or a dropped store.
@@ -26,6 +26,8 @@
  *   <li>Exercised: Answers came from each source named in {@code --served}, and at least {@code
  *       --rebuilds} serving copies were replaced.
  * </ul>
+ *
+ * <p>{@code Excuses} has every case in which a failure does not count.
  */
 @NullMarked
 package dev.hindsight.faults.check;

@@ -17,8 +17,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -37,6 +39,8 @@ public final class Cluster implements AutoCloseable {
 
   private final Path folder;
   private final @Nullable Path faketime;
+  private final @Nullable Path oldRelease;
+  private final Set<String> oldNodes = new ConcurrentSkipListSet<>();
   private final Links links = new Links();
   private final Map<String, LoopDisk> disks = new ConcurrentHashMap<>();
   private final Map<String, ProcessHandle> processes = new ConcurrentHashMap<>();
@@ -47,8 +51,10 @@ public final class Cluster implements AutoCloseable {
    * Starts nothing yet.
    *
    * @param faketime the library that lets nodes' clocks jump
+   * @param oldRelease the program that starts nodes until they are {@linkplain #upgrade upgraded}
    */
-  public Cluster(Path folder, @Nullable Path faketime) {
+  public Cluster(Path folder, @Nullable Path faketime, @Nullable Path oldRelease) {
+    this.oldRelease = oldRelease;
     this.folder = folder.toAbsolutePath();
     this.faketime = faketime;
   }
@@ -56,9 +62,15 @@ public final class Cluster implements AutoCloseable {
   /** Has {@code cluster up} lay the cluster out, then starts it afresh behind the proxies. */
   public Status create(List<String> options, boolean loopDisks)
       throws IOException, InterruptedException {
-    command(Stream.concat(Stream.of("up"), options.stream()).toArray(String[]::new));
+    commandOf(
+        oldRelease,
+        Map.of(),
+        Stream.concat(Stream.of("up"), options.stream()).toArray(String[]::new));
     Status status = status();
     kill(status.names());
+    if (oldRelease != null) {
+      oldNodes.addAll(status.names());
+    }
     File file = folder.resolve("cluster.json").toFile();
     JsonNode config = JSON.readTree(file);
     for (JsonNode node : config.path("nodes")) {
@@ -84,10 +96,11 @@ public final class Cluster implements AutoCloseable {
 
   /** Runs {@code hindsight cluster} with these arguments. */
   public String command(String... arguments) throws IOException, InterruptedException {
-    return command(Map.of(), arguments);
+    return commandOf(null, Map.of(), arguments);
   }
 
-  private String command(Map<String, String> environment, String... arguments)
+  private String commandOf(
+      @Nullable Path release, Map<String, String> environment, String... arguments)
       throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of("cluster"));
     command.addAll(List.of(arguments));
@@ -95,11 +108,26 @@ public final class Cluster implements AutoCloseable {
     // A restart takes its time over each node that it names.
     int steps = arguments[0].equals("restart") ? arguments.length - 1 : 1;
     try {
-      return Programs.hindsight(environment, Programs.LIMIT.multipliedBy(steps), command);
+      return Programs.run(
+          environment,
+          Programs.LIMIT.multipliedBy(steps),
+          release == null
+              ? Programs.own(command)
+              : Stream.concat(Stream.of(release.toString()), command.stream()).toList());
     } catch (IOException failure) {
       throw new IOException(
           "cluster " + arguments[0] + " failed: " + failure.getMessage(), failure);
     }
+  }
+
+  /** Those that still start with the old release. */
+  public List<String> oldNodes() {
+    return List.copyOf(oldNodes);
+  }
+
+  /** Has a node start with this build from now on. */
+  public void upgrade(String node) {
+    oldNodes.remove(node);
   }
 
   /** Asks for the status, and notes each node's process. */
@@ -138,7 +166,15 @@ public final class Cluster implements AutoCloseable {
       return;
     }
     List<Callable<String>> starts = new ArrayList<>();
-    stopped.forEach(node -> starts.add(() -> command(clockEnvironment(node), "start", node)));
+    stopped.forEach(
+        node ->
+            starts.add(
+                () ->
+                    commandOf(
+                        oldNodes.contains(node) ? oldRelease : null,
+                        clockEnvironment(node),
+                        "start",
+                        node)));
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<String>> results = threads.invokeAll(starts);
       status();

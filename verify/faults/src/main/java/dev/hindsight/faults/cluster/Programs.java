@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -18,11 +17,11 @@ public final class Programs {
 
   /** Runs {@code hindsight} with these arguments. */
   public static String hindsight(Object... arguments) throws IOException, InterruptedException {
-    return hindsight(Map.of(), LIMIT, texts(arguments));
+    return run(Map.of(), LIMIT, own(texts(arguments)));
   }
 
-  static String hindsight(Map<String, String> environment, Duration limit, List<String> arguments)
-      throws IOException, InterruptedException {
+  /** The command line that runs this very build. */
+  static List<String> own(List<String> arguments) {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -34,9 +33,7 @@ public final class Programs {
                 "-XX:+UseSerialGC",
                 "dev.hindsight.cli.Main"));
     command.addAll(arguments);
-    Map<String, String> all = new HashMap<>(environment);
-    all.put("CLASSPATH", System.getProperty("java.class.path"));
-    return run(all, limit, command);
+    return command;
   }
 
   public static String run(Object... command) throws IOException, InterruptedException {
@@ -47,15 +44,21 @@ public final class Programs {
     return Stream.of(words).map(Object::toString).toList();
   }
 
-  /** Gives what the program printed, and fails with it if the status is not 0. */
-  private static String run(Map<String, String> environment, Duration limit, List<String> command)
-      throws IOException, InterruptedException {
-    Path output = Files.createTempFile("hindsight-faults-", ".out");
+  static Process start(Map<String, String> environment, List<String> command, Path output)
+      throws IOException {
     ProcessBuilder builder =
         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output.toFile());
     builder.environment().putAll(environment);
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    return builder.start();
+  }
+
+  /** Gives what the program printed, and fails with it if the status is not 0. */
+  static String run(Map<String, String> environment, Duration limit, List<String> command)
+      throws IOException, InterruptedException {
+    Path output = Files.createTempFile("hindsight-faults-", ".out");
     try {
-      Process process = builder.start();
+      Process process = start(environment, command, output);
       try {
         boolean ended = process.waitFor(limit);
         String text = Files.readString(output).strip();

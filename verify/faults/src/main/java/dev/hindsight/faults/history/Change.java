@@ -9,6 +9,7 @@ public sealed interface Change {
   default boolean isBulk() {
     return this instanceof Load
         || this instanceof Unload
+        || this instanceof Patch
         || this instanceof LoadFixtures
         || this instanceof LoadNarrowForks
         || this instanceof LoadRoll
@@ -83,6 +84,9 @@ public sealed interface Change {
 
   /** DELETE DATA and INSERT DATA in one request. */
   record Swap(Range added, Range removed) implements Change {}
+
+  /** The same as an RDF Patch. */
+  record Patch(Range added, Range removed) implements Change {}
 
   /** A bulk load. */
   record Load(Range added) implements Change {}

@@ -2,6 +2,7 @@ package dev.hindsight.faults.history;
 
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -24,6 +25,11 @@ public record Episode(
     List<String> problems) {
   /** Among the faults, if there was to be a plan to mislead, and none was learned. */
   public static final String NOTHING_LEARNED = "no plan is learned";
+
+  private static final Pattern HARMLESS_TO_REPLICAS =
+      Pattern.compile(
+          "(pause|long-pause|partition|one-way|split|delay|loss|clock|slow-disk|slow-leader|surge"
+              + "|flood|reload|hang-up)( .*)?");
 
   public boolean overlaps(Exchange exchange) {
     return overlaps(exchange.start(), exchange.end());
@@ -56,8 +62,17 @@ public record Episode(
     return faults.stream().anyMatch(fault -> fault.startsWith("cluster drop-store "));
   }
 
-  public boolean splitsAShard() {
-    return faults.stream().anyMatch(fault -> fault.startsWith("cluster split "));
+  public boolean raisesTheLevel() {
+    return faults.stream().anyMatch(fault -> fault.contains("is now at level"));
+  }
+
+  /** Whether no replica restarts, moves or runs short of disk, and no store or shard changes. */
+  public boolean leavesReplicasAlone() {
+    return faults.stream().allMatch(HARMLESS_TO_REPLICAS.asMatchPredicate());
+  }
+
+  public boolean setsAClock() {
+    return faults.stream().anyMatch(fault -> fault.startsWith("clock "));
   }
 
   /** Whether the operator both asked for a forced start, and was told that there had been one. */

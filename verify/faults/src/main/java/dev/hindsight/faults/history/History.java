@@ -24,6 +24,7 @@ public record History(
     List<RuleRequest> ruleRequests,
     List<Cancellation> cancellations,
     Copies copies,
+    List<Split> splits,
     boolean faultsKnown,
     List<Episode> episodes,
     @Nullable List<String> receipts,
@@ -43,11 +44,16 @@ public record History(
         ruleRequests,
         cancellations,
         copies,
+        splits,
         faultsKnown,
         episodes,
         receipts,
         loadBegan,
         end);
+  }
+
+  public List<String> allStores() {
+    return Stream.concat(stores.stream(), otherStores.stream()).toList();
   }
 
   public Stream<Exchange> queries() {

@@ -1,5 +1,7 @@
 package dev.hindsight.faults.history;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A query and its answer.
  *
@@ -7,7 +9,26 @@ package dev.hindsight.faults.history;
  * @param served its {@code Hindsight-Served}, or empty
  */
 public record Read(
-    View view, Mode mode, Exchange exchange, String planSource, String served, Digest answer) {
+    View view,
+    Mode mode,
+    Exchange exchange,
+    String planSource,
+    String served,
+    Digest answer,
+    @Nullable Past past) {
+  /**
+   * The version that a query asked for.
+   *
+   * @param micros a time at which the cluster had not passed it
+   */
+  public record Past(long version, long micros) {}
+
+  /** One that asked for no version. */
+  public Read(
+      View view, Mode mode, Exchange exchange, String planSource, String served, Digest answer) {
+    this(view, mode, exchange, planSource, served, answer, null);
+  }
+
   /** What the query asked to do without. */
   public enum Mode {
     DEFAULT(""),
@@ -40,7 +61,8 @@ public record Read(
   }
 
   public String describe() {
-    return "%s %s query, served: %s [%s]"
-        .formatted(view.describe(), mode, served, exchange.describe());
+    return "%s %s query%s, served: %s [%s]"
+        .formatted(
+            view.describe(), mode, past == null ? "" : " of " + past, served, exchange.describe());
   }
 }

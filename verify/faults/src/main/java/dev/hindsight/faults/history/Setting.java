@@ -17,7 +17,8 @@ public record Setting(
     Set<String> uncopied,
     Set<Route> routes,
     int rebuilds,
-    boolean tightMemory) {
+    boolean tightMemory,
+    Set<Feature> features) {
   /** Whether every gateway's copy can hold all the data. */
   public boolean copiesHoldAll() {
     return !tightMemory && uncopied.isEmpty();

@@ -24,6 +24,12 @@ public record View(Shape shape, long key, int hidden) {
     UNCITED,
     /** The length of all notes whose source has a label below a bound: heavy enough to be kept. */
     PANEL,
+    /** The same for each topic, with the number of its entries. */
+    GROUPS,
+    /** The first groups, or the first rows, in an order. */
+    RANKING,
+    /** A text search for the notes of a hundred entries in a row. */
+    SEARCH,
     /** The graph of each of one entry's quads. */
     HOMES,
     /** What a path of any length reaches from one entry. */

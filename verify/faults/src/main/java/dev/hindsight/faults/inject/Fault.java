@@ -69,7 +69,8 @@ public enum Fault {
   UNSYNCED_AND_LOST_LEDGER,
   MOVED_AND_LOST_LEDGER,
   FENCE,
-  OUTLAST_FEED;
+  OUTLAST_FEED,
+  AUTO_SPLIT;
 
   /** They spoil the planners' links, which must carry nothing else. */
   public boolean needsOwnPlanners() {

@@ -153,7 +153,6 @@ final class Injection {
       case CRASH_ALL, POWER_CUT -> crashAll(fault);
       case LATE_COMMIT -> lateCommit();
       case SURGE -> {
-        outage = true;
         log.accept(fault.label());
         workload.surge();
       }
@@ -165,6 +164,12 @@ final class Injection {
           cures.add(learning().mislead(fault)::run);
       case LAYOUT -> shards().any();
       case SPLIT_SHARD -> shards().split();
+      case AUTO_SPLIT -> {
+        String store = any(workload.requests().stores());
+        log.accept(fault.label() + " " + store);
+        workload.shards().fillUntilASplit(store, random);
+        inject(any(List.of(Fault.KILL, Fault.PAUSE, Fault.EMPTY_DISK)));
+      }
       case MOVE_COPY -> shards().move();
       case READ_ONLY_COPY -> shards().addReadOnly();
       case MIRROR -> shards().mirror();
@@ -227,6 +232,10 @@ final class Injection {
     operator().run(Stream.concat(Stream.of("restart"), nodes.stream()).toArray(String[]::new));
   }
 
+  void finishUpgrade() throws IOException, InterruptedException {
+    log.accept(operator().run("upgrade", "--finish").lines().toList().getLast());
+  }
+
   void heal() throws IOException, InterruptedException {
     while (!cures.isEmpty()) {
       cures.removeLast().run();
@@ -287,7 +296,15 @@ final class Injection {
     int middle = nodes.size() / 2;
     List<String> left = nodes.subList(0, middle);
     List<String> right = nodes.subList(middle + random.nextInt(2), nodes.size());
-    outage = true;
+    // Only a side that has every majority by itself must go on serving.
+    Stream.of(left, right)
+        .filter(side -> left.size() + right.size() == nodes.size() && status.canSpare(side))
+        .filter(
+            side ->
+                status.withRole("relay").stream().filter(side::contains).count()
+                    < Nemesis.RELAYS_OF_A_NODE)
+        .findFirst()
+        .ifPresentOrElse(victims::addAll, () -> outage = true);
     log.accept(Fault.SPLIT.label() + " " + left + " from " + right);
     impose(
         Rule.block(

@@ -56,16 +56,43 @@ public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintS
       }
       // Once all nodes are down, no other fault has anything to hit.
       faults.sort(Comparator.comparing(kind -> kind == Fault.CRASH_ALL || kind == Fault.POWER_CUT));
-      for (Script script : scripts(faults, random)) {
-        episodes.add(episode(script, random));
-        if (!episodes.getLast().problems().isEmpty()) {
-          return episodes;
-        }
+      if (!recoversFrom(scripts(faults, random), random, episodes)
+          || !recoversFrom(upgradeOf(1), random, episodes)) {
+        return episodes;
       }
-
       Thread.sleep(random.nextInt(500, 2000));
     }
+    recoversFrom(upgradeOf(Integer.MAX_VALUE), seeds, episodes);
     return episodes;
+  }
+
+  private boolean recoversFrom(
+      List<Script> scripts, SplittableRandom random, List<Episode> episodes)
+      throws IOException, InterruptedException {
+    for (Script script : scripts) {
+      episodes.add(episode(script, random));
+      if (!episodes.getLast().problems().isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Restarts so many of the nodes that have the old release. After the last, the level rises. */
+  private List<Script> upgradeOf(int count) {
+    List<String> old = cluster.oldNodes();
+    List<Script> scripts = new ArrayList<>();
+    for (String node : old.subList(0, Math.min(count, old.size()))) {
+      scripts.add(
+          injection -> {
+            cluster.upgrade(node);
+            injection.restartInTurn(node::equals);
+          });
+    }
+    if (!old.isEmpty() && count >= old.size()) {
+      scripts.add(Injection::finishUpgrade);
+    }
+    return scripts;
   }
 
   /**

@@ -26,7 +26,21 @@ record NodeChanges(Operator operator, Workload workload, Status status, Splittab
    * the drop, so that it comes back to a serving copy which still has the store.
    */
   void storeLife() throws IOException, InterruptedException {
-    addStore(Stock.STORE);
+    if (status.stores().contains(Stock.STORE)) {
+      workload
+          .stock()
+          .withoutSteps(
+              () -> {
+                useAndDropStock();
+                addStore(Stock.STORE);
+              });
+    } else {
+      addStore(Stock.STORE);
+      useAndDropStock();
+    }
+  }
+
+  private void useAndDropStock() throws IOException, InterruptedException {
     Nemesis.awaitReady(operator.cluster());
     workload.stock().loadWronglyAndUndo(random);
     String gateway = Choices.any(status.withRole("gateway"), random);

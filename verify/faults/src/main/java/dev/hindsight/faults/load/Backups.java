@@ -1,17 +1,11 @@
 package dev.hindsight.faults.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.hindsight.faults.cluster.Cluster;
 import dev.hindsight.faults.cluster.Programs;
 import dev.hindsight.faults.history.Backup;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.RunClock;
-import dev.hindsight.faults.model.Dump;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +16,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.zip.GZIPInputStream;
 
 /**
  * Takes one backup after another, on a thread of its own, and restores the last that succeeded.
@@ -83,26 +76,13 @@ public final class Backups implements AutoCloseable {
               .path("version")
               .asLong();
       return new Backup(
-          new Exchange(start, end, gateway, 200, "", "", "", version), false, read(target));
+          new Exchange(start, end, gateway, 200, "", "", "", version),
+          Backup.Kind.BACKUP,
+          SpareCluster.answersOf(target, workload.requests()));
     } catch (IOException failure) {
       String code =
           Files.exists(target.resolve("SHA256SUMS")) ? Exchange.MALFORMED : Exchange.BROKEN;
-      return failed(start, gateway, code, false, failure);
-    }
-  }
-
-  private Backup failed(long start, int gateway, String code, boolean restored, IOException cause) {
-    String detail = String.valueOf(cause.getMessage()).replace('\n', ' ');
-    return new Backup(
-        new Exchange(start, clock.micros(), gateway, 0, code, "", detail, 0), restored, List.of());
-  }
-
-  private List<Backup.Answer> read(Path backup) throws IOException {
-    try (var data = new GZIPInputStream(Files.newInputStream(backup.resolve("data.nq.gz")));
-        var lines = new BufferedReader(new InputStreamReader(data, UTF_8))) {
-      return Dump.answers(
-          lines.lines().map(line -> line.replace(workload.requests().prefix(), "")),
-          workload.requests().homes());
+      return Backup.failed(Backup.Kind.BACKUP, start, clock.micros(), gateway, code, failure);
     }
   }
 
@@ -133,17 +113,20 @@ public final class Backups implements AutoCloseable {
   }
 
   private Backup restore(Exchange original, int port) throws InterruptedException {
-    String url = "--url=http://127.0.0.1:" + port;
-    String stores = String.join(",", workload.requests().stores());
     long start = clock.micros();
-    try (Cluster fresh = new Cluster(folder.resolve("cluster"), null)) {
-      fresh.command(
-          "up", "--stores=" + stores, "--nodes=1", "--replicas=1", "--shards=3", "--port=" + port);
-      Programs.hindsight("restore", url, folder.resolve("last"));
-      Programs.hindsight("backup", url, folder.resolve("restored"));
-      return new Backup(original, true, read(folder.resolve("restored")));
+    try (SpareCluster fresh =
+        new SpareCluster(folder.resolve("cluster"), workload.requests(), port)) {
+      fresh.start();
+      Programs.hindsight("restore", "--url", fresh.url(), folder.resolve("last"));
+      return new Backup(original, Backup.Kind.RESTORE, fresh.answers());
     } catch (IOException failure) {
-      return failed(start, original.gateway(), Exchange.MALFORMED, true, failure);
+      return Backup.failed(
+          Backup.Kind.RESTORE,
+          start,
+          clock.micros(),
+          original.gateway(),
+          Exchange.MALFORMED,
+          failure);
     }
   }
 }

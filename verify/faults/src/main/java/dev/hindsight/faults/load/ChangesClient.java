@@ -6,12 +6,16 @@ import dev.hindsight.faults.history.RunClock;
 import dev.hindsight.faults.model.Patched;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,13 @@ public final class ChangesClient implements AutoCloseable {
   private static final int DEADLINE_SECONDS = 60;
   private static final List<String> HEADERS =
       List.of("Accept", "application/n-quads, application/rdf-patch");
+
+  /**
+   * A token that may read all the first stores but one.
+   *
+   * @param secret the present one, since a forced start ends it
+   */
+  public record Limit(String hiddenStore, Supplier<String> secret) {}
 
   private record Export(Exchange exchange, Set<String> quads) {}
 
@@ -58,7 +69,8 @@ public final class ChangesClient implements AutoCloseable {
         state.compare(later.quads);
       }
       ChangeReplay replay =
-          new ChangeReplay(origin.version(), origin.start(), until, exchange, state.flaws());
+          new ChangeReplay(
+              limit != null, origin.version(), origin.start(), until, exchange, state.flaws());
       if (!exchange.succeeded() && !replay.isGone() && exchange.status() != 400 && !lastTry) {
         return false;
       }
@@ -71,12 +83,14 @@ public final class ChangesClient implements AutoCloseable {
 
   private final Gateways gateways;
   private final RunClock clock;
+  private final @Nullable Limit limit;
   private final List<ChangeReplay> replays = new CopyOnWriteArrayList<>();
   private final FutureTask<Boolean> task = new FutureTask<>(this::follow);
   private volatile boolean stopped;
 
   /** Nothing is read until {@link #start}. */
-  public ChangesClient(Gateways gateways, RunClock clock) {
+  public ChangesClient(Gateways gateways, RunClock clock, @Nullable Limit limit) {
+    this.limit = limit;
     this.gateways = gateways;
     this.clock = clock;
   }
@@ -116,15 +130,16 @@ public final class ChangesClient implements AutoCloseable {
   /** If no export can be had, other checks say so. */
   private void conclude(List<Reader> readers) throws InterruptedException {
     Export end = null;
-    for (long limit = clock.micros() + LAST_TRIES_MICROS; end == null && clock.micros() < limit; ) {
+    for (long giveUp = clock.micros() + LAST_TRIES_MICROS;
+        end == null && clock.micros() < giveUp; ) {
       end = export();
     }
     for (Reader reader : readers) {
-      long limit = clock.micros() + LAST_TRIES_MICROS;
+      long giveUp = clock.micros() + LAST_TRIES_MICROS;
       for (long at = reader.state.version();
-          end != null && !reader.replay(end, clock.micros() > limit);
+          end != null && !reader.replay(end, clock.micros() > giveUp);
           at = reader.state.version()) {
-        limit = reader.state.version() > at ? clock.micros() + LAST_TRIES_MICROS : limit;
+        giveUp = reader.state.version() > at ? clock.micros() + LAST_TRIES_MICROS : giveUp;
       }
     }
   }
@@ -136,9 +151,32 @@ public final class ChangesClient implements AutoCloseable {
   }
 
   private Exchange get(String target, Gateways.Lines lines) throws InterruptedException {
-    Gateways.Request request = new Gateways.Request("GET", target, HEADERS, "");
+    List<String> headers = new ArrayList<>(HEADERS);
+    if (limit != null) {
+      headers.addAll(List.of("Authorization", "Bearer " + limit.secret.get()));
+    }
+    String hidden = limit == null ? null : limit.hiddenStore;
+    AtomicReference<String> leak = new AtomicReference<>();
+    Gateways.Lines watched =
+        line -> {
+          if (hidden != null
+              && (line.endsWith("<urn:store:" + hidden + "> .")
+                  || line.equals("H store \"" + hidden + "\" ."))) {
+            leak.set("its token was shown " + line);
+          }
+          lines.accept(line);
+        };
+    Gateways.Request request = new Gateways.Request("GET", target, headers, "");
     int seconds = stopped ? DEADLINE_SECONDS : Exchange.DEADLINE_SECONDS;
-    Exchange exchange = gateways.send(gateways.choose(), request, seconds, lines).exchange();
+    Exchange exchange = gateways.send(gateways.choose(), request, seconds, watched).exchange();
+    // Other failures are tried again, but no fault explains these.
+    if (leak.get() != null
+        || exchange.status() == 500
+        || exchange.code().equals(Exchange.MALFORMED)) {
+      replays.add(
+          new ChangeReplay(
+              limit != null, 0, 0, 0, exchange, Stream.ofNullable(leak.get()).toList()));
+    }
     if (!exchange.succeeded()) {
       Thread.sleep(Duration.ofSeconds(1));
     }

@@ -62,7 +62,14 @@ public final class Gateways implements AutoCloseable {
     /** Responses about the cluster itself name no version. */
     boolean isAboutData() {
       return Stream.of(
-              "/tokens", "/queries", "/metrics", "/copies", "/stores", "/explain", "/shapes")
+              "/tokens",
+              "/queries",
+              "/metrics",
+              "/copies",
+              "/stores",
+              "/explain",
+              "/shapes",
+              "/standby")
           .noneMatch(target::startsWith);
     }
   }

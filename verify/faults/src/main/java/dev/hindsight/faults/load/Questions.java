@@ -36,6 +36,7 @@ final class Questions {
     switch (acknowledged) {
       case Change.Swap(Change.Range added, Change.Range removed) ->
           latestEntry = removed.count() > 0 && added.count() == 1 ? removed.first() : added.first();
+      case Change.Patch(Change.Range added, _) -> latestEntry = added.first();
       case Change.Load(Change.Range added) -> latestEntry = added.first();
       case Change.Retag retag -> latestRetag = retag;
       default -> {}
@@ -83,6 +84,11 @@ final class Questions {
     };
   }
 
+  View search(SplittableRandom random) {
+    long entry = random.nextInt(4) == 0 ? random.nextLong(latestEntry + 1) : latestEntry;
+    return new View(Shape.SEARCH, entry / Entries.PER_SEARCH);
+  }
+
   View tagView(SplittableRandom random) {
     Change.Retag latest = latestRetag;
     List<Integer> items = List.of(latest.gaining(), latest.losing(), random.nextInt(Tags.ITEMS));
@@ -91,6 +97,11 @@ final class Questions {
 
   static Mode anyMode(SplittableRandom random) {
     return random.nextBoolean() ? Mode.DEFAULT : uncached(random, false);
+  }
+
+  /** The same, or one on the stores. */
+  static Mode everyMode(SplittableRandom random) {
+    return random.nextInt(3) == 0 ? uncached(random, true) : anyMode(random);
   }
 
   static Mode uncached(SplittableRandom random, boolean onStores) {

@@ -76,23 +76,29 @@ final class Recorder {
   }
 
   Read read(int gateway, View view, Mode mode, Pace pace) throws InterruptedException {
-    return read(gateway, view, mode, QUERY_HEADERS, pace);
+    return read(gateway, view, mode, QUERY_HEADERS, pace, null);
+  }
+
+  Read readAt(Read.Past past, int gateway, View view, Mode mode) throws InterruptedException {
+    return read(gateway, view, mode, QUERY_HEADERS, _ -> {}, past);
   }
 
   /** The token must be one that lacks just the view's hidden stores. */
   Read readAs(String token, int gateway, View view, Mode mode) throws InterruptedException {
     List<String> headers = new ArrayList<>(QUERY_HEADERS);
     headers.addAll(List.of("Authorization", "Bearer " + token));
-    return read(gateway, view, mode, headers, _ -> {});
+    return read(gateway, view, mode, headers, _ -> {}, null);
   }
 
-  private Read read(int gateway, View view, Mode mode, List<String> headers, Pace pace)
+  private Read read(
+      int gateway, View view, Mode mode, List<String> headers, Pace pace, Read.@Nullable Past past)
       throws InterruptedException {
     boolean isGet = view.shape() == View.Shape.GRAPH_GET;
+    String parameters = mode.parameters() + (past == null ? "" : "version=" + past.version() + "&");
     Request request =
         isGet
             ? new Request("GET", requests.graphTarget(view.key(), false), GRAPH_HEADERS, "")
-            : new Request("POST", "/sparql?" + mode.parameters(), headers, requests.query(view));
+            : new Request("POST", "/sparql?" + parameters, headers, requests.query(view));
     AtomicReference<Digest> answer = new AtomicReference<>(Digest.NONE);
     AtomicLong lines = new AtomicLong();
     Gateways.Reply reply =
@@ -115,7 +121,8 @@ final class Recorder {
             reply.exchange(),
             reply.planSource(),
             reply.served(),
-            requireNonNull(answer.get()));
+            requireNonNull(answer.get()),
+            past);
     reads.add(read);
     return read;
   }
@@ -126,6 +133,8 @@ final class Recorder {
     String type = change.isBulk() ? "application/n-quads" : "application/sparql-update";
     if (change instanceof Change.Unload) {
       target += "delete=true&";
+    } else if (change instanceof Change.Patch) {
+      type = "application/rdf-patch";
     } else if (change instanceof Change.Restock restock) {
       target = Stock.target(restock);
       type = "application/n-triples";
@@ -149,12 +158,14 @@ final class Recorder {
   }
 
   /** Sends a write that had a key again, and adds that to its record. */
-  void repeat(Write first) throws InterruptedException {
+  Write repeat(Write first) throws InterruptedException {
     List<Exchange> attempts = new ArrayList<>(first.attempts());
     attempts.addAll(
         attempts(gateways.choose(), first.id(), first.change(), Repeat.UNTIL_ACKNOWLEDGED));
     writes.remove(first);
-    writes.add(new Write(first.id(), first.change(), List.copyOf(attempts)));
+    Write write = new Write(first.id(), first.change(), List.copyOf(attempts));
+    writes.add(write);
+    return write;
   }
 
   private List<Exchange> attempts(int firstGateway, long id, Change change, Repeat repeat)

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -74,6 +75,11 @@ final class RightsClient {
       }
     }
     return true;
+  }
+
+  /** That of the token which may not read these stores, unless it has ended. */
+  Optional<String> secretOfReader(int hidden) {
+    return Optional.ofNullable(tokens.get(new Lack(hidden, false))).map(Token::secret);
   }
 
   /** One gateway gets the same text with all rights and with some, so its caches hold both. */

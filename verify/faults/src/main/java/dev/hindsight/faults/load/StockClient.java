@@ -13,8 +13,11 @@ import dev.hindsight.faults.load.Recorder.Repeat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
-/** Replaces, rolls back and drops the store of stock. Each step needs the last. For one thread. */
+/** Replaces, rolls back and drops the store of stock. Each step needs the last. */
 public final class StockClient {
   private static final int FEW_LOTS = 50;
   private static final int MANY_LOTS = 12_000;
@@ -23,12 +26,70 @@ public final class StockClient {
   private final Gateways gateways;
   private final Recorder recorder;
   private final RunClock clock;
+  private final Lock turn = new ReentrantLock();
   private Range held = Range.EMPTY;
+
+  /** The rollback of the last step, if that was a replacement. */
+  private @Nullable Restock undoing;
+
+  private @Nullable Write inDoubt;
 
   StockClient(Gateways gateways, Recorder recorder, RunClock clock) {
     this.gateways = gateways;
     this.recorder = recorder;
     this.clock = clock;
+  }
+
+  /**
+   * Replaces the stock, or rolls the last replacement back, whatever faults there are. A write in
+   * doubt is sent again with its key until it is acknowledged.
+   */
+  boolean step(SplittableRandom random) throws InterruptedException {
+    if (!turn.tryLock()) {
+      return false;
+    }
+    try {
+      Restock next =
+          undoing != null && random.nextInt(3) > 0
+              ? undoing
+              : new Restock(Step.REPLACE, held, lots(held.first() + held.count() / 2, random), 0);
+      note(
+          inDoubt == null
+              ? recorder.write(gateways.choose(), next, Repeat.UNTIL_ACKNOWLEDGED)
+              : recorder.repeat(inDoubt));
+      return true;
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  private void note(Write write) {
+    Exchange acknowledgement = write.acknowledgement().orElse(null);
+    inDoubt = acknowledgement == null && write.firstChance().isPresent() ? write : null;
+    if (acknowledgement != null && write.change() instanceof Restock done) {
+      held = done.after();
+      undoing =
+          done.step() == Step.REPLACE
+              ? new Restock(Step.ROLLBACK, held, done.before(), acknowledgement.version() - 1)
+              : null;
+    }
+  }
+
+  /** Takes no {@link #step} during an action, which may drop the store and add it again. */
+  public void withoutSteps(Transfers.Interruption action) throws IOException, InterruptedException {
+    turn.lock();
+    try {
+      for (int tries = 1; inDoubt != null; tries++) {
+        if (tries > TRIES) {
+          throw new IOException(inDoubt.describe());
+        }
+        note(recorder.repeat(inDoubt));
+      }
+      undoing = null;
+      action.run();
+    } finally {
+      turn.unlock();
+    }
   }
 
   /** Loads good stock, replaces it with a wrong file that shares some of it, and undoes that. */

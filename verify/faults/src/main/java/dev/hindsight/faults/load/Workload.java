@@ -7,6 +7,7 @@ import dev.hindsight.faults.history.Change;
 import dev.hindsight.faults.history.Change.Range;
 import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
+import dev.hindsight.faults.history.Feature;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.Read.Mode;
@@ -26,6 +27,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -59,6 +61,7 @@ public final class Workload implements AutoCloseable {
   private final RightsClient rights;
   private final StockClient stock;
   private final CopyWatch copies;
+  private final ShardWatch shards;
   private final Setting setting;
   private final GraphClient graphs;
   private final TokenClient tokens;
@@ -75,6 +78,7 @@ public final class Workload implements AutoCloseable {
   private final Queue<Range> smallRanges = new LinkedBlockingQueue<>();
   private final Queue<Range> loads = new LinkedBlockingQueue<>();
   private final Queue<Range> mediumRanges = new LinkedBlockingQueue<>();
+  private final Queue<Range> patchedInBulk = new LinkedBlockingQueue<>();
   private List<String> storesFound = List.of();
   private long loadBegan;
   private boolean asksNarrowForks;
@@ -91,6 +95,7 @@ public final class Workload implements AutoCloseable {
     rights = new RightsClient(gateways, recorder, requests);
     stock = new StockClient(gateways, recorder, clock);
     copies = new CopyWatch(gateways);
+    shards = new ShardWatch(gateways);
     graphs = new GraphClient(gateways, recorder);
     tokens = new TokenClient(gateways, requests);
     cancels = new CancelClient(gateways, requests, clock);
@@ -137,7 +142,9 @@ public final class Workload implements AutoCloseable {
     streams.writes(0.25, this::medium);
     streams.reads(1, _ -> () -> copies.look(gateways.choose()));
     List<Integer> masks = requests.homes().hiddenMasks();
-    if (others.contains(Client.RIGHTS) && masks.size() > 1) {
+    boolean limitsReaders =
+        others.contains(Client.RIGHTS) || setting.features().contains(Feature.STREAMS);
+    if (limitsReaders && masks.size() > 1) {
       keepTokens(false);
       streams.reads(readsPerSecond / 5, random -> askWithSomeRights(masks, random));
     }
@@ -153,6 +160,28 @@ public final class Workload implements AutoCloseable {
         Math.max(2, readsPerSecond / 20),
         random ->
             ask(new View(Shape.PANEL, 1 + random.nextInt(Entries.PANEL_BOUNDS)), Mode.DEFAULT));
+    startFeatures(readsPerSecond, limitsReaders ? masks : List.of(0));
+  }
+
+  private void startFeatures(double readsPerSecond, List<Integer> masks) {
+    Set<Feature> features = setting.features();
+    new FeatureQueries(gateways, recorder, questions, rights, masks)
+        .start(streams, features, readsPerSecond);
+    if (features.contains(Feature.PATCHES)) {
+      streams.writes(0.5, this::patch);
+    }
+    if (features.contains(Feature.ROLLBACKS)) {
+      streams.writes(0.2, random -> () -> stock.step(random));
+    }
+    if (features.contains(Feature.SPLITS) || features.contains(Feature.VERSIONS)) {
+      streams.reads(1, _ -> shards::look);
+    }
+  }
+
+  /** For a reader of the change stream who lacks the first store. */
+  public ChangesClient.Limit limitedReader() {
+    return new ChangesClient.Limit(
+        setting.firstStores().getFirst(), () -> rights.secretOfReader(1).orElse("ended"));
   }
 
   /** Adds the kinds of write that only the change stream can judge. */
@@ -281,6 +310,10 @@ public final class Workload implements AutoCloseable {
     return memos;
   }
 
+  public ShardWatch shards() {
+    return shards;
+  }
+
   public CopyWatch copies() {
     return copies;
   }
@@ -319,6 +352,14 @@ public final class Workload implements AutoCloseable {
     return send(new Change.Swap(added, oldest(mediumRanges, 1)), random);
   }
 
+  /** Most are small, but some add as much as a load, or delete one. */
+  private Callable<?> patch(SplittableRandom random) {
+    boolean large = random.nextInt(8) == 0;
+    Range added = fresh(large ? BULK_ENTRIES : random.nextInt(1, 20));
+    Range removed = (large ? patchedInBulk : smallRanges).poll();
+    return send(new Change.Patch(added, removed == null ? Range.EMPTY : removed), random);
+  }
+
   private Callable<?> send(Change change, SplittableRandom random) {
     Repeat repeat = Repeat.any(random);
     return () -> {
@@ -328,6 +369,8 @@ public final class Workload implements AutoCloseable {
           (added.count() < MEDIUM_ENTRIES ? smallRanges : mediumRanges).add(added);
         } else if (change instanceof Change.Load(Range added)) {
           loads.add(added);
+        } else if (change instanceof Change.Patch(Range added, _)) {
+          (added.count() < BULK_ENTRIES ? smallRanges : patchedInBulk).add(added);
         }
         questions.hearOf(change);
       }
@@ -399,10 +442,12 @@ public final class Workload implements AutoCloseable {
    * Stops the streams, waits for open requests, and reads everything back from each gateway and
    * from the stores.
    */
-  public History finish(boolean faultsKnown, List<Episode> episodes) throws InterruptedException {
+  public History finish(boolean faultsKnown, List<Episode> episodes)
+      throws IOException, InterruptedException {
     streams.stop();
     streams.awaitStop();
     threads.close();
+    shards.look();
     LastRead last = new LastRead(gateways, recorder, clock);
     List<View> views = new ArrayList<>(Entries.everything());
     views.add(View.BALLAST);
@@ -429,6 +474,7 @@ public final class Workload implements AutoCloseable {
             .toList(),
         cancels.cancellations(),
         copies.finish(unreadGateways),
+        shards.splits(),
         faultsKnown,
         episodes,
         receipts,

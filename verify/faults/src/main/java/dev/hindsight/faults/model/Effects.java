@@ -54,6 +54,9 @@ public final class Effects {
         effects.entries(added, 1);
         effects.entries(removed, -1);
       }
+      case Change.Patch(Range added, Range removed) -> {
+        return of(new Change.Swap(added, removed), seen, homes);
+      }
       case Change.Load(Range added) -> effects.entries(added, 1);
       case Change.Unload(Range removed) -> effects.entries(removed, -1);
       case Change.Transfer(int from, int to, int amount) -> {
@@ -99,6 +102,7 @@ public final class Effects {
           Change.Nothing _,
           Change.Restock _,
           Change.Swap _,
+          Change.Patch _,
           Change.Load _,
           Change.Graph _,
           Change.Unload _ ->
@@ -109,11 +113,31 @@ public final class Effects {
   /** What one row of CSV, with the run's prefix taken out of it, adds to an answer's digest. */
   public static Digest ofRow(View view, String row) {
     return switch (view.shape()) {
-      case JOIN, PARTS, ENTRY, SCAN, ROLL, HOMES, REACH, BALLAST, STOCK, NOTHING, MEMO ->
+      case JOIN,
+          PARTS,
+          ENTRY,
+          SCAN,
+          ROLL,
+          HOMES,
+          REACH,
+          BALLAST,
+          STOCK,
+          NOTHING,
+          MEMO,
+          SEARCH,
+          RANKING ->
           Digest.ofRow(row);
       case COUNT, COUNT_EXISTS, PANEL, UNCITED, CELL, FORK, RARE_FORK, NARROW_FORK, TAGS ->
           Digest.ofNumber(Long.parseLong(row));
       case GRAPH, GRAPH_GET -> Graphs.ofRow(row);
+      case GROUPS -> {
+        List<String> cells = List.of(row.split(",", -1));
+        long entries = Long.parseLong(cells.get(1));
+        // An empty group would add nothing, but must not be there.
+        yield entries == 0
+            ? Digest.ofRow(row)
+            : group(cells.get(0), entries, Long.parseLong(cells.get(2)));
+      }
       case BALANCES -> {
         int comma = row.indexOf(',');
         long value = Long.parseLong(row.substring(comma + 1));
@@ -125,6 +149,10 @@ public final class Effects {
   /** A balance's hash is linear in its value, so that transfers commute. */
   private static Digest weight(String cell) {
     return new Digest(0, Digest.ofRow(cell).hash() | 1);
+  }
+
+  private static Digest group(String topic, long entries, long length) {
+    return Digest.ofRow(topic).times(entries).plus(weight("length of " + topic).times(length));
   }
 
   private void credit(int cell, long amount) {
@@ -153,10 +181,13 @@ public final class Effects {
     if (hidden == 0) {
       row(View.SCAN, name + "," + note, sign);
       for (int bound = 1; bound <= Entries.PANEL_BOUNDS; bound++) {
-        if (Entries.label(source).compareTo(Entries.label(bound)) < 0) {
+        if (Entries.isBelow(source, bound)) {
           add(new View(Shape.PANEL, bound), Digest.ofNumber((long) sign * note.length()));
         }
       }
+    }
+    if (hasNote && entry >= Entries.PER_SEARCH) {
+      row(new View(Shape.SEARCH, entry / Entries.PER_SEARCH, hidden), name, sign);
     }
     if (Homes.ofTopic(entry).stream().noneMatch(place -> homes.shows(hidden, place))) {
       return;
@@ -171,6 +202,13 @@ public final class Effects {
     add(new View(Shape.COUNT_EXISTS, source, hidden), Digest.ofNumber(sign));
     if (homes.shows(hidden, Homes.OF_LABELS)) {
       row(new View(Shape.JOIN, topic, hidden), name + "," + Entries.label(source), sign);
+      for (int bound = 1; hasNote && bound <= Entries.GROUP_BOUNDS; bound++) {
+        if (Entries.isBelow(source, bound)) {
+          add(
+              new View(Shape.GROUPS, bound, hidden),
+              group("topic/" + topic, 1, note.length()).times(sign));
+        }
+      }
     }
   }
 

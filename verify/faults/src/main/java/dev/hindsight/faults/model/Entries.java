@@ -20,6 +20,14 @@ public final class Entries {
   /** The bounds that panels have are the labels of sources 1 to this. */
   public static final int PANEL_BOUNDS = 9;
 
+  /** The same for grouped panels. */
+  public static final int GROUP_BOUNDS = 3;
+
+  public static final int RANKINGS = 2;
+
+  /** A search finds the entries whose numbers differ only in their last two digits. */
+  public static final int PER_SEARCH = 100;
+
   static final int OPENING_BALANCE = 20;
 
   private Entries() {}
@@ -49,6 +57,10 @@ public final class Entries {
 
   static String note(long entry) {
     return ("note " + entry + ".").repeat(16);
+  }
+
+  static boolean isBelow(long source, int bound) {
+    return label(source).compareTo(label(bound)) < 0;
   }
 
   static String label(long source) {

@@ -73,6 +73,28 @@ public final class Requests {
               SELECT (SUM(STRLEN(?note)) AS ?n) {?e <~about> ?t; <~cites> ?s; <~note> ?note.
                 ?s <~label> ?label FILTER(?label < "%s")}"""
                   .formatted(Entries.label(key)));
+      case GROUPS ->
+          expand(
+              """
+              SELECT ?t (COUNT(*) AS ?n) (SUM(STRLEN(?note)) AS ?length) {
+                ?e <~about> ?t; <~cites> ?s; <~note> ?note. ?s <~label> ?label FILTER(?label < "%s")
+              } GROUP BY ?t"""
+                  .formatted(Entries.label(key)));
+      case RANKING ->
+          expand(
+              key == 0
+                  ? """
+                  SELECT ?t (COUNT(*) AS ?n) (MIN(?note) AS ?least) (MAX(?note) AS ?most) {
+                    ?e <~about> ?t; <~cites> ?s; <~note> ?note. ?s <~label> ?label
+                    FILTER(?label < "source 2")
+                  } GROUP BY ?t ORDER BY DESC(?n) ?t LIMIT 20"""
+                  : """
+                  SELECT ?e ?label {?e <~cites> ?s; <~note> ?note. ?s <~label> ?label
+                    FILTER(?label < "source 2")} ORDER BY DESC(STRLEN(?note)) DESC(?note) LIMIT 30""");
+      case SEARCH ->
+          expand(
+              "SELECT ?e {?e <http://jena.apache.org/text#query> (<~note> \"%d??\")}"
+                  .formatted(key));
       case HOMES -> expand("SELECT ?g ?p {GRAPH ?g {<~entry/%d> ?p ?o}}".formatted(key));
       case REACH ->
           expand("SELECT ?o {<~entry/%d> (<~about>|<~cites>|<~note>)+ ?o}".formatted(key));
@@ -137,6 +159,9 @@ public final class Requests {
           case Change.Swap(Range added, Range removed) ->
               (removed.count() == 0 ? "" : "DELETE DATA " + block(quads(removed)) + ";\n")
                   + ("INSERT DATA " + block(with(receipt, quads(added))));
+          case Change.Patch(Range added, Range removed) ->
+              "TX .\n%s%sTC .\n"
+                  .formatted(rows("D ", quads(removed)), rows("A ", with(receipt, quads(added))));
           case Change.LoadFixtures _ -> lines(with(receipt, fixtures()));
           case Change.LoadNarrowForks _ -> lines(with(receipt, quads(Forks.NARROW)));
           case Change.LoadRoll(int part) ->
@@ -293,8 +318,12 @@ public final class Requests {
   }
 
   private static String lines(List<Quad> quads) {
+    return rows("", quads);
+  }
+
+  private static String rows(String start, List<Quad> quads) {
     return quads.stream()
-        .map(quad -> quad.triple() + " " + graph(quad) + " .\n")
+        .map(quad -> start + quad.triple() + " " + graph(quad) + " .\n")
         .collect(Collectors.joining());
   }
 

@@ -18,7 +18,7 @@ import java.util.zip.GZIPOutputStream;
 
 /** Writes what a run leaves behind. */
 public final class RunFiles {
-  private static final int HISTORY_FORMAT = 3;
+  private static final int HISTORY_FORMAT = 4;
 
   private RunFiles() {}
 
@@ -42,6 +42,7 @@ public final class RunFiles {
     lines.addAll(history.ruleRequests());
     lines.addAll(history.cancellations());
     lines.add(history.copies());
+    lines.addAll(history.splits());
     lines.add(Collections.singletonMap("receipts", history.receipts()));
     ObjectMapper json = new ObjectMapper();
     Path file = folder.resolve("history.jsonl.gz");

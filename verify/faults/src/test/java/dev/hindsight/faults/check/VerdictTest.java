@@ -12,7 +12,6 @@ import dev.hindsight.faults.history.Copies;
 import dev.hindsight.faults.history.Digest;
 import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
-import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.Route;
 import dev.hindsight.faults.history.RuleRequest;
@@ -35,91 +34,15 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Made-up histories. Times are in seconds, and each exchange takes one. */
-class VerdictTest {
-  private static final String FORCED = "The ledger has resumed, by a forced start.";
-  private static final Change ADD_ONE = new Change.Swap(new Range(1, 1), Range.EMPTY);
-  private static final Change ADD_TWO = new Change.Swap(new Range(2, 1), Range.EMPTY);
-  private static final Change INCREMENT = new Change.Increment(Entries.ACCOUNTS);
-  private static final Homes HOMES = new Homes(List.of("alpha", "beta", "gamma"));
-
-  private Setting setting = new Setting(HOMES.stores(), Set.of(), Set.of(), 0, false);
-  private final List<Read> reads = new ArrayList<>();
-  private final List<Write> writes = new ArrayList<>();
-  private final List<Backup> backups = new ArrayList<>();
-  private final List<ChangeReplay> replays = new ArrayList<>();
-  private final List<TokenRequest> tokenRequests = new ArrayList<>();
-  private final List<RuleRequest> ruleRequests = new ArrayList<>();
-  private final List<Cancellation> cancellations = new ArrayList<>();
-  private final List<Episode> episodes = new ArrayList<>();
-  private final List<String> receipts = new ArrayList<>();
-
-  private final List<Copies.Size> sizes = new ArrayList<>();
-  private final List<Copies.Pause> pauses = new ArrayList<>();
-  private final List<Integer> unread = new ArrayList<>();
-  private long loadBegan;
-
-  private static long at(int second) {
-    return second * 1_000_000L;
-  }
-
-  private static Exchange ok(int second, long version) {
-    return new Exchange(at(second), at(second + 1), 0, 200, "", "", "", version);
-  }
-
-  private static Exchange failed(int second, int status, String code, String outcome) {
-    return new Exchange(at(second), at(second + 1), 0, status, code, outcome, "store alpha", 0);
-  }
-
-  private static Exchange unknown(int second) {
-    return failed(second, 0, Exchange.BROKEN, "");
-  }
-
-  private static Exchange refused(int second) {
-    return failed(second, 503, "STORE_UNREACHABLE", Exchange.NOT_APPLIED);
-  }
-
-  /** Each attempt that fails does so in an outage. */
-  private void write(long id, Change change, Exchange... attempts) {
-    for (Exchange attempt : attempts) {
-      if (!attempt.succeeded()) {
-        int second = (int) (attempt.start() / at(1));
-        episode(second, second, true);
-      }
-    }
-    writes.add(new Write(id, change, List.of(attempts)));
-  }
-
-  /** A read whose answer holds exactly these changes. */
-  private void read(View view, Exchange exchange, Change... held) {
-    Digest answer =
-        Stream.of(held)
-            .map(change -> Effects.of(change, List.of(), HOMES).get(view))
-            .reduce(Digest.NONE, Digest::plus);
-    reads.add(new Read(view, Read.Mode.DEFAULT, exchange, "", "stores", answer));
-  }
-
-  private void episode(int from, int to, boolean outage, String... problems) {
-    episodes.add(
-        new Episode(
-            List.of("kill"),
-            at(from),
-            at(to),
-            at(to),
-            outage,
-            Set.of(),
-            Set.of(),
-            List.of(problems)));
-  }
-
+class VerdictTest extends MadeUpHistory {
   @Test
   void theChangeStreamMustMatchAndEndsOnlyAfterADropOrAForcedStart() {
     Exchange gone = new Exchange(at(20), at(21), 0, 503, "VERSION_GONE", "", "", 0);
-    replays.add(new ChangeReplay(1, at(5), 9, ok(20, 9), List.of()));
+    replays.add(new ChangeReplay(false, 1, at(5), 9, ok(20, 9), List.of()));
     assertBroken();
-    replays.set(0, new ChangeReplay(1, at(5), 9, ok(20, 9), List.of("it lacks a quad")));
+    replays.set(0, new ChangeReplay(false, 1, at(5), 9, ok(20, 9), List.of("it lacks a quad")));
     assertBroken(Promise.CHANGES);
-    replays.set(0, new ChangeReplay(1, at(5), 9, gone, List.of()));
+    replays.set(0, new ChangeReplay(false, 1, at(5), 9, gone, List.of()));
     episode(6, 7, true);
     assertBroken(Promise.CHANGES);
     episodes.add(
@@ -133,30 +56,8 @@ class VerdictTest {
             Set.of(),
             List.of()));
     assertBroken();
-    replays.set(0, new ChangeReplay(1, at(10), 9, gone, List.of()));
+    replays.set(0, new ChangeReplay(false, 1, at(10), 9, gone, List.of()));
     assertBroken(Promise.CHANGES);
-  }
-
-  private void assertBroken(Promise... expected) {
-    History history =
-        new History(
-            setting,
-            HOMES.stores(),
-            List.of("delta"),
-            reads,
-            writes,
-            backups,
-            replays,
-            tokenRequests,
-            ruleRequests,
-            cancellations,
-            new Copies(0, sizes, pauses, unread),
-            true,
-            episodes,
-            receipts,
-            loadBegan,
-            at(1000));
-    assertEquals(Set.of(expected), Verdict.of(history).broken());
   }
 
   @Test
@@ -369,7 +270,8 @@ class VerdictTest {
     receipts.add("1");
     Stream<String> lines =
         new Requests("", List.of("alpha", "beta", "gamma")).body(1, load).lines();
-    backups.add(new Backup(exchange, false, Dump.answers(lines.skip(4 - quads), HOMES)));
+    backups.add(
+        new Backup(exchange, Backup.Kind.BACKUP, Dump.answers(lines.skip(4 - quads), HOMES)));
   }
 
   @Test
@@ -408,11 +310,11 @@ class VerdictTest {
   @Test
   void aBackupMayFailOnlyInAnOutageAndMustThenLookUnfinished() {
     episode(1, 5, true);
-    backups.add(new Backup(unknown(2), false, List.of()));
+    backups.add(new Backup(unknown(2), Backup.Kind.BACKUP, List.of()));
     assertBroken();
-    backups.add(new Backup(unknown(10), false, List.of()));
+    backups.add(new Backup(unknown(10), Backup.Kind.BACKUP, List.of()));
     assertBroken(Promise.BACKUP);
-    backups.set(1, new Backup(failed(2, 0, Exchange.MALFORMED, ""), false, List.of()));
+    backups.set(1, new Backup(failed(2, 0, Exchange.MALFORMED, ""), Backup.Kind.BACKUP, List.of()));
     assertBroken(Promise.BACKUP);
   }
 
@@ -612,23 +514,23 @@ class VerdictTest {
     Digest answer = Effects.of(ADD_ONE, List.of(), HOMES).get(parts);
     reads.add(new Read(parts, Read.Mode.UNCACHED, ok(3, 5), "", "copy", answer));
     assertBroken();
-    setting = new Setting(HOMES.stores(), Set.of("beta"), Set.of(), 0, false);
+    setting = new Setting(HOMES.stores(), Set.of("beta"), Set.of(), 0, false, Set.of());
     assertBroken(Promise.ROUTED);
   }
 
   @Test
   void aRunFailsIfItMissesWhatItWasMeantToTest() {
-    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.FORWARDED), 0, false);
+    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.FORWARDED), 0, false, Set.of());
     assertBroken(Promise.EXERCISED);
     serveMany(1, Route.FORWARDED);
     assertBroken();
-    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.FORWARDED), 1, false);
+    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.FORWARDED), 1, false, Set.of());
     assertBroken(Promise.EXERCISED);
   }
 
   @Test
   void copiesMustBeBackInUseAfterAMinute() {
-    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.COPY), 0, false);
+    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.COPY), 0, false, Set.of());
     write(1, ADD_ONE, refused(200));
     serveMany(1, Route.COPY);
     serveMany(30, Route.STORES);
@@ -639,7 +541,7 @@ class VerdictTest {
 
   @Test
   void theFirstCalmMinuteCountsFromTheLoadsStart() {
-    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.COPY), 0, false);
+    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.COPY), 0, false, Set.of());
     write(1, ADD_ONE, refused(200));
     loadBegan = at(45);
     serveMany(50, Route.COPY);
@@ -654,9 +556,9 @@ class VerdictTest {
     write(1, ADD_ONE, refused(200));
     serveMany(90, Route.COPY);
     serveMany(90, Route.STORES);
-    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.COPY), 0, true);
+    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.COPY), 0, true, Set.of());
     assertBroken();
-    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.COPY), 0, false);
+    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.COPY), 0, false, Set.of());
     assertBroken(Promise.COPIES_USED);
   }
 

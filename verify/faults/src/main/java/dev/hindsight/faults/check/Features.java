@@ -1,0 +1,93 @@
+package dev.hindsight.faults.check;
+
+import dev.hindsight.faults.history.Backup;
+import dev.hindsight.faults.history.Change;
+import dev.hindsight.faults.history.Episode;
+import dev.hindsight.faults.history.Feature;
+import dev.hindsight.faults.history.History;
+import dev.hindsight.faults.history.Read;
+import dev.hindsight.faults.history.Route;
+import dev.hindsight.faults.history.View.Shape;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Checks that each feature which the run was to exercise has served. */
+record Features(History history, Verdict verdict) {
+  private static final int LEAST_REQUESTS = 5;
+
+  void check() {
+    history.setting().features().forEach(this::check);
+  }
+
+  private void check(Feature feature) {
+    switch (feature) {
+      case SEARCH -> {
+        for (Route route : List.of(Route.COPY, Route.STORES)) {
+          answers("searches", route, read -> read.view().shape() == Shape.SEARCH);
+        }
+      }
+      case VERSIONS -> {
+        for (Route route : List.of(Route.COPY, Route.STORES)) {
+          answers("past versions", route, read -> read.past() != null);
+        }
+      }
+      case GROUPS -> {
+        answers("groups", Route.VIEW, read -> read.view().shape() == Shape.GROUPS);
+        answers("rankings", Route.VIEW, read -> read.view().shape() == Shape.RANKING);
+      }
+      case PATCHES -> writes("patches", LEAST_REQUESTS, change -> change instanceof Change.Patch);
+      case ROLLBACKS ->
+          writes(
+              "rollbacks",
+              1,
+              change ->
+                  change instanceof Change.Restock restock
+                      && restock.step() == Change.Restock.Step.ROLLBACK);
+      case STREAMS ->
+          need(
+              1,
+              "replays by a token for some stores",
+              history.replays().stream()
+                  .filter(replay -> replay.limited() && replay.exchange().succeeded()));
+      case STANDBY -> {
+        for (Backup.Kind kind :
+            List.of(Backup.Kind.STANDBY, Backup.Kind.PROMOTION, Backup.Kind.RESTORE_TO_TIME)) {
+          need(
+              1,
+              "of kind " + kind,
+              history.backups().stream()
+                  .filter(backup -> backup.kind() == kind && backup.exchange().succeeded()));
+        }
+      }
+      case SPLITS -> need(1, "splits", history.splits().stream());
+      case UPGRADE ->
+          need(1, "upgrades", history.episodes().stream().filter(Episode::raisesTheLevel));
+    }
+  }
+
+  /** Empty ones show little. A route counts only if the run's layout is meant to have it. */
+  private void answers(String what, Route route, Predicate<Read> kind) {
+    if (history.setting().routes().contains(route)) {
+      need(
+          LEAST_REQUESTS,
+          what + " from " + route.label(),
+          history.reads().stream()
+              .filter(read -> kind.test(read) && read.isServed(route) && read.answer().rows() > 0));
+    }
+  }
+
+  private void writes(String what, int least, Predicate<Change> kind) {
+    need(
+        least,
+        what,
+        history.writes().stream()
+            .filter(write -> kind.test(write.change()) && write.acknowledgement().isPresent()));
+  }
+
+  private void need(int least, String what, Stream<?> served) {
+    long count = served.count();
+    verdict.expect(
+        Promise.EXERCISED, count >= least, () -> "the run had only %d %s".formatted(count, what));
+  }
+}

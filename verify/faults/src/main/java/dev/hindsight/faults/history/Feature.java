@@ -1,0 +1,25 @@
+package dev.hindsight.faults.history;
+
+import java.util.Locale;
+
+/** What a run can exercise beside the usual mix. It fails if one that it names never served. */
+public enum Feature {
+  SEARCH,
+  /** Queries with {@code version=}. */
+  VERSIONS,
+  PATCHES,
+  /** Grouped and ranked views. */
+  GROUPS,
+  /** The change stream of a token for some stores. */
+  STREAMS,
+  ROLLBACKS,
+  /** A growing backup, a standby that follows it, its promotion, and a restore to a time. */
+  STANDBY,
+  /** Automatic ones. */
+  SPLITS,
+  UPGRADE;
+
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

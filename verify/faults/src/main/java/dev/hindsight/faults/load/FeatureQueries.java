@@ -1,0 +1,107 @@
+package dev.hindsight.faults.load;
+
+import dev.hindsight.faults.history.Exchange;
+import dev.hindsight.faults.history.Feature;
+import dev.hindsight.faults.history.Read;
+import dev.hindsight.faults.history.Read.Mode;
+import dev.hindsight.faults.history.View;
+import dev.hindsight.faults.history.View.Shape;
+import dev.hindsight.faults.model.Entries;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** Asks for searches, grouped and ranked aggregates, and past versions. */
+final class FeatureQueries {
+  /** With a request's deadline, that stays within the minute for which a version is kept. */
+  private static final long OLDEST_MICROS = 45_000_000;
+
+  private final Gateways gateways;
+  private final Recorder recorder;
+  private final Questions questions;
+  private final RightsClient rights;
+  private final List<Integer> masks;
+
+  /** By a time at which the cluster had not passed it. */
+  private final NavigableMap<Long, Long> versions = new ConcurrentSkipListMap<>();
+
+  /**
+   * @param masks those of the stores that its tokens lack, with 0 for all rights
+   */
+  FeatureQueries(
+      Gateways gateways,
+      Recorder recorder,
+      Questions questions,
+      RightsClient rights,
+      List<Integer> masks) {
+    this.gateways = gateways;
+    this.recorder = recorder;
+    this.questions = questions;
+    this.rights = rights;
+    this.masks = masks;
+  }
+
+  void start(Streams streams, Set<Feature> features, double readsPerSecond) {
+    double rate = Math.max(1, readsPerSecond / 40);
+    if (features.contains(Feature.SEARCH)) {
+      streams.reads(
+          rate,
+          random -> withAnyRights(questions.search(random), Questions.everyMode(random), random));
+    }
+    if (features.contains(Feature.GROUPS)) {
+      streams.reads(rate, random -> withAnyRights(groups(random), Mode.DEFAULT, random));
+      streams.reads(
+          rate, random -> () -> rank(new View(Shape.RANKING, random.nextInt(Entries.RANKINGS))));
+    }
+    if (features.contains(Feature.VERSIONS)) {
+      streams.reads(2 * rate, random -> () -> askOfThePast(anyView(features, random), random));
+    }
+  }
+
+  private static View groups(SplittableRandom random) {
+    return new View(Shape.GROUPS, 1 + random.nextInt(Entries.GROUP_BOUNDS));
+  }
+
+  private View anyView(Set<Feature> features, SplittableRandom random) {
+    int draw = random.nextInt(6);
+    if (draw == 0 && features.contains(Feature.SEARCH)) {
+      return questions.search(random);
+    }
+    return draw == 1 && features.contains(Feature.GROUPS) ? groups(random) : questions.view(random);
+  }
+
+  private Callable<?> withAnyRights(View view, Mode mode, SplittableRandom random) {
+    int hidden = random.nextBoolean() ? 0 : masks.get(random.nextInt(masks.size()));
+    return () ->
+        hidden == 0 ? recorder.read(gateways.choose(), view, mode) : rights.ask(view, hidden, mode);
+  }
+
+  private Read rank(View view) throws InterruptedException {
+    Read read = recorder.read(gateways.choose(), view, Mode.DEFAULT);
+    Exchange first = read.exchange();
+    return first.succeeded()
+        ? recorder.readAt(
+            new Read.Past(first.version(), first.start()), gateways.choose(), view, Mode.STORES)
+        : read;
+  }
+
+  /** One gateway gets the same text for now and for before, so its caches and views meet both. */
+  private Read askOfThePast(View view, SplittableRandom random) throws InterruptedException {
+    int gateway = gateways.choose();
+    Mode mode = Questions.everyMode(random);
+    Read fresh = recorder.read(gateway, view, mode);
+    Exchange now = fresh.exchange();
+    if (now.succeeded()) {
+      versions.put(now.start(), now.version());
+    }
+    long age = (long) (OLDEST_MICROS * Math.pow(random.nextDouble(), 2));
+    Map.Entry<Long, Long> then = versions.ceilingEntry(now.end() - age);
+    return then == null
+        ? fresh
+        : recorder.readAt(new Read.Past(then.getValue(), then.getKey()), gateway, view, mode);
+  }
+}
