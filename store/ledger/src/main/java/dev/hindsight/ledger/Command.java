@@ -121,6 +121,9 @@ public sealed interface Command {
    */
   record Remember(byte[] keys) implements Command {}
 
+  /** From level 2. Takes over a backup's expired keys, so that their repeats are refused. */
+  record Expire(byte[] hashes) implements Command {}
+
   /**
    * An operator's decision on a fenced store. Gives {@link Outcome.Committed} or a refusal.
    *

@@ -2,6 +2,8 @@ package dev.hindsight.ledger;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -13,7 +15,27 @@ public final class KeyTable {
   public static final int BARE_KEY_BYTES = 4 * Long.BYTES;
   public static final int KEY_BYTES = BARE_KEY_BYTES + Long.BYTES;
 
+  /** Of an <i>expired</i> key, only the first eight bytes are left. */
+  public static final int MOST_EXPIRED = 2_000_000;
+
+  private static final int EXPIRED_PART_BYTES = 512 << 10;
+
   private KeyTable() {}
+
+  /**
+   * The newest of some expired keys, in parts of which each makes one entry of the ledger's log.
+   */
+  public static List<byte[]> expiredInParts(byte[] hashes) {
+    return IntStream.iterate(
+            Math.max(0, hashes.length - MOST_EXPIRED * Long.BYTES),
+            from -> from < hashes.length,
+            from -> from + EXPIRED_PART_BYTES)
+        .mapToObj(
+            from ->
+                Arrays.copyOfRange(
+                    hashes, from, Math.min(hashes.length, from + EXPIRED_PART_BYTES)))
+        .toList();
+  }
 
   /** Gives each of some bare keys a mask of stores. */
   public static byte[] ofBare(byte[] bare, long stores) {

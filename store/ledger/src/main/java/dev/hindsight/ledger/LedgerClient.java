@@ -71,6 +71,13 @@ public interface LedgerClient extends AutoCloseable {
   CompletableFuture<byte[]> keys(long version);
 
   /**
+   * From level 2. Those that are too old for {@link #keys}, as {@link Command.Expire} takes them.
+   */
+  default CompletableFuture<byte[]> expiredKeys(long version) {
+    throw new UnsupportedOperationException("this client serves no backups");
+  }
+
+  /**
    * Of the first versions in a range, which must not be empty. It fails as {@code VERSION_GONE} if
    * they are forgotten, or the ledger has left that history.
    */

@@ -12,6 +12,7 @@ import dev.hindsight.replica.SimulatedNode;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whom a restart must wait for, and whom it must not. */
 class RestartScenesTest extends Scene {
@@ -94,6 +95,38 @@ class RestartScenesTest extends Scene {
     start("123");
 
     assertServes();
+  }
+
+  @Test
+  @ExpectedToFail("Its running nodes are just as they would be on disks from before a move to it")
+  void norAfterAPowerCut() {
+    begin("abc");
+    kill("p");
+    amend(new SetAddress("p", "somewhere:1"));
+    cutPower();
+
+    assertServes();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "The dead one may have a write that the ledger and another have been put back from")
+  void oneDeadKeeperOfThreeIsNotWaitedFor() {
+    begin("abc");
+    kill("c");
+    cutPower();
+
+    assertServes();
+  }
+
+  @Test
+  @ExpectedToFail("A ledger that lost its disks could start from the other stores, without it")
+  void aTokenCanBeRevokedWhileMostStoresAreDown() {
+    begin("a b c");
+    Clients.Token token = issueToken(false);
+    kill("bc");
+
+    revoke(token);
   }
 
   /** Three have each write, and only one of those may be on an old disk. */

@@ -277,6 +277,30 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void aReplacementThatRunsIsNotReplacedFromAnOlderFolder(@TempDir Path folder) throws Exception {
+    Path out = init(folder, 1, "--replicas=1", "--shards=1");
+    try (Machines machines = Machines.running(folder, out)) {
+      int port = TestCluster.freePorts();
+      succeeds("cluster", "add-node", "--dir", out, "--host=127.0.0.1:" + port);
+      String name = LocalCluster.open(out).names().getLast();
+      String older = Files.readString(out.resolve("cluster.json"));
+      succeeds("cluster", "replace", name, "--dir", out, "--host=127.0.0.1:" + (port + 1));
+      machines.startOnItsOwnFiles(name);
+      machines.awaitReady();
+      Files.writeString(out.resolve("cluster.json"), older);
+
+      Shell.failsWith(
+          "still running",
+          "cluster",
+          "replace",
+          name,
+          "--dir",
+          out,
+          "--host=127.0.0.1:" + (port + 2));
+    }
+  }
+
+  @Test
   void commandsSideBySideAddANodeEach(@TempDir Path folder) throws Exception {
     Path out = init(folder, 3, "--replicas=1", "--shards=1");
     try (Machines _ = Machines.running(folder, out)) {

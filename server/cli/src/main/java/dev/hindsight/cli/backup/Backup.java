@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
  * @param othersUnder for the stores that are not saved, their graphs whose names are under these
  *     prefixes. Formats before 5 have none
  * @param salts what releases before 0.3.0 hashed keys with. Formats before 6 have none
+ * @param expired what is left of older keys, in parts. Formats before 7 have none
  */
 record Backup(
     int format,
@@ -65,7 +66,9 @@ record Backup(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<String, List<String>> othersUnder,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<String> salts) {
+        List<String> salts,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<byte[]> expired) {
 
   private static final int FORMAT = 7;
   static final String DATA = "data.nq.gz";
@@ -201,6 +204,7 @@ record Backup(
         new byte[0],
         Map.of(),
         Map.of(),
+        List.of(),
         List.of());
   }
 
@@ -216,6 +220,10 @@ record Backup(
     }
     keysOf.values().removeIf(places -> places.length == 0);
     keysOf.keySet().retainAll(own.graphs.keySet());
+    List<byte[]> expired = new ArrayList<>();
+    for (JsonNode part : keyList.path("expired")) {
+      expired.add(part.binaryValue());
+    }
     return new Backup(
         FORMAT,
         version,
@@ -228,7 +236,8 @@ record Backup(
         keys,
         keysOf,
         own.othersIn(listing),
-        keys.length == 0 ? List.of() : texts(keyList.path("salts")));
+        keys.length == 0 ? List.of() : texts(keyList.path("salts")),
+        expired);
   }
 
   /** The names that its prefixes must leave to the other stores of a listing. */
@@ -260,11 +269,17 @@ record Backup(
         keys,
         keysOf,
         othersUnder,
-        salts);
+        salts,
+        expired);
   }
 
   /** The same for a later version. */
-  Backup at(long later, Homes homes, byte[] laterKeys, Map<String, byte[]> laterKeysOf) {
+  Backup at(
+      long later,
+      Homes homes,
+      byte[] laterKeys,
+      Map<String, byte[]> laterKeysOf,
+      List<byte[]> laterExpired) {
     return new Backup(
         format,
         later,
@@ -277,7 +292,8 @@ record Backup(
         laterKeys,
         laterKeysOf,
         othersUnder,
-        salts);
+        salts,
+        laterExpired);
   }
 
   /** Its time of day, or 0. */

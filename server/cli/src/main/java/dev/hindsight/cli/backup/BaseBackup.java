@@ -122,7 +122,7 @@ record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> 
     // A later list covers every graph in the data, unless a store has given up its prefixes.
     return Backup.stores(listing, store).values().stream()
             .anyMatch(each -> each.path("emptied").asLong() > version)
-        ? later.at(version, homesAt(version, before), later.keys(), later.keysOf())
+        ? later.at(version, homesAt(version, before), later.keys(), later.keysOf(), later.expired())
         : later;
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Store;
 import dev.hindsight.cli.client.ChangeLine;
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.KeyTable;
@@ -37,6 +38,7 @@ final class ManifestEditor {
   /** Oldest first, by the hash that names them. */
   private final SequencedMap<ByteBuffer, Key> keys = new LinkedHashMap<>();
 
+  private final Encoder expired = new Encoder();
   private boolean rewound;
 
   /** A bare key, and a mask of places in the list of stores. */
@@ -77,6 +79,7 @@ final class ManifestEditor {
     this.start = start;
     this.homes = homes;
     beforeWrite = homes;
+    start.expired().forEach(this::addExpired);
     addKeys(start.keys(), null);
     start.keysOf().keySet().forEach(name -> addKeys(start.keys(name), name));
   }
@@ -157,8 +160,16 @@ final class ManifestEditor {
       byte[] key = Arrays.copyOfRange(bare, at, at + KeyTable.BARE_KEY_BYTES);
       keys.merge(ByteBuffer.wrap(key, 0, 2 * Long.BYTES), new Key(key, mask), Key::then);
       if (keys.size() > MOST_KEYS) {
-        keys.pollFirstEntry();
+        addExpired(Arrays.copyOf(keys.pollFirstEntry().getValue().bare, Long.BYTES));
       }
+    }
+  }
+
+  private void addExpired(byte[] hashes) {
+    if (expired.raw(hashes, 0, hashes.length).size() > 2 * Long.BYTES * KeyTable.MOST_EXPIRED) {
+      List<byte[]> newest = KeyTable.expiredInParts(expired.toBytes());
+      expired.clear();
+      newest.forEach(this::addExpired);
     }
   }
 
@@ -210,6 +221,7 @@ final class ManifestEditor {
         });
     Map<String, byte[]> keysOf = new LinkedHashMap<>();
     places.forEach((name, own) -> keysOf.put(name, own.toByteArray()));
-    return start.at(version, listed, bare.array(), keysOf);
+    return start.at(
+        version, listed, bare.array(), keysOf, KeyTable.expiredInParts(expired.toBytes()));
   }
 }

@@ -113,6 +113,7 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress) 
    * After the data, since a key without its write would have a repeat acknowledged and not applied.
    */
   void keys(Backup backup) throws IOException {
+    ifAllowed("expired idempotency keys", () -> post("/keys/expired", backup.expired()));
     if (store == null) {
       postSalts(backup.salts());
       // All at first, in the order of their age. The key of a write to several stores gets those at
@@ -174,10 +175,14 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress) 
 
   private void post(byte[] keys, List<String> stores) throws IOException {
     Object[] parameters = stores.stream().flatMap(name -> Stream.of("store", name)).toArray();
-    for (byte[] part : ReturningKeys.inParts(keys)) {
+    post("/keys", ReturningKeys.inParts(keys), parameters);
+  }
+
+  private void post(String path, List<byte[]> parts, Object... parameters) throws IOException {
+    for (byte[] part : parts) {
       client.json(
           client
-              .request("/keys", parameters)
+              .request(path, parameters)
               .header("Content-Type", "application/octet-stream")
               .POST(HttpRequest.BodyPublishers.ofByteArray(part)));
     }

@@ -6,13 +6,16 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.gateway.access.KeySalts;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.write.Inheritance;
 import dev.hindsight.gateway.write.ReturningKeys;
 import dev.hindsight.gateway.write.StandbyGate;
+import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.KeyTable;
+import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.SharedKeys;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -32,6 +35,11 @@ final class KeyRoutes {
     if (exchange.path().equals("/keys/salts")) {
       exchange.allow("POST");
       rememberSalts(call);
+      return;
+    }
+    if (exchange.path().equals("/keys/expired")) {
+      exchange.allow("POST");
+      rememberExpired(call);
       return;
     }
     Route.segments(exchange, 0);
@@ -77,13 +85,38 @@ final class KeyRoutes {
           .forEach(own::set);
       places.put(store.name(), own.toByteArray());
     }
+    // Asked for second, so that a key which expires in between is given twice, and not left out.
+    byte[] expired =
+        call.rights().readsAll() && catalog.level() >= Release.SECOND_LEVEL
+            ? call.exchange().await(call.backend().ledger().expiredKeys(version))
+            : new byte[0];
     return Map.of(
+        "expired",
+        KeyTable.expiredInParts(expired),
         "keys",
         KeyTable.select(keys, KeyTable.KEY_BYTES, IntStream.of(given)),
         "stores",
         places,
         "salts",
         KeySalts.shownTo(call.rights(), catalog));
+  }
+
+  /** Below level 2 a ledger keeps none. */
+  private static void rememberExpired(Call call) {
+    WriteKind.OTHER_ADMINISTRATION.check(call.exchange());
+    byte[] hashes = call.exchange().bytes();
+    if (hashes.length % Long.BYTES != 0) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, "an expired key has 8 bytes, and the body is not whole keys");
+    }
+    boolean kept = call.catalog().level() >= Release.SECOND_LEVEL;
+    call.exchange().outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
+    if (kept
+        && call.exchange().await(call.backend().ledger().submit(new Command.Expire(hashes)))
+            instanceof Outcome.Refused refused) {
+      throw new HindsightException(ErrorCode.NOT_READY, refused.message());
+    }
+    call.exchange().response().json(200, Map.of("expired", kept ? hashes.length / Long.BYTES : 0));
   }
 
   private static void rememberSalts(Call call) {

@@ -189,6 +189,11 @@ public final class RemoteLedger implements LedgerClient {
   }
 
   @Override
+  public CompletableFuture<byte[]> expiredKeys(long version) {
+    return askMembers(LedgerRequest.EXPIRED_KEYS.begin().number(version), Decoder::bytes);
+  }
+
+  @Override
   public CompletableFuture<CommitNotes> notes(long history, long after, long through) {
     return askMembers(
         LedgerRequest.NOTES.begin().number(history).number(after).number(through),

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -238,10 +239,10 @@ final class ReadService {
     }
   }
 
-  CompletableFuture<byte[]> keys(long version) {
+  CompletableFuture<byte[]> keys(long version, BiFunction<LedgerState, Long, byte[]> which) {
     requireReached(version);
     return CompletableFuture.completedFuture(version)
-        .thenComposeAsync(_ -> machine.read(state -> state.keysToSave(version)), setup.aside())
+        .thenComposeAsync(_ -> machine.read(state -> which.apply(state, version)), setup.aside())
         .thenApply(keys -> new Encoder().bytes(keys).toBytes());
   }
 

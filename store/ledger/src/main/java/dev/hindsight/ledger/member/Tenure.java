@@ -10,6 +10,7 @@ import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Limits;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.protocol.Setup;
+import dev.hindsight.ledger.state.LedgerState;
 import dev.hindsight.wire.Service;
 import java.util.Arrays;
 import java.util.List;
@@ -82,7 +83,8 @@ final class Tenure {
         yield answering(readLease.isHeld()).read(in);
       }
       case FEED -> answering(true).blocks(in);
-      case KEYS -> answering(true).keys(in.number());
+      case KEYS -> answering(true).keys(in.number(), LedgerState::keysToSave);
+      case EXPIRED_KEYS -> answering(true).keys(in.number(), LedgerState::expiredKeysToSave);
       case NOTES -> answering(true).notes(in.number(), in.number(), in.number());
       case UNPLACED_DELETES ->
           answering(true).unplacedDeletes(in.number(), in.natural(), in.number(), in.number());

@@ -79,7 +79,9 @@ public enum LedgerRequest {
    */
   PROMISE,
   /** From level 2, to a gateway. Gives its {@link HighWaterMark}. */
-  HIGH_WATER;
+  HIGH_WATER,
+  /** From level 2: a version. Gives the expired idempotency keys up to it. */
+  EXPIRED_KEYS;
 
   private static final LedgerRequest[] ALL = values();
 

@@ -55,6 +55,7 @@ public final class Codec {
       case Command.Tick _ -> out.number(5);
       case Command.Recall(String key) -> out.number(8).string(key);
       case Command.Remember(byte[] keys) -> out.number(48).bytes(keys);
+      case Command.Expire(byte[] hashes) -> out.number(90).bytes(hashes);
       case Command.Barrier(int store) -> out.number(70).number(store);
       case Command.Salvage salvage -> {
         salvage.id().encode(out.number(71));
@@ -95,6 +96,7 @@ public final class Codec {
       case 8 -> new Command.Recall(in.string());
       case COMMIT_TAG -> commit(in.bytes(), CommitRecord.decode(in), in);
       case 48 -> new Command.Remember(in.bytes());
+      case 90 -> new Command.Expire(in.bytes());
       case 70 -> new Command.Barrier(store(in));
       case 71 ->
           new Command.Salvage(

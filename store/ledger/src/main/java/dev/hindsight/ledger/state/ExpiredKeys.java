@@ -2,6 +2,7 @@ package dev.hindsight.ledger.state;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.state.PackedMap.Packing;
 
 /**
@@ -10,7 +11,7 @@ import dev.hindsight.ledger.state.PackedMap.Packing;
  */
 final class ExpiredKeys {
   /** They take about 35 MB. */
-  static final int MOST = 2_000_000;
+  static final int MOST = KeyTable.MOST_EXPIRED;
 
   private final PackedMap<Long, Boolean> hashes =
       new PackedMap<>(Packing.NUMBER, new Packing<>(0, (_, _, _) -> {}, (_, _) -> true));
@@ -22,6 +23,23 @@ final class ExpiredKeys {
     }
   }
 
+  /** Takes those of a backup, as far as they push out none of its own. */
+  void takeOver(byte[] more) {
+    for (Decoder in = new Decoder(more); in.remaining() >= Long.BYTES && hashes.size() < MOST; ) {
+      add(in.fixed());
+    }
+  }
+
+  boolean isEmpty() {
+    return hashes.isEmpty();
+  }
+
+  /** Oldest first. */
+  Encoder addTo(Encoder out) {
+    hashes.forEach((hash, _) -> out.fixed(hash));
+    return out;
+  }
+
   boolean contains(long hash) {
     return hashes.get(hash) != null;
   }
@@ -29,8 +47,7 @@ final class ExpiredKeys {
   /** With none it writes nothing, as at level 1. */
   void encode(Encoder out) {
     if (!hashes.isEmpty()) {
-      out.number(hashes.size());
-      hashes.forEach((hash, _) -> out.fixed(hash));
+      addTo(out.number(hashes.size()));
     }
   }
 

@@ -75,6 +75,11 @@ public final class LedgerState {
     return books.settled.keysToSave(version);
   }
 
+  /** Those that are too old for {@link #keysToSave}, as {@link Command.Expire} takes them. */
+  public byte[] expiredKeysToSave(long version) {
+    return books.settled.expiredKeysToSave(version);
+  }
+
   /** Hears the time of an entry that has just been executed, and the version before it. */
   void stamp(long versionBefore, long millis) {
     books.times.add(versionBefore, catalog().version(), millis);
@@ -158,6 +163,7 @@ public final class LedgerState {
       case Command.Incarnate incarnate -> incarnate(incarnate);
       case Command.Applied(Command.Holder replica, long version) ->
           books.shards.applied(catalog().layout(), replica, version);
+      case Command.Expire(byte[] hashes) -> done(() -> books.settled.expired.takeOver(hashes));
       case Command.Barrier _ -> DONE;
       case Command.DropBarrier(int shard) ->
           keeping().objectionToDeleting(shard).<Outcome>map(Outcome.Refused::invalid).orElse(DONE);
@@ -211,10 +217,10 @@ public final class LedgerState {
     }
     books.times.encode(out);
     books.homeChanges.encode(out);
-    int before = out.size();
+
     books.settled.expired.encode(out);
     if (!books.unplaced.isUnused()) {
-      if (out.size() == before) {
+      if (books.settled.expired.isEmpty()) {
         // An empty list may be left out only at the end.
         out.number(0);
       }

@@ -229,7 +229,7 @@ final class SettledWrites {
   /** As many as a restore can keep, with no marks. Restored ones count as the older. */
   byte[] keysToSave(long version) {
     Encoder out = new Encoder();
-    AtomicInteger surplus = new AtomicInteger(restored.size() + own.size() - REMEMBERED_KEYS);
+    AtomicInteger surplus = new AtomicInteger(surplusKeys());
     forEachKey(
         (key, use) -> {
           if (surplus.getAndDecrement() <= 0 && use.version() <= version) {
@@ -237,6 +237,22 @@ final class SettledWrites {
           }
         });
     return out.toBytes();
+  }
+
+  byte[] expiredKeysToSave(long version) {
+    Encoder out = expired.addTo(new Encoder());
+    AtomicInteger surplus = new AtomicInteger(surplusKeys());
+    forEachKey(
+        (key, use) -> {
+          if (surplus.getAndDecrement() > 0 && use.version() <= version) {
+            out.fixed(key.high);
+          }
+        });
+    return out.toBytes();
+  }
+
+  private int surplusKeys() {
+    return restored.size() + own.size() - REMEMBERED_KEYS;
   }
 
   private static void addToTable(Encoder out, KeyHash key, KeyUse use) {

@@ -108,6 +108,7 @@ class AccessTest extends OnSmallCluster {
           POST,   /claim,                            , 403
           POST,   /keys,                             , 403
           POST,   /keys/salts,                       , 403
+          POST,   /keys/expired,                     , 403
           GET,    /standby,                          , 200
           POST,   /standby,                          , 403
           GET,    /predicates,                       , 200

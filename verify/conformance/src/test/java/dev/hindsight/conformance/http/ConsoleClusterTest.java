@@ -230,7 +230,6 @@ class ConsoleClusterTest extends InBrowser {
 
   @Test
   void aShapeThatOnlyAnotherGatewayHasRunIsShownAndSteered() {
-    cluster.announceLevel();
     List<Client> pair = cluster.gateways(List.of("asked", "runner"), null, 0);
     String shape = pair.getLast().query("ASK { ?s <urn:far> ?o }").header("Hindsight-Shape");
     Client asked = pair.getFirst();
@@ -263,7 +262,6 @@ class ConsoleClusterTest extends InBrowser {
 
   @Test
   void aClientIsShownWithItsLimitAndWhyItWasRefused() {
-    cluster.announceLevel();
     Client guarded = cluster.gateway("root-token", List.of(), List.of());
     Client root = guarded.token("root-token");
     String order = "{\"name\": \"capped\", \"read\": [\"*\"], \"maxCores\": 0.01}";

@@ -1,7 +1,12 @@
 package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.gateway.write.ReturningKeys;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.KeyTable;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -68,6 +73,31 @@ class RestoredKeysTest extends OnTwoClusters {
     assertEquals(all, export(primary));
     assertEquals(0, run(primary, "restore", "--store=b", saved, "--to", without));
     assertUndone(primary);
+  }
+
+  /** The backup learns that the key has expired from the ledger, or else finds out by itself. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyThatHadExpiredIsStillRefusedAfterARestore(boolean growing) {
+    keyed(primary, 1).ok();
+    if (growing) {
+      save();
+    }
+    byte[] others = new byte[260_000 * KeyTable.BARE_KEY_BYTES];
+    // With versions of 0 they count as the cluster's own.
+    for (int key = 0; key < 260_000; key++) {
+      ByteBuffer.wrap(others).putInt(key * KeyTable.BARE_KEY_BYTES, key);
+    }
+    for (byte[] part : ReturningKeys.inParts(others)) {
+      first.ledger().submit(new Command.Remember(KeyTable.ofBare(part, 1))).join();
+    }
+    keyed(primary, 2).ok();
+    save();
+    assertEquals(0, run(other, "restore", saved));
+
+    assertTrue(keyed(other, 1).body().contains("too old"));
+    keyed(other, 2).ok();
+    assertEquals(export(primary), export(other));
   }
 
   private static void assertUndone(Client cluster) {

@@ -10,7 +10,6 @@ import dev.hindsight.copy.CopySettings;
 import dev.hindsight.copy.SegmentService;
 import dev.hindsight.copy.placement.PlacementLoop;
 import dev.hindsight.core.LeakCheck;
-import dev.hindsight.core.Release;
 import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.gateway.access.Policy;
@@ -141,11 +140,6 @@ final class SmallCluster implements AutoCloseable {
               ledger.submit(barrier).completeOnTimeout(null, 1, TimeUnit.SECONDS).join()
                   instanceof Outcome.Refused);
     }
-  }
-
-  /** Lets the nodes send the latest level's messages. Until then they send the first level's. */
-  void announceLevel() {
-    hub.learnLevel(Release.OWN.highestLevel());
   }
 
   void awaitLedger() {

@@ -1,0 +1,51 @@
+package dev.hindsight.ledger.leader;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import dev.hindsight.core.Release;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Writes;
+import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.log.Proposal;
+import dev.hindsight.ledger.protocol.MemberGuard;
+import dev.hindsight.ledger.protocol.MemberIdentity;
+import dev.hindsight.ledger.state.KeptLog;
+import dev.hindsight.ledger.state.LedgerState;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class MachineTest {
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aReaderThatMeetsAnExecutionIsNotBlockedAndSeesAllOfIt() {
+    KeptLog log = new KeptLog(Outline.EMPTY, new LedgerState(Writes.LAYOUT));
+    log.begin(List.of(new Command.Begin(7, Release.SECOND_LEVEL, null)), 0);
+    Machine machine =
+        new Machine(Machine.RECENT_BYTES, new MemberGuard(7, MemberIdentity.first("m")));
+    machine.restore(log.image());
+    Thread executor =
+        new Thread(() -> machine.commit(1, new Proposal(1, 1, 0, 0, false, new byte[0])));
+    CompletableFuture<Long> era;
+
+    // The execution tells the feed of each command, and so stops here.
+    synchronized (machine.feed()) {
+      executor.start();
+      while (!isBlockedByMe(executor)) {
+        Thread.onSpinWait();
+      }
+      era = machine.read(state -> state.catalog().history().era());
+      assertFalse(era.isDone());
+    }
+
+    assertEquals(7, era.join());
+  }
+
+  private static boolean isBlockedByMe(Thread other) {
+    return ManagementFactory.getThreadMXBean().getThreadInfo(other.threadId()).getLockOwnerId()
+        == Thread.currentThread().threadId();
+  }
+}
