@@ -9,6 +9,6 @@ Every running node has the same bytes in both runs, so a mark of a clean stop do
 
 Only an operator knows that c's disk is gone for good. Starting c on an empty folder says so: c is then the failed minority, so a and b are sound. That forces nothing, and ends no token. The message used to offer only a forced start, and now gives this advice first. `RestartScenesTest.aDeadKeeperThatIsStartedEmptyNeedsNoForcedStart` follows it.
 
-A keeper with a full disk can still say what it has, so it [no longer holds up a start](bugs/one-full-disk-blocks-the-restart.md). Nor does a dead one while more than half of the stores are whole.
+A keeper with a full disk can still say what it has, so it [no longer holds up a start](bugs/one-full-disk-blocks-the-restart.md). Nor does a dead one while more than half of the stores are whole. Nor does one dead keeper of four, six or eight: it and a minority of old disks are still fewer than a majority. For three, `RestartScenesTest.oneDeadKeeperOfThreeIsNotWaitedFor` is expected to fail.
 
-With more than half of the stores down, the others take no writes. If they did, the ledger could then lose its disks and start from the other half, without those writes.
+With more than half of the stores down, the others take no writes. If they did, the ledger could then lose its disks and start from the other half, without those writes. The same holds for a revocation, which is refused: `aTokenCanBeRevokedWhileMostStoresAreDown` is expected to fail.

@@ -5,5 +5,7 @@ Status: open
 - **Found by** a review of the ledger's limits.
 - **How it shows.** The ledger kept 250,000 keys, or a million young ones. A repeat after that was a new write.
 - **What was done.** From level 2, an expired key leaves 64 bits of its hash, and a repeat is refused as too old to tell. Two million are kept, in about 35 MB on each member and 16 MB in each image. At 100 keyed writes a second, that extends 40 minutes to six hours; at 25,000, 40 seconds to two minutes.
-- **What is left.** Older keys, and expired ones after a restore. Keys are any text, so bounded memory cannot tell every used one from a new one. A filter that never forgets would come to refuse new writes. It needs a table on disk that grows without end, or keys that carry their date. [Keys from before 0.3.0](old-keys-end-with-their-token.md) whose token has ended cannot be formed again.
+- **After a restore.** A backup now has those hashes too, up to 21 MB of its manifest, if its token reads every store. `RestoredKeysTest.aKeyThatHadExpiredIsStillRefusedAfterARestore` shows it.
+- **Why no node can tell.** A state of fixed size has fewer values than there are sets of used keys. So two runs end in the same bytes, of which only one used some key. That key must be refused in the one, and applied in the other. The brief says nothing of keys, and the manual gives the number.
+- **What is left.** Older keys. Keys are any text, so bounded memory cannot tell every used one from a new one. A filter that never forgets would come to refuse new writes. It needs a table on disk that grows without end, or keys that carry their date. [Keys from before 0.3.0](old-keys-end-with-their-token.md) whose token has ended cannot be formed again.
 - **Test.** `ExpiredKeysTest`. `noKeyIsEverForgotten` is expected to fail.

@@ -3,9 +3,9 @@
 Status: open
 
 - **Found by** the design's own review.
-- **How it shows.** Most members are cut off, with a gateway, and still reach each other. An operator starts new processes under their names on other machines, which make a cold start. The old gateway then answers from its cache or copy without later writes, and accepts revoked tokens. If the old members reach the stores, the two ledgers end each other's eras in turn.
-- **What is fixed.** Members that are replaced one at a time, which is all that `cluster replace` allows: see [member generations](../member-generations.md).
-- **Why no node can tell.** The old side sees just what it would if all stores were down, when queries must go on. The new side sees just what it would if the old members had lost their disks, when the ledger must recover by itself.
+- **How it showed.** Most members were cut off, with a gateway. New processes under their names made a cold start. On real processes of 0.4.0, the old gateway then answered 71 of 71 queries without an acknowledged write.
+- **What is fixed.** That case, by [a lease](../read-lease.md): all 68 queries were refused. Members that are replaced one at a time have [generations](../member-generations.md).
+- **What is left.** The second ledger is *forced* to start without most stores, which the first still reaches. Or a firewall between the old members and the stores answers "connection refused", which looks like stopped stores.
+- **Why no node can tell.** Take a run in which the stores on the far side are only down. The old side sees the same in both. It has most members and most stores, and must serve.
 - **The promises.** Crashes, pauses, restarts and partitions do not lead here. It takes a second copy of a running majority.
-- **What would close it.** A lease from half of the stores, which a cold start waits out. It rests on the rates of clocks, and stops all queries whenever over half of the stores are down, which other fault tests forbid. It was not tried.
-- **Test.** `ReplacedMemberScenesTest.norDoesAWholeLedgerThatWasStartedAnewElsewhere`, expected to fail.
+- **Tests.** `ReplacedMemberScenesTest.norDoesAWholeLedgerThatWasStartedAnewElsewhere` and the next. `norOneThatWasForcedToStartOnTheOtherStores` is expected to fail.

@@ -1,9 +1,10 @@
-# A commit of very many new graphs holds up the ledger's readers
+# A commit of very many new graphs held a ledger member's event loop
 
-Status: open
+Status: fixed
 
 - **Found by** a full run of the tests, once.
 - **How it showed.** On crowded cores, a load of 124,900 new graphs into a `--no-copy` store held a ledger member's event loop for a second.
-- **Cause.** The names now [commit with their load](refused-load-gives-graphs-homes.md), in one entry, which is executed under the lock that readers take. Each digest was also matched against a pattern several times.
-- **What was tried.** Digests are now told by their bytes. The gain was not measured, and the lock is still held for the whole entry.
-- **Test.** None, since it shows only in time. `ConcealedNamesTest.manyDigestsLeadToAPrefixWhileTheListHasRoom` met it while setting up. That test is about prefixes, and now makes those graphs in ten loads, so it no longer shows this.
+- **Cause.** The names [commit with their load](refused-load-gives-graphs-homes.md), in one entry, which was executed under a lock that event loops took.
+- **Tried first.** Telling digests by their bytes, which left the lock in place.
+- **Fix.** No lock is held during an execution. A reader that meets one is answered after it. A query that must see the commit still waits for its gateway to apply it.
+- **Tests.** `MachineTest`. `ConcealedNamesTest.manyDigestsLeadToAPrefixWhileTheListHasRoom` makes those graphs in one load again.

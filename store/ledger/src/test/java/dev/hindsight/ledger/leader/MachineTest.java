@@ -23,15 +23,16 @@ class MachineTest {
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aReaderThatMeetsAnExecutionIsNotBlockedAndSeesAllOfIt() {
     KeptLog log = new KeptLog(Outline.EMPTY, new LedgerState(Writes.LAYOUT));
+    log.begin(List.of(new Command.Begin(6, Release.SECOND_LEVEL, null)), 0);
     log.begin(List.of(new Command.Begin(7, Release.SECOND_LEVEL, null)), 0);
     Machine machine =
         new Machine(Machine.RECENT_BYTES, new MemberGuard(7, MemberIdentity.first("m")));
     machine.restore(log.image());
     Thread executor =
-        new Thread(() -> machine.commit(1, new Proposal(1, 1, 0, 0, false, new byte[0])));
+        new Thread(() -> machine.commit(1, new Proposal(1, 2, 0, 0, false, new byte[0])));
     CompletableFuture<Long> era;
 
-    // The execution tells the feed of each command, and so stops here.
+    // The execution tells the feed of each new version, and so stops here.
     synchronized (machine.feed()) {
       executor.start();
       while (!isBlockedByMe(executor)) {
