@@ -9,3 +9,4 @@ Status: fixed
 - **Test.** `PromotionTest.aRetiredPrimaryGivesNoOldAnswers`.
 - **Not chosen.** Failing `/ready` at the retirement. `promote` reaches the primary through its balancer, which would drop it amid the handover. A second run would then take it for lost.
 - **Limit.** A gateway of 0.4.0 still answers.
+- **Also.** A write through a gateway that had not yet heard of the retirement got 400. It now gets 409 `STANDBY`.

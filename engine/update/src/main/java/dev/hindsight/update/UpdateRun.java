@@ -300,6 +300,9 @@ final class UpdateRun {
         .map(Quad::graph)
         .filter(graph -> !isSpared(graph))
         .forEach(graphs::add);
+    // The change stream cannot tell an own graph that is emptied from one that is written again.
+    Store.idsIn(unlisted & ~(target.isAllNamed() ? store.mask() : 0))
+        .forEach(id -> pending.unplaced().graph(context.catalog().layout().store(id).graph()));
     Found spared = new Found(false);
     if (target.isAllNamed()) {
       graphs.remove(store.graph());

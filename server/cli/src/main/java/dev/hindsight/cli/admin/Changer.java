@@ -206,7 +206,12 @@ final class Changer implements AutoCloseable {
     awaitReplica(shard, node);
     if (voting && !shard.voters().contains(node)) {
       Mirrors.noteAll(operator);
-      amend(new LayoutChange.AddVoter(shard.id(), node));
+      // A drain may be making it a voter too.
+      amend(
+          now ->
+              now.layout().shard(shard.id()).voters().contains(node)
+                  ? Optional.empty()
+                  : Optional.of(new LayoutChange.AddVoter(shard.id(), node)));
     }
     announceReplica(shard, node, voting);
   }

@@ -2,6 +2,7 @@ package dev.hindsight.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Slice;
 import dev.hindsight.gateway.write.PatchReplay;
 import dev.hindsight.ledger.VersionSpan;
@@ -71,17 +72,18 @@ final class RepairPatch {
   /** Adds the quads that the bad write deleted, if no later write has named or cleared them. */
   void undelete() throws IOException {
     try (LastRows rows = new LastRows(Path.of(System.getProperty("java.io.tmpdir")))) {
-      readStanding(
-          later.all,
-          later::intended,
-          line -> {
-            if (line.isQuad()) {
-              add(rows, line, OVERRIDDEN);
-            }
-          });
       List<String> stores = storesOfBad();
       for (int place = 0; place < stores.size(); place++) {
         int own = place;
+        readStanding(
+            stores.get(own),
+            later.all,
+            later.intended(stores.get(own)),
+            line -> {
+              if (line.isQuad()) {
+                add(rows, line, OVERRIDDEN);
+              }
+            });
         readMissed(
             stores.get(own), later.intended(stores.get(own)), line -> add(rows, line, OVERRIDDEN));
         readBad(
@@ -181,8 +183,9 @@ final class RepairPatch {
   private void copy(VersionSpan writes) throws IOException {
     // Of several stores' rows some undone ones may stand, and then need their rollback's too.
     readStanding(
+        store,
         writes,
-        each -> store == null ? List.of(writes) : later.applied(each),
+        store == null ? List.of(writes) : later.applied(store),
         line -> out.accept(line.text()));
   }
 
@@ -215,12 +218,14 @@ final class RepairPatch {
           List.of(),
           line -> {
             if (line.kind() == ChangeLine.Kind.DELETE
-                && (emptied || cleared.contains(line.graph()))) {
+                && (cleared.contains(line.graph())
+                    || (emptied && !line.graph().equals(Store.GRAPH_PREFIX + from)))) {
               rows.accept(line);
             }
           });
     }
-    if (!emptied && !writes.isEmpty()) {
+    // These also tell whether an emptying was meant for the store's own graph.
+    if (!writes.isEmpty()) {
       readBad(
           from,
           writes.stream().flatMap(span -> Stream.of("missed-by", span.toString())).toList(),
@@ -241,20 +246,18 @@ final class RepairPatch {
     }
   }
 
-  /** Leaves out the rows of writes that do not stand. Rows name no store, so one speaks for all. */
+  /** Reads some writes, without the rows of those that do not stand. */
   private void readStanding(
-      VersionSpan writes, Function<String, List<VersionSpan>> standing, Consumer<ChangeLine> lines)
+      @Nullable String from,
+      VersionSpan writes,
+      List<VersionSpan> standing,
+      Consumer<ChangeLine> lines)
       throws IOException {
-    Map<String, List<VersionSpan>> byStore = new HashMap<>();
-    try (ChangesAnswer stream = ask(store, writes.after(), writes.through(), List.of())) {
-      long version = 0;
+    try (ChangesAnswer stream = ask(from, writes.after(), writes.through(), List.of())) {
       boolean stands = false;
       for (ChangeLine line = stream.nextLine(); line != null; line = stream.nextLine()) {
         if (line.kind() == ChangeLine.Kind.VERSION) {
-          version = line.version();
-          stands = false;
-        } else if (line.kind() == ChangeLine.Kind.STORE) {
-          stands |= VersionSpan.anyHas(byStore.computeIfAbsent(line.value(), standing), version);
+          stands = VersionSpan.anyHas(standing, line.version());
         }
         if (stands || !line.isQuad()) {
           lines.accept(line);

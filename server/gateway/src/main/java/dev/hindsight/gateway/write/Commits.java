@@ -9,6 +9,7 @@ import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Outages;
 import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -463,6 +464,7 @@ public final class Commits {
           "what replaces store %s has a graph that now lives in another".formatted(store.name()));
     }
     pending.unplaced().namedGraphs();
+    pending.unplaced().graph(store.graph());
     // Nothing can be read of a fenced store. The ledger knows whether it is being salvaged.
     Write rest =
         (call.catalog().outages().fenced() & store.mask()) != 0
@@ -561,6 +563,12 @@ public final class Commits {
       if (failure.code() != ErrorCode.WRITE_OUTCOME_UNKNOWN
           && failure.code() != ErrorCode.INTERNAL) {
         exchange.outcomeIfFailed(ErrorCode.WRITE_NOT_APPLIED);
+      }
+      if (failure.code() == ErrorCode.BAD_REQUEST
+          && Stream.of(Standby.REFUSAL, Standby.RETIREMENT)
+              .anyMatch(failure.getMessage()::contains)) {
+        // The ledger knew it before this gateway.
+        throw new HindsightException(ErrorCode.STANDBY, failure.getMessage(), failure);
       }
       if (failure.getMessage().contains(Outages.HOMES_UNKNOWN)) {
         // The ledger names no store, since it does not know who may hear of one.

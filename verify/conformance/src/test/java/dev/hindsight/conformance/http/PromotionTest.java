@@ -162,11 +162,13 @@ class PromotionTest extends OnTwoClusters {
   @Test
   void aRetiredPrimaryGivesNoOldAnswers() throws Exception {
     attach();
+    Client unaware = first.gateway();
     for (int cached = 0; cached < 3; cached++) {
       primary.query("ASK { ?s ?p ?o }").ok();
     }
     assertEquals(0, run(other, "promote"));
     write(other, 0).ok();
+    assertEquals("409 STANDBY", write(unaware, 1).problem());
     assertEquals("409 STANDBY", primary.query("ASK { ?s ?p ?o }").problem());
     for (String read : List.of("/data", "/data?graph=urn:g", "/changes?wait=1&since=" + newest())) {
       assertEquals("409 STANDBY", primary.get(read).problem());

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the commands of docs/runbooks/undo-delete.md as they are printed. */
 class UndoRunbookTest extends OnTwoClusters {
@@ -286,6 +287,28 @@ class UndoRunbookTest extends OnTwoClusters {
         });
   }
 
+  @ParameterizedTest
+  @FieldSource("WAYS")
+  void aLaterClearOfNamedGraphsKeepsNothingOutOfTheDefaultGraph(String heading) throws IOException {
+    for (String clear : List.of("CLEAR NAMED", "CLEAR ALL")) {
+      for (Client client : List.of(primary, other)) {
+        client.send("POST", "/claim?store=a&prefix=urn:doc:").ok();
+        client.update("INSERT DATA { <urn:drug:1> <urn:dose> 'default' }").ok();
+      }
+      assertUndone(heading, client -> client.update(clear).ok());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void theReplayOfAClearOfNamedGraphsAddsNothing() throws IOException {
+    primary.send("POST", "/claim?store=a&prefix=urn:doc:").ok();
+    long bad = version(primary.send("POST", "/load", "text/turtle", OnSmallCluster.numbered(3000)));
+    primary.update("CLEAR NAMED").ok();
+    runSection("Roll the store back", "a", bad);
+    assertEquals(0, export(primary).size());
+  }
+
   @Test
   void aRepairThatCannotKnowALaterDeleteSaysSo() {
     fill(primary);
@@ -312,7 +335,10 @@ class UndoRunbookTest extends OnTwoClusters {
           long junk =
               version(client.send("POST", "/load", "text/turtle", OnSmallCluster.numbered(3000)));
           client.update("DROP GRAPH <urn:dropped>").ok();
-          client.update("INSERT DATA { GRAPH <urn:kept> { <urn:drug:1> <urn:dose> 'old' } }").ok();
+          client
+              .update(
+                  "INSERT DATA { GRAPH <urn:kept> { <urn:drug:1> <urn:dose> 'old' } GRAPH <urn:store:b> { <urn:s> <urn:p> 1 } }")
+              .ok();
           client.update("DELETE DATA { <urn:drug:2> <urn:dose> 'old' }").ok();
           client.send("POST", "/rollback?store=a&to=" + (junk - 1)).ok();
         });
