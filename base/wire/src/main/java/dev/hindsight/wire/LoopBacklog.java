@@ -1,7 +1,8 @@
 package dev.hindsight.wire;
 
-import java.util.PriorityQueue;
+import java.util.LinkedHashSet;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fibers that wait for one event loop, or are about to. A loop has two such backlogs: the light
@@ -11,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class LoopBacklog {
   /** A shorter wait in the queue may be one pause of the process, and says little. */
-  private static final long TELLING_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  static final long TELLING_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** A newcomer is not expected to wait more than so many times as long as the eldest has. */
   private static final int MOST_GROWTH = 4;
@@ -35,6 +36,9 @@ public final class LoopBacklog {
 
     private int pending;
     private long pendingNanos;
+
+    /** Its fibers that are ready, in the order in which they became so. */
+    private final LinkedHashSet<Fiber> ready = new LinkedHashSet<>();
 
     /** One fiber that met a pause must not make the whole queue behind it look dear. */
     void learn(long heldNanos, long usedNanos) {
@@ -101,14 +105,20 @@ public final class LoopBacklog {
    * leave out all else that the loop does, so a new or starved process is far slower than they say.
    */
   public long waitByEldest(Share share, long now) {
+    Part part = partOf(share);
+    if (part.ready.isEmpty()) {
+      return 0;
+    }
+    // The eldest go first, so those that come back from a stalled store starve the others.
     return Math.max(
-        waitIn(share.ready.get(slow ? RunQueue.SLOW : 0), partOf(share), now),
-        waitIn(share.ready.get(slow ? RunQueue.OVERDUE : 1), partOf(share), now));
+        waitBehind(part.ready.getFirst(), part, now),
+        Math.max(
+            waitBehind(share.ready.get(slow ? RunQueue.SLOW : 0).peek(), part, now),
+            waitBehind(share.ready.get(slow ? RunQueue.OVERDUE : 1).peek(), part, now)));
   }
 
-  /** A backlog that holds more than have ended while its eldest waited has grown. */
-  private long waitIn(PriorityQueue<Fiber> line, Part part, long now) {
-    Fiber eldest = line.peek();
+  /** A backlog that holds more than have ended while a fiber waited has grown. */
+  private long waitBehind(@Nullable Fiber eldest, Part part, long now) {
     if (eldest == null) {
       return 0;
     }
@@ -118,17 +128,23 @@ public final class LoopBacklog {
     return waited > TELLING_WAIT_NANOS ? (long) ((double) waited * growth) : 0;
   }
 
-  /** Counts the fiber until its next step. One that has taken long will again. */
+  /** Counts a fiber that is ready, until its next step. */
   void add(Fiber fiber) {
+    expect(fiber);
+    partOf(fiber.share).ready.add(fiber);
+  }
+
+  /** One that has taken long will again. */
+  private void expect(Fiber fiber) {
     long used = Math.max(1, fiber.usedNanos);
     fiber.backlog = this;
     fiber.expectedNanos = Math.max(partOf(fiber.share).usualNanos - used, used);
     tally(fiber, 1);
   }
 
-  /** The same for one that will be ready soon. */
+  /** Counts one that will be ready soon. */
   void addAway(Fiber fiber, long now) {
-    add(fiber);
+    expect(fiber);
     fiber.isAway = true;
     fiber.leftAtNanos = now;
     countAway(fiber, 1);
@@ -138,6 +154,8 @@ public final class LoopBacklog {
     if (fiber.isAway) {
       fiber.isAway = false;
       countAway(fiber, -1);
+    } else {
+      partOf(fiber.share).ready.remove(fiber);
     }
     tally(fiber, -1);
     fiber.backlog = null;

@@ -24,6 +24,9 @@ import java.util.stream.Stream;
  * the rest queue. So a loop that is behind still reads its sockets, and its backlog is here, where
  * it can be counted.
  *
+ * <p>What a loop does between two turns, such as refusing requests, may take far longer than a
+ * turn. So once light fibers have waited for long, a turn lasts as long as the gap before it.
+ *
  * <p>Light queries also need cores in the kernel and in other processes. So on a machine that has
  * none idle, long fibers rest, the more so the busier the loop is with light ones.
  *
@@ -50,6 +53,8 @@ public final class RunQueue {
 
   private static final long TURN_NANOS = 4_000_000;
   private static final long SHORT_TURN_NANOS = 1_000_000;
+
+  private static final long LONGEST_TURN_NANOS = 50_000_000;
 
   /** After this long between two fibers, the loop has most likely looked at its sockets. */
   private static final long GAP_NANOS = 200_000;
@@ -95,6 +100,11 @@ public final class RunQueue {
 
   private boolean drainDue;
   private boolean restTimed;
+
+  /** When its last turn ended, and whether a light fiber of that turn had waited for long. */
+  private long drainedNanos;
+
+  private boolean starved;
   private long spentNanos;
   private long ranUntilNanos = System.nanoTime();
 
@@ -313,12 +323,18 @@ public final class RunQueue {
   /** Lower levels get one slice between two looks at the sockets, or more if they are owed it. */
   private void drain() {
     long start = System.nanoTime();
+    long owedNanos = starved ? Math.min(start - drainedNanos, LONGEST_TURN_NANOS) : 0;
+    starved = false;
     try {
       int level = nextLevel(start);
       while (level >= 0) {
         runNext(level);
-        level = ranUntilNanos - start < turnNanos() ? nextLevel(ranUntilNanos) : -1;
-        if (level > 0 && turns.getFirst().isEmpty() && virtualNanos[level] >= virtualNanos[0]) {
+        boolean owed = ranUntilNanos - start < owedNanos;
+        level = owed || ranUntilNanos - start < turnNanos() ? nextLevel(ranUntilNanos) : -1;
+        if (!owed
+            && level > 0
+            && turns.getFirst().isEmpty()
+            && virtualNanos[level] >= virtualNanos[0]) {
           break;
         }
       }
@@ -326,6 +342,7 @@ public final class RunQueue {
       drainDue = false;
       spentNanos = 0;
       long now = System.nanoTime();
+      drainedNanos = now;
       if (nextLevel(now) >= 0) {
         drainSoon();
       } else if (!turns.get(LONG).isEmpty() && !restTimed) {
@@ -374,6 +391,10 @@ public final class RunQueue {
       turns.get(level).add(share);
     }
     fiber.stepInTurn(level);
+    starved |=
+        level < SLOW
+            && fiber.queuedNanos > LoopBacklog.TELLING_WAIT_NANOS
+            && !share.account.isLimited();
   }
 
   private void suspend(Share share, int level, long nanos) {

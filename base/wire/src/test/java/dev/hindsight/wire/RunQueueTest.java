@@ -265,6 +265,63 @@ class RunQueueTest {
     assertEquals(0, nanos.getLast());
   }
 
+  /** As when a store that had stalled answers the queries of some seconds at once. */
+  @Test
+  void aWaitShowsThoughAnOlderFiberHasJustComeBack() {
+    Share share = new Share(new CpuAccount());
+    Function<CompletableFuture<Boolean>, Supplier<Boolean>> queuesAfter =
+        reply ->
+            () -> {
+              Fiber.join(share);
+              Fiber.charge(2 * MILLI);
+              Fiber.await(reply);
+              Fiber.queueUp();
+              return true;
+            };
+    Callable<Long> wait =
+        () -> {
+          CompletableFuture<Boolean> stalled = new CompletableFuture<>();
+          Fiber.start(own.next(), queuesAfter.apply(stalled));
+          Fiber.start(own.next(), queuesAfter.apply(CompletableFuture.completedFuture(true)));
+          Fiber.sleepNanos(300 * MILLI);
+          stalled.complete(true);
+          return RunQueue.of(own.next()).light().waitNanos(share, System.nanoTime());
+        };
+    assertTrue(own.submit(wait).syncUninterruptibly().getNow() >= 300 * MILLI);
+  }
+
+  @Test
+  void fibersThatHaveWaitedForLongGetAsMuchTimeAsTheLoopsOtherWork() {
+    Share share = new Share(new CpuAccount());
+    long[] gapEnd = {System.nanoTime()};
+    List<Long> turns = new ArrayList<>();
+    CompletableFuture<Boolean> other = new CompletableFuture<>();
+    Runnable otherWork =
+        () -> {
+          if (turns.size() < 20) {
+            turns.add(System.nanoTime() - gapEnd[0]);
+            Fiber.sleepNanos(50 * MILLI);
+            gapEnd[0] = System.nanoTime();
+          } else {
+            other.complete(true);
+          }
+        };
+    for (int i = 0; i < 2000; i++) {
+      Fiber.start(
+          own.next(),
+          () -> {
+            Fiber.join(share);
+            Fiber.charge(2 * MILLI);
+            Fiber.queueUp();
+            LockSupport.parkNanos(other.isDone() ? 0 : MILLI);
+            return true;
+          });
+    }
+    var _ = own.scheduleWithFixedDelay(otherWork, 0, 1, TimeUnit.NANOSECONDS);
+    other.join();
+    assertTrue(turns.stream().filter(nanos -> nanos >= 25 * MILLI).count() >= 4, turns.toString());
+  }
+
   @Test
   void aCrowdOfFibersThatWakeTogetherLetsTheLoopTurn() {
     assertOvertakesACrowd(loop -> mark -> loop.schedule(mark, 0, TimeUnit.NANOSECONDS));

@@ -1,6 +1,7 @@
 package dev.hindsight.gateway.admission;
 
 import dev.hindsight.catalog.Store;
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /**
  * How far behind each store is with this gateway's small writes. The queue for commits cannot tell,
@@ -43,7 +45,24 @@ final class CommitLags {
     this.isDown = isDown;
   }
 
-  /** {@code stores} is a mask, here and below. */
+  /** Runs a commit. {@code stores} is a mask, here and below. */
+  long timed(long stores, Supplier<Long> commit) {
+    long beganNanos = System.nanoTime();
+    began(stores, beganNanos);
+    try {
+      long version = commit.get();
+      reached(stores, true);
+      return version;
+    } catch (HindsightException failure) {
+      if (failure.code() == ErrorCode.WRITE_NOT_APPLIED) {
+        reached(stores, false);
+      }
+      throw failure;
+    } finally {
+      ended(stores, beganNanos, System.nanoTime());
+    }
+  }
+
   synchronized void began(long stores, long now) {
     for (long rest = stores; rest != 0; rest &= rest - 1) {
       int store = Long.numberOfTrailingZeros(rest);

@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.admission;
 
-import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Refusal;
 import dev.hindsight.gateway.admission.Admission.Kind;
@@ -133,7 +132,7 @@ public abstract class Job implements Congestion, AutoCloseable {
       boolean full = entering && of == Kind.WRITE && !seat.mayWrite(now);
       resources.judge(shareOf(of), admission.snapshots().nanos(), full, leftNanos, now);
       if (of == Kind.WRITE) {
-        resources.judgeSlow(seat.writes, leftNanos, now);
+        resources.judgeSlow(seat.writes, 0, leftNanos, now);
         resources.commits.screen(seat.client, leftNanos);
       } else if (entering && of == Kind.LIGHT) {
         seat.queryAdmitted();
@@ -194,19 +193,9 @@ public abstract class Job implements Congestion, AutoCloseable {
     } catch (Refusal refusal) {
       throw lags.explain(stores, admission.snapshots().explain(refusal));
     }
-    long beganNanos = System.nanoTime();
-    lags.began(stores, beganNanos);
     try {
-      long version = commit.get();
-      lags.reached(stores, true);
-      return version;
-    } catch (HindsightException failure) {
-      if (failure.code() == ErrorCode.WRITE_NOT_APPLIED) {
-        lags.reached(stores, false);
-      }
-      throw failure;
+      return lags.timed(stores, commit);
     } finally {
-      lags.ended(stores, beganNanos, System.nanoTime());
       permit.release();
     }
   }
@@ -279,6 +268,8 @@ public abstract class Job implements Congestion, AutoCloseable {
             Fiber.chargedNanos(),
             timing);
     timing = own;
+    reportedNanos = 0;
+    resumePace();
     if (own.meter.isSlow()) {
       judgeAsSlow();
     }
@@ -291,7 +282,8 @@ public abstract class Job implements Congestion, AutoCloseable {
     judgedAsSlow = true;
     if (first && kind != null && isRefusable() && !isAnswering()) {
       try {
-        resources.judgeSlow(shareOf(kind), leftNanos(), System.nanoTime());
+        long now = System.nanoTime();
+        resources.judgeSlow(shareOf(kind), seat.slowWaitNanos(now), leftNanos(), now);
       } catch (Refusal refusal) {
         throw admission.snapshots().explain(refusal);
       }
@@ -334,8 +326,13 @@ public abstract class Job implements Congestion, AutoCloseable {
         becomeHeavy(own, false);
         return true;
       }
-      if (heavy != null && usedNanos - reportedNanos > RunQueue.LONG_NANOS / 10) {
-        report(heavy, own.meter, usedNanos);
+      if (usedNanos - reportedNanos > RunQueue.LONG_NANOS / 10) {
+        countPace(usedNanos);
+        if (heavy != null) {
+          report(heavy, own.meter, usedNanos);
+        } else if (admission.isStrained()) {
+          seat.slowQueryWaited(waits.nanos(), System.nanoTime());
+        }
       }
     } catch (HindsightException refusal) {
       stop(refusal);
@@ -344,16 +341,19 @@ public abstract class Job implements Congestion, AutoCloseable {
     return false;
   }
 
-  /** Tells the queue how a heavy run is getting on, and refuses one that cannot end in time. */
-  private void report(Permit permit, ShapeCosts.Meter meter, long usedNanos) {
-    // Heavy queries also wait for each other on replicas, which shows only in their pace.
-    if (resources.heavy.held() > 1 && !seat.client.isLimited()) {
+  /** In a crowd, queries also wait for each other on replicas, which shows only in their pace. */
+  private void countPace(long usedNanos) {
+    if ((resources.heavy.held() > 1 || admission.isStrained()) && !seat.client.isLimited()) {
       waits.countFrom(reportedMark + usedNanos - reportedNanos);
     }
     reportedNanos = usedNanos;
     resumePace();
+  }
+
+  /** Tells the queue how a heavy run is getting on, and refuses one that cannot end in time. */
+  private void report(Permit permit, ShapeCosts.Meter meter, long usedNanos) {
     double speed = heavySpeed();
-    permit.expect(meter.leftNanos(usedNanos), Math.min(speed, permit.speedAfter(usedNanos)));
+    permit.report(usedNanos, meter.leftNanos(usedNanos), speed);
     long leftNanos = leftNanos();
     if (!isAnswering()
         && isHeldUp()
@@ -408,8 +408,6 @@ public abstract class Job implements Congestion, AutoCloseable {
       // It would be overdue at once, and go before those that are nearer their deadlines.
       Fiber.endWithin(leftNanos());
     }
-    reportedNanos = 0;
-    resumePace();
     Fiber.becomeLong();
     return queues;
   }

@@ -108,6 +108,8 @@ public final class Permits {
     private State state = State.WAITING;
     private long work;
     private long sinceNanos;
+    private long reportedNanos;
+    private long longestStepNanos;
 
     private Permit(Line line, long work, long leftNanos, long now) {
       this.line = line;
@@ -134,21 +136,21 @@ public final class Permits {
       }
     }
 
-    long heldNanos() {
+    /** For how long it had been held at its last report, less one step, which may be a pause. */
+    long workingNanos() {
       synchronized (Permits.this) {
-        return clock.nanos() - sinceNanos;
+        return reportedNanos - sinceNanos - longestStepNanos;
       }
     }
 
-    /** The speed of all holders together, if they get on as this one has with its work so far. */
-    double speedAfter(long workNanos) {
-      return (double) Math.max(1, held()) * (double) workNanos / (double) Math.max(1, heldNanos());
-    }
-
-    /** Says how much of its work is left, and at what speed all holders' work is done just now. */
-    void expect(long left, double speed) {
+    /** Says how much of its work is done and left, and the most speed that all holders can get. */
+    void report(long done, long left, double mostSpeed) {
       synchronized (Permits.this) {
-        line.noteSpeed(speed, clock.nanos());
+        long now = clock.nanos();
+        longestStepNanos = Math.max(longestStepNanos, now - reportedNanos);
+        reportedNanos = now;
+        double ownSpeed = (1.0 + (double) done) / (1.0 + (double) workingNanos());
+        line.noteSpeed(Math.min(mostSpeed, Math.max(1, held.size()) * ownSpeed), now);
         if (state != State.GONE) {
           count(line, left - work);
           work = left;
@@ -327,6 +329,7 @@ public final class Permits {
   private void hold(Permit permit, long now) {
     permit.state = State.HELD;
     permit.sinceNanos = now;
+    permit.reportedNanos = now;
     permit.line.held++;
     held.add(permit);
   }

@@ -129,7 +129,7 @@ final class ShapeCosts {
           knownNanos > 0
               ? knownNanos / (double) Math.max(1, usedNanos)
               : LEAST_REST * (double) rank;
-      return rest * (double) permit.heldNanos();
+      return rest * (double) permit.workingNanos();
     }
 
     /** Hears that the run goes on, and says, once, that it has turned out heavy. */

@@ -28,6 +28,7 @@ class LongWorkTest extends Simulation {
   private long timeoutNanos = PATIENT;
   private int slowdown = 1;
   private int unseenSlowdown = 1;
+  private long stalledUntil;
   private int refused;
   private long latestRefusalNanos;
 
@@ -68,8 +69,7 @@ class LongWorkTest extends Simulation {
   private void compute(Permit permit, ShapeCosts.Meter meter, long used, long all, long arrival) {
     double speed = 1.0 / slowdown;
     long age = now - arrival;
-    permit.expect(
-        meter.leftNanos(used), used == 0 ? speed : Math.min(speed, permit.speedAfter(used)));
+    permit.report(used, meter.leftNanos(used), speed);
     if (used >= all) {
       latencies.add(now - arrival);
       meter.end(used, true, false);
@@ -81,7 +81,7 @@ class LongWorkTest extends Simulation {
       permit.release();
     } else {
       after(
-          SLICE * slowdown * unseenSlowdown * heavy.held(),
+          Math.max(0, stalledUntil - now) + SLICE * slowdown * unseenSlowdown * heavy.held(),
           () -> compute(permit, meter, used + SLICE, all, arrival));
     }
   }
@@ -165,6 +165,15 @@ class LongWorkTest extends Simulation {
     run();
     assertAllInTime();
     assertTrue(latencies.size() >= 40, latencies.size() + " served");
+  }
+
+  @Test
+  void aReplicasPauseRefusesNoneThatHaveTheTime() {
+    burst("shape", SECOND, 1);
+    timeoutNanos = 12 * SECOND;
+    stalledUntil = now + 3 * SECOND;
+    burst("shape", SECOND, 6);
+    assertEquals(0, refused);
   }
 
   /** As when several loops send their work to one replica. */
