@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every cut or damaged archive is refused, or loads whole. */
 class DamagedArchivesTest {
@@ -251,5 +252,12 @@ class DamagedArchivesTest {
       byte[] file = Arrays.copyOf(member, members * member.length);
       assertThrows(HindsightException.class, () -> Reading.of(file, FILE));
     }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void norAreTheyIfTheyEndWithABlock() throws IOException {
+    byte[] file = Arrays.copyOf(packed("gz", triples("a", 5)), 512);
+    assertThrows(HindsightException.class, () -> Reading.of(file, FILE));
   }
 }

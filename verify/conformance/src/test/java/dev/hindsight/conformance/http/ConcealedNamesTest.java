@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Folders;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -12,14 +13,18 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The names in store b, which may not be copied, stay on its node, and all else works as ever. */
 class ConcealedNamesTest extends OnSmallCluster {
@@ -57,6 +62,28 @@ class ConcealedNamesTest extends OnSmallCluster {
     for (String node : List.of("a", "ledger")) {
       assertEquals(List.of(), filesWithSecrets(cluster.auditFile().resolveSibling(node)));
     }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aLoadLeavesNoSegmentOnItsGatewaysDisk() {
+    List<Path> found = new CopyOnWriteArrayList<>();
+    beforeCommit.set(
+        () ->
+            Stream.of(
+                    cluster
+                        .auditFile()
+                        .getParent()
+                        .toFile()
+                        .listFiles((_, name) -> name.startsWith("gateway-")))
+                .flatMap(
+                    gateway -> Stream.of(gateway.listFiles((_, name) -> name.startsWith("load-"))))
+                .flatMap(
+                    load -> FileUtils.listFiles(load, new String[] {"segment"}, false).stream())
+                .map(File::toPath)
+                .forEach(found::add));
+    wary.send("POST", "/load?store=b", "text/turtle", numbered(3000)).ok();
+    assertEquals(List.of(), found);
   }
 
   private static List<Path> filesWithSecrets(Path path) throws IOException {
