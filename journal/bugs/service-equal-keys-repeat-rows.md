@@ -8,3 +8,4 @@ Status: fixed
 - **Fix.** Such keys are numbered, and a solution counts only if it has its own key's terms.
 - **Test.** `ServiceAsOneCallTest.keysThatTheEndpointTakesForOneRepeatNoRow`
 - **Notes.** An endpoint that matches by value and gives each key back as it was sent is believed.
+- **Since then,** one rule has replaced this fix: [keys only narrow](../service.md#keys-only-narrow).

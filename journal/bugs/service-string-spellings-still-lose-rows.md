@@ -7,3 +7,4 @@ Status: fixed
 - **Cause.** [The fix](service-string-keys-miss-typed-strings.md) guessed the kind of endpoint from repeats.
 - **Fix.** The endpoint is asked once whether they are one term. Cost: one more request for a `SERVICE` with string keys.
 - **Test.** `ServiceAsOneCallTest.aStringFindsItsMatchesOnceInEitherSpelling`.
+- **Since then,** one rule has replaced this fix: [keys only narrow](../service.md#keys-only-narrow).

@@ -7,3 +7,4 @@ Status: fixed
 - **Cause.** The fix for service-equal-keys-repeat-rows numbers its keys in a variable of that name.
 - **Fix.** The name has a random ending.
 - **Test.** `ServiceAsOneCallTest.aBodyMayUseAnyNameForItsVariables`
+- **Since then,** one rule has replaced this fix: [keys only narrow](../service.md#keys-only-narrow).

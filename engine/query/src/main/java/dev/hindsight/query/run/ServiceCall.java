@@ -13,7 +13,6 @@ import dev.hindsight.operators.Deadline;
 import dev.hindsight.operators.JoinTable;
 import dev.hindsight.operators.Sink;
 import dev.hindsight.query.plan.Leaves;
-import dev.hindsight.query.run.RemoteService.Keys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -120,7 +119,7 @@ final class ServiceCall {
     boolean ask() {
       try {
         if (waiting.stream().anyMatch(request -> request.keys().variables().isEmpty())) {
-          settle(fetch(Keys.NONE, use.limit(), run.query().deadline()), true);
+          settle(fetch(ServiceKeys.NONE, use.limit(), run.query().deadline()), true);
         } else if (!triedSmall && !usedUnique && keys > (silent ? KEYS_PER_REQUEST : MANY_KEYS)) {
           triedSmall = true;
           settle(trial(deadline -> fetchBelow(SMALL_ANSWER_ROWS, deadline)), false);
@@ -256,7 +255,7 @@ final class ServiceCall {
   }
 
   private @Nullable Answer fetchBelow(int rows, Deadline deadline) {
-    Answer answer = fetch(Keys.NONE, rows, deadline);
+    Answer answer = fetch(ServiceKeys.NONE, rows, deadline);
     if (answer != null && answer.table.size() >= rows) {
       release(answer);
       return null;
@@ -265,7 +264,7 @@ final class ServiceCall {
   }
 
   /** Null if the endpoint cut its answer short. */
-  private @Nullable Answer fetch(Keys some, long limit, Deadline deadline) {
+  private @Nullable Answer fetch(ServiceKeys some, long limit, Deadline deadline) {
     JoinTable table = new JoinTable(slots);
     RemoteService.End end = null;
     try {

@@ -1,5 +1,10 @@
 package dev.hindsight.query.run;
 
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.sparql.ParseMeter;
+import dev.hindsight.sparql.ServiceBody;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Algebra;
@@ -41,6 +46,9 @@ final class ServiceOperator implements Operator {
   private final Leaves.ServiceUse use;
   private final List<String> names;
   private final int[] slots;
+
+  /** Parsed when the first keys are sent. */
+  private volatile @Nullable ServiceBody body;
 
   ServiceOperator(Algebra.Service service, Leaves.ServiceUse use) {
     this.service = service;
@@ -86,7 +94,21 @@ final class ServiceOperator implements Operator {
   }
 
   private RemoteService remote(QueryRun run, String address) {
-    return new RemoteService(run, address, service.query(), names);
+    return new RemoteService(run, address, service.query(), names, () -> body(run));
+  }
+
+  private ServiceBody body(QueryRun run) {
+    ServiceBody known = body;
+    if (known == null) {
+      try (MemoryAccount.Holding held = run.account().open()) {
+        AtomicLong bytes = new AtomicLong();
+        known =
+            ParseMeter.during(
+                more -> held.resize(bytes.addAndGet(more)), () -> ServiceBody.of(service.query()));
+      }
+      body = known;
+    }
+    return known;
   }
 
   private boolean stream(QueryRun run, RemoteService remote, Batch unit, Sink sink) {

@@ -1,5 +1,6 @@
 package dev.hindsight.query.run;
 
+import java.util.UUID;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
@@ -18,41 +19,37 @@ import java.util.stream.IntStream;
  *
  * @param rowsOfKeys for each key, the rows of the input that have it
  */
-record ServiceRequest(RemoteService.Keys keys, List<int[]> rowsOfKeys) {
+record ServiceRequest(ServiceKeys keys, List<int[]> rowsOfKeys) {
   /** A key's list and its array of rows; and a term, besides its text. */
   private static final int KEY_BYTES = 128;
 
   private static final int TERM_BYTES = 48;
 
-  /** Which variables a row binds, and which to blank nodes. */
-  private record Form(List<String> variables, BitSet blanks) {}
-
-  /** One for the rows of each form. */
+  /** One for the rows that bind the same variables. */
   static List<ServiceRequest> of(QueryRun run, Batch input, List<String> names, int[] slots) {
-    Map<Form, Map<List<Term>, IntStream.Builder>> rows = new LinkedHashMap<>();
+    Map<List<String>, Map<List<Term>, IntStream.Builder>> rows = new LinkedHashMap<>();
     for (int row = 0; row < input.size(); row++) {
-      Form form = new Form(new ArrayList<>(), new BitSet());
+      List<String> variables = new ArrayList<>();
       List<Term> key = new ArrayList<>();
       for (int column = 0; column < slots.length; column++) {
         int id = input.value(slots[column], row);
         Term term = id == Terms.UNBOUND ? null : run.terms().term(id);
         if (term != null && (term.kind() == TermKind.BLANK || canBeWritten(term))) {
-          form.variables.add(names.get(column));
-          form.blanks.set(column, term.kind() == TermKind.BLANK);
-          key.add(form.blanks.get(column) ? RemoteService.STRANGER : term);
+          variables.add(names.get(column));
+          key.add(term.kind() == TermKind.BLANK ? ServiceKeys.STRANGER : term);
         }
       }
-      rows.computeIfAbsent(form, _ -> new LinkedHashMap<>())
+      rows.computeIfAbsent(variables, _ -> new LinkedHashMap<>())
           .computeIfAbsent(key, _ -> IntStream.builder())
           .add(row);
       run.checkpoint();
     }
     List<ServiceRequest> requests = new ArrayList<>();
     rows.forEach(
-        (form, byKey) ->
+        (variables, byKey) ->
             requests.add(
                 new ServiceRequest(
-                    new RemoteService.Keys(form.variables, List.copyOf(byKey.keySet())),
+                    new ServiceKeys(variables, List.copyOf(byKey.keySet())),
                     byKey.values().stream().map(each -> each.build().toArray()).toList())));
     return requests;
   }
@@ -79,7 +76,7 @@ record ServiceRequest(RemoteService.Keys keys, List<int[]> rowsOfKeys) {
 
   ServiceRequest part(int from, int to) {
     return new ServiceRequest(
-        new RemoteService.Keys(keys.variables(), keys.rows().subList(from, to)),
+        new ServiceKeys(keys.variables(), keys.rows().subList(from, to)),
         rowsOfKeys.subList(from, to));
   }
 

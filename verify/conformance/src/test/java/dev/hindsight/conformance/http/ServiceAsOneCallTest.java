@@ -355,7 +355,7 @@ class ServiceAsOneCallTest extends OnSmallCluster {
     String query = "SELECT ?s { VALUES ?o { " + each(450, "#") + " } SERVICE <E> { ?s :dose ?o } }";
     assertEquals(450, rows(query).size());
     assertTrue(
-        asked.stream().allMatch(text -> text.contains("VALUES ( ?o") && !text.contains("FILTER")),
+        asked.stream().allMatch(text -> text.contains("VALUES ( ?o")),
         asked::toString);
   }
 
@@ -461,18 +461,12 @@ class ServiceAsOneCallTest extends OnSmallCluster {
   }
 
   @Test
-  void aLongAnswerToAStringKeyIsNotRememberedForItsRepeats() {
+  void aLongAnswerToAStringKeyHasEachSolutionOnce() {
     hold(each(5000, ":s# :p 'x' ."));
-    List<String> asked = new CopyOnWriteArrayList<>();
-    answers =
-        query -> {
-          asked.add(query);
-          return evaluate(query);
-        };
+    cap = 5000;
     assertEquals(
         List.of("5000"),
         rows("SELECT (COUNT(*) AS ?n) { VALUES ?o { 'x' } SERVICE <E> { ?s :p ?o } }"));
-    assertFalse(asked.getLast().contains("#string"));
   }
 
   @Test
@@ -487,5 +481,97 @@ class ServiceAsOneCallTest extends OnSmallCluster {
           return evaluate(query);
         };
     assertEquals("502 SERVICE_FAILED", problem("SELECT * { SERVICE <E> { ?s :p ?o } }"));
+  }
+
+  @Test
+  void aDefaultLimitDoesNotPassForGrowthSinceTheCount() {
+    AtomicInteger asked = new AtomicInteger();
+    answers =
+        text -> {
+          hold(each(asked.getAndIncrement() == 0 ? 6 : 15, ":s# :p 1 ."));
+          return evaluate(text.contains("LIMIT") ? text : text + " LIMIT 10");
+        };
+    assertEquals(15, rows("SELECT * { SERVICE <E> { ?s :p ?o } }").size());
+  }
+
+  /** Virtuoso matches no tagged string in VALUES of several columns. */
+  @Test
+  void taggedKeysDoNotDependOnValuesOfSeveralColumns() {
+    hold(":a :label 'x'@en . :b :label 'y'@en .");
+    answers =
+        text ->
+            evaluate(
+                text.matches("(?s).*VALUES \\( \\S+ \\?.*")
+                    ? text.replaceAll("@en(?=[^,\n]*\\)\n)", "@zz")
+                    : text);
+    for (String keys : List.of("?o { 'x'@en 'y'@en }", "(?s ?o) { (:a 'x'@en) (:b 'y'@en) }")) {
+      assertEquals(
+          List.of("urn:a", "urn:b"),
+          rows("SELECT ?s { VALUES " + keys + " SERVICE <E> { ?s :label ?o } }"));
+    }
+  }
+
+  @Test
+  void aNumberThatTheEndpointPrintsRoundedJoinsAsItIsPrinted() {
+    hold(":a :mass 1.23456789e0 . :b :mass 1.23458e0 .");
+    answers =
+        text -> new String(evaluate(text), UTF_8).replace("1.23456789", "1.23457").getBytes(UTF_8);
+    assertEquals(
+        List.of("urn:a"),
+        rows("SELECT ?s { VALUES ?o { 1.23457e0 } SERVICE <E> { ?s :mass ?o } }"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "?s ?p ?o",
+        "?s :q ?x OPTIONAL { ?s :p ?o }",
+        "{ ?s :p ?o } UNION { ?s :q ?o }",
+        "{ ?s :p ?o } UNION { ?x :q ?o }",
+        "{ ?s :p ?o } UNION { ?s :q ?x }",
+        "?s :p|:q/:p ?o",
+        "?s :q ?x { SELECT ?o { ?s :p ?o } }",
+        "SELECT ?s (STR(?x) AS ?o) { ?s :p ?x }",
+        "SELECT ?s ?o { ?s :p ?o } GROUP BY ?s ?o",
+        "?s :p ?o MINUS { ?s :q :b }"
+      })
+  void keysOnlyNarrowTheAnswerOfOneCall(String body) {
+    hold(":a :p 'x', 7, :b ; :q :b . :b :p 'x'@en-GB, 007, true . :c :q 'x', 1.5e0 .");
+    remote.add(
+        remote.createResource("urn:d"),
+        remote.createProperty("urn:p"),
+        remote.createResource("http://e/a/../b"));
+    moveTo(GraphMemFactory.createDefaultGraphSameValue());
+    String service = " SERVICE <E> { " + body + " } ";
+    for (String keys :
+        List.of(
+            "VALUES ?o { 'x' 'x'@en-GB 7 '7' true 1.5e0 :b }",
+            "VALUES ?o { :b }",
+            "VALUES (?s ?o) { (:a 7) (:a 'x') (:b 7) (:c UNDEF) }",
+            "BIND(BNODE() AS ?o)",
+            "SERVICE <E> { :d :p ?o }")) {
+      assertEquals(
+          rows("SELECT ?s (STR(?o) AS ?t) { " + keys + " { SELECT * {" + service + "} LIMIT 99 } }"),
+          rows("SELECT ?s (STR(?o) AS ?t) { " + keys + service + "}"),
+          keys);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"?words", "(:label ?words 10)"})
+  void theWordsOfASearchAreBoundBeforeIt(String argument) {
+    hold("");
+    answers = text -> text.contains("* WHERE { VALUES ( ?words )") ? evaluate(text) : null;
+    String search = "?s <http://jena.apache.org/text#query> " + argument;
+    assertEquals(List.of(), rows("SELECT ?s { VALUES ?words { 'a' } SERVICE <E> { " + search + " } }"));
+  }
+
+  @Test
+  void aSearchsLimitIsTreatedAsAnyOtherLimitInsideExists() {
+    hold("");
+    String query = "SELECT ?s { VALUES ?s { :a } FILTER EXISTS { SERVICE <E> { %s } } }";
+    assertEquals(
+        problem(query.formatted("SELECT ?s { ?s :label 'a' } LIMIT 2")),
+        problem(query.formatted("?s <http://jena.apache.org/text#query> ('a' 2)")));
   }
 }

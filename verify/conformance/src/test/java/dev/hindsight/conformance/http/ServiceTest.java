@@ -180,7 +180,7 @@ class ServiceTest extends OnSmallCluster {
     assertEquals(3, allowing.rows("SELECT ?r {" + service + "} OFFSET 2 LIMIT 3").size());
     assertTrue(asked.getLast().endsWith("LIMIT 5"), asked.getLast());
     assertEquals(3, allowing.rows("SELECT DISTINCT ?s {" + service + "} LIMIT 3").size());
-    assertFalse(asked.getLast().contains("LIMIT"), asked.getLast());
+    assertTrue(asked.getLast().endsWith("LIMIT 1000000000"), asked.getLast());
   }
 
   @Test

@@ -1,0 +1,162 @@
+package dev.hindsight.query.run;
+
+import java.util.stream.DoubleStream;
+import java.util.DoubleSummaryStatistics;
+import java.util.UUID;
+import static java.util.Comparator.comparingInt;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import dev.hindsight.sparql.ServiceBody;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Values for some variables of a SERVICE's body. With no variables, it asks for the whole answer.
+ *
+ * <p>Keys only narrow an answer. The endpoint gives solutions of the body alone, in its own terms,
+ * each as often as one call would, and at least those that match a key. The join is made here.
+ *
+ * <p>Endpoints differ on which literals are equal, on whose spelling a match has, and on joins with
+ * unbound variables. So an endpoint joins only IRIs, and only to variables that are always bound.
+ * All other keys go into a generous filter, which can neither repeat a solution nor change it.
+ */
+record ServiceKeys(List<String> variables, List<List<Term>> rows) {
+  static final ServiceKeys NONE = new ServiceKeys(List.of(), List.of());
+
+  /** It equals no term of the endpoint's, and so stands in a key for a blank node. */
+  static final Term STRANGER = Term.iri("urn:uuid:" + UUID.randomUUID());
+
+  /** Some parsers remove these from an IRI. */
+  private static final Pattern DOT_SEGMENT = Pattern.compile("/\\.\\.?([/?#]|$)");
+
+  private static final Pattern NUMBER =
+      Pattern.compile("[+-]?(\\d++\\.?\\d*+|\\.\\d++)([eE][+-]?\\d++)?");
+
+  /** Some endpoints print only six digits of a floating-point number. */
+  private static final double ROUNDING = 1e-5;
+
+  /** The group that asks for the solutions of {@code text} which these keys may match. */
+  String narrow(String text, ServiceBody body) {
+    List<Integer> joined = columns().filter(at -> canBeJoined(at, body)).toList();
+    List<Integer> filtered = columns().filter(at -> !joined.contains(at)).toList();
+    List<String> tuples =
+        joined.isEmpty()
+            ? List.of()
+            : rows.stream().map(row -> tuple(joined.stream().map(row::get))).distinct().toList();
+    String lookUp =
+        filtered.stream()
+            .filter(at -> canBeLookedUp(at, body) && terms(at).size() > tuples.size())
+            .max(comparingInt(at -> terms(at).size()))
+            .map(at -> lookUp(at, body))
+            .orElse("");
+    return "{ %s%s%s%s }"
+        .formatted(
+            joined.isEmpty() ? "" : values(joined, tuples.stream()),
+            lookUp,
+            text,
+            filtered.stream().map(this::filter).collect(joining()));
+  }
+
+  private Stream<Integer> columns() {
+    return IntStream.range(0, variables.size()).boxed();
+  }
+
+  private List<Term> terms(int column) {
+    return rows.stream().map(row -> row.get(column)).distinct().toList();
+  }
+
+  private boolean canBeJoined(int column, ServiceBody body) {
+    return body.takesArgument(variables.get(column)) || (body.alwaysBinds(variables.get(column))
+        && terms(column).stream().allMatch(term -> term.kind() == TermKind.IRI && isExact(term)));
+  }
+
+  private boolean canBeLookedUp(int column, ServiceBody body) {
+    return body.lookUp(variables.get(column)) != null
+        && terms(column).stream().allMatch(ServiceKeys::isExact);
+  }
+
+  /** Whether an endpoint that prints this term also finds it in its index. */
+  private static boolean isExact(Term term) {
+    return term.kind() == TermKind.IRI
+        ? !DOT_SEGMENT.matcher(term.text()).find()
+        : !mayBeRounded(term);
+  }
+
+  private static boolean mayBeRounded(Term term) {
+    return Stream.of("double", "float").anyMatch(it -> (TermKind.XSD + it).equals(term.datatype()))
+        && NUMBER.matcher(term.text()).matches()
+        && Double.isFinite(2 * Double.parseDouble(term.text()));
+  }
+
+  /** Spares the endpoint a scan for the filter: it finds the keys' subjects, each once. */
+  private String lookUp(int column, ServiceBody body) {
+    ServiceBody.LookUp lookUp = requireNonNull(body.lookUp(variables.get(column)));
+    // Virtuoso drops the tag or the type of a key that is alone beside a UNION.
+    Stream<String> cells = Stream.concat(spellings(column), Stream.of(STRANGER.toString()));
+    return "{ SELECT DISTINCT ?%s WHERE { %s%s } } "
+        .formatted(
+            lookUp.subject(),
+            values(List.of(column), cells.map(cell -> tuple(Stream.of(cell)))),
+            lookUp.pattern());
+  }
+
+  /** COALESCE keeps an optimizer from writing the keys into the pattern, in place of its terms. */
+  private String filter(int column) {
+    String name = "?" + variables.get(column);
+    return " FILTER(COALESCE(!BOUND(%1$s) || STR(%1$s) IN (%2$s) || %1$s IN (%3$s)%4$s, false))"
+        .formatted(
+            name,
+            terms(column).stream()
+                .map(term -> Term.string(term.text()).toString())
+                .distinct()
+                .collect(joining(", ")),
+            spellings(column).collect(joining(", ")),
+            orNear(name, terms(column)));
+  }
+
+  /** One range for all floating-point keys, since endpoints limit an expression's depth. */
+  private static String orNear(String name, List<Term> keys) {
+    DoubleSummaryStatistics range =
+        keys.stream()
+            .filter(ServiceKeys::mayBeRounded)
+            .mapToDouble(term -> Double.parseDouble(term.text()))
+            .flatMap(value -> DoubleStream.of(value * (1 - ROUNDING), value * (1 + ROUNDING)))
+            .summaryStatistics();
+    return range.getCount() == 0
+        ? ""
+        : String.format(
+            Locale.ROOT, " || (%1$s >= %2$.9e && %1$s <= %3$.9e)", name, range.getMin(), range.getMax());
+  }
+
+  private Stream<String> spellings(int column) {
+    return terms(column).stream().flatMap(ServiceKeys::spellings).distinct();
+  }
+
+  /** Older endpoints tell "a" from "a"^^xsd:string, and en-gb from en-GB. */
+  private static Stream<String> spellings(Term term) {
+    return Stream.of(
+        term.toString(),
+        switch (term.kind()) {
+          case STRING -> term + "^^<" + TermKind.XSD + "string>";
+          case LANGUAGE -> Term.string(term.text()) + "@" + term.language().toLowerCase(Locale.ROOT);
+          default -> term.toString();
+        });
+  }
+
+  private String values(List<Integer> columns, Stream<String> tuples) {
+    return "VALUES %s {\n%s\n} "
+        .formatted(
+            tuple(columns.stream().map(at -> "?" + variables.get(at))),
+            tuples.collect(joining("\n")));
+  }
+
+  private static String tuple(Stream<?> cells) {
+    return cells.map(Object::toString).collect(joining(" ", "( ", " )"));
+  }
+}
