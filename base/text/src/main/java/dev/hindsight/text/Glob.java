@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * A term with wildcards, cut into words as a text is. {@code ?} stands for one character of the
  * text as it was written, and {@code *} for any within a word. In scripts in which each character
- * is a word, they stand for those words.
+ * is a word, they stand for those words. They also reach across a change of script within a name.
  */
 public final class Glob {
   private static final char ONE = '?';
@@ -20,6 +20,9 @@ public final class Glob {
   private final BitSet breaks = new BitSet();
 
   private final boolean hasSolitary;
+
+  /** Whether a wildcard may hide the place where two words touch, as katakana and Latin do. */
+  private final boolean spansScripts;
 
   /**
    * @param parts the plain text before, between and after the wildcards
@@ -49,6 +52,8 @@ public final class Glob {
       }
     }
     hasSolitary = spelling.codePoints().anyMatch(Glob::isSolitary);
+    spansScripts =
+        spelling.codePoints().anyMatch(Substrings::isApart) && !spelling.matches("\\**+[^*?]*+\\**+");
   }
 
   /** Beside a wildcard, a dot or a comma may end a word or lie in one: "2.?" finds 2.5 and 2.a. */
@@ -82,7 +87,7 @@ public final class Glob {
   }
 
   private boolean isOneWord() {
-    return breaks.isEmpty() && !hasSolitary;
+    return breaks.isEmpty() && !hasSolitary && !spansScripts;
   }
 
   /** The simplest clause that means the same. */
@@ -125,6 +130,7 @@ public final class Glob {
     private BitSet states = new BitSet();
     private BitSet next = new BitSet();
     private boolean afterSolitary;
+    private int lastEnd;
 
     // The same place, in the text and in its folded form.
     private int written;
@@ -137,10 +143,11 @@ public final class Glob {
     /** Takes the next word, at its offset in the folded text. Says whether a match ends with it. */
     boolean endsWith(CharSequence word, int offset) {
       boolean solitary = hasSolitary && isSolitary(Character.codePointAt(word, 0));
-      if (!solitary && !afterSolitary) {
+      if (!solitary && !afterSolitary && (isOneWord() || offset > lastEnd)) {
         states.clear();
       }
       afterSolitary = solitary;
+      lastEnd = offset + word.length();
       afterBreak.set(0);
       skipEmpty(afterBreak, true);
       states.or(afterBreak);

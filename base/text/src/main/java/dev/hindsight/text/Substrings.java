@@ -23,6 +23,8 @@ public final class Substrings {
   private enum Kind {
     /** Such characters are in one word whenever they are neighbours. */
     JOINING,
+    /** It is in one word only with neighbours of its own script, as katakana and Thai are. */
+    APART,
     /** It begins a word wherever it stands, as a Chinese character does. */
     SOLITARY,
     OTHER
@@ -40,7 +42,7 @@ public final class Substrings {
     List<Clause> parts = new ArrayList<>();
     for (int from = 0, to; from < text.length(); from = Math.max(to, from + 1)) {
       to = from;
-      while (to < text.length() && kindOf(text.charAt(to)) == Kind.JOINING) {
+      while (to < text.length() && shareAWord(text.charAt(from), text.charAt(to))) {
         to++;
       }
       if (to > from) {
@@ -52,6 +54,18 @@ public final class Substrings {
     return parts.isEmpty()
         ? new Clause.Everything()
         : Clause.anyOf(List.of(Clause.allOf(parts), new Clause.CutWord()));
+  }
+
+  private static boolean shareAWord(char first, char next) {
+    return kindOf(first) == kindOf(next)
+        && (kindOf(first) == Kind.JOINING
+            || (isApart(first)
+                && Character.UnicodeScript.of(first) == Character.UnicodeScript.of(next)));
+  }
+
+  /** Whether a word of such letters ends where a Latin letter or a digit follows. */
+  static boolean isApart(int character) {
+    return Character.isBmpCodePoint(character) && kindOf((char) character) == Kind.APART;
   }
 
   private static boolean separates(String text, int at) {
@@ -78,6 +92,8 @@ public final class Substrings {
         kind = Kind.OTHER;
       } else if (words.equals(List.of(mixed))) {
         kind = Kind.JOINING;
+      } else if (words.contains(one + one)) {
+        kind = Kind.APART;
       } else {
         kind = words.size() == mixed.length() ? Kind.SOLITARY : Kind.OTHER;
       }

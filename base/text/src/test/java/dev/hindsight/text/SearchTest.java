@@ -79,6 +79,11 @@ class SearchTest {
           阿司?林               | 阿司匹林            | 阿司林
           *匹林                 | 阿司匹林            | 林匹
           阿*林                 | 阿司匹林            | 林司阿
+          ビタミ?B1             | ビタミンB1          | ビタミンB2
+          ビタミン?1            | ビタミンB1          | ビタミンB12
+          ビタ*B1               | ビタミンB1          | ビタミン剤 AB1
+          ビタミン*B1           | ビタミンB1          | ビタミンB2
+          L?ーパ                | Lドーパ             | Dドーパ
           h?moglobin            | hæmoglobin          | haemoglobin
           stra?e                | Straße              | Strae
           와?린                 | 와파린              | 와파파린
