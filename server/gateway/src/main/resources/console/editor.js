@@ -3,7 +3,7 @@
 import { byId } from "./dom.js";
 import { classes, predicates } from "./names.js";
 import { keep } from "./records.js";
-import { owner, user, users } from "./user.js";
+import { isNobody, isOwn, owner, users } from "./user.js";
 
 const FIRST_QUERY = `SELECT ?graph ?subject ?predicate ?object
 WHERE {
@@ -17,11 +17,11 @@ export let editor;
 /** Fires "change". */
 export const edits = new EventTarget();
 
-const ownSlot = () => `query ${owner()}`.trim();
-let slot = ownSlot();
-let isOfKnownUser = user() != null;
+let author = owner();
+let isNobodys = isNobody();
+const slot = () => `query ${author}`;
 
-const keptText = () => sessionStorage.getItem(slot) ?? localStorage.getItem(slot) ?? FIRST_QUERY;
+const keptText = () => sessionStorage.getItem(slot()) ?? localStorage.getItem(slot()) ?? FIRST_QUERY;
 let text = keptText();
 
 /** The text, if the user wrote or changed it. */
@@ -39,17 +39,19 @@ export function setText(next, isLinked) {
 /** A tab keeps its own text, and a new tab starts with the last that was edited. */
 function noteText(next) {
   text = next;
-  keep(sessionStorage, slot, text);
-  if (text !== sessionStorage.getItem("linked")) keep(localStorage, slot, text);
+  keep(sessionStorage, slot(), text);
+  if (text !== sessionStorage.getItem("linked")) keep(localStorage, slot(), text);
   edits.dispatchEvent(new Event("change"));
 }
 
 // What was typed before a token was accepted goes along to its user.
 users.addEventListener("change", () => {
-  if (slot === ownSlot()) return;
-  const goesAlong = !isOfKnownUser && text !== FIRST_QUERY;
-  if (!isOfKnownUser) for (const storage of [sessionStorage, localStorage]) storage.removeItem(slot);
-  [slot, isOfKnownUser] = [ownSlot(), user() != null];
+  const isHandedOn = isNobodys || isOwn(author);
+  isNobodys = isNobody();
+  if (author === owner()) return;
+  const goesAlong = isHandedOn && text !== FIRST_QUERY;
+  if (isHandedOn) for (const storage of [sessionStorage, localStorage]) storage.removeItem(slot());
+  author = owner();
   if (goesAlong) noteText(text);
   else setText(keptText(), false);
   editor?.clearHistory();

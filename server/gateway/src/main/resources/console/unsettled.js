@@ -13,6 +13,7 @@ import { digest, Records } from "./records.js";
 import { isOwn, owner } from "./user.js";
 
 const EMPTY_UPDATE = "INSERT DATA {} # The console settles an update whose answer was lost.";
+const NOT_YET = "the update has not been applied so far, but only a token that may write can make that final";
 const PATIENCE_MILLIS = 10_000;
 const CARRIED = "#unsettled/";
 /** Browsers follow no longer link. */
@@ -63,7 +64,7 @@ export async function settle(update) {
     (response) => response.json().then(() => false),
     (failure) => {
       if (failure.reason === "IDEMPOTENCY_KEY_USED") return true;
-      throw failure;
+      throw failure.reason === "IDEMPOTENCY_KEY_UNUSED" ? new Error(NOT_YET) : failure;
     },
   );
 }

@@ -71,7 +71,8 @@ async function send(update, signal) {
 }
 
 /** The browser may repeat a request by itself. The gateway's outcome allows for that, and a proxy's status does not. */
-const isRefusal = ({ outcome, status }) => (outcome ? outcome === "WRITE_NOT_APPLIED" : LASTING.includes(status));
+const isRefusal = ({ outcome, status, reason }) =>
+  reason !== "IDEMPOTENCY_KEY_USED" && (outcome ? outcome === "WRITE_NOT_APPLIED" : LASTING.includes(status));
 
 async function describeCommit(response) {
   const { ignoredFiles = [], ignoredKeys = [] } = await response.json();

@@ -53,7 +53,8 @@ public final class Glob {
     }
     hasSolitary = spelling.codePoints().anyMatch(Glob::isSolitary);
     spansScripts =
-        spelling.codePoints().anyMatch(Substrings::isApart) && !spelling.matches("\\**+[^*?]*+\\**+");
+        spelling.codePoints().anyMatch(Substrings::isApart)
+            && !spelling.matches("\\**+[^*?]*+\\**+");
   }
 
   /** Beside a wildcard, a dot or a comma may end a word or lie in one: "2.?" finds 2.5 and 2.a. */

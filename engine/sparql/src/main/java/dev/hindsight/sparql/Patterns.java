@@ -238,7 +238,9 @@ final class Patterns {
       variables.put(variable.getVarName(), names.slot(variable));
     }
     Names own = Names.remote().binding(names.bindings());
-    boolean joinable = isJoinable(new Patterns(own).translate(service.getElement())) && !ServiceBody.ofWhole(service.getElement()).limitsASearch();
+    boolean joinable =
+        isJoinable(new Patterns(own).translate(service.getElement()))
+            && !ServiceBody.ofWhole(service.getElement()).limitsASearch();
     return new Algebra.Service(
         names.operand(service.getServiceNode()),
         ((WrittenService) service).query(names.bindings()),

@@ -1,13 +1,11 @@
 package dev.hindsight.sparql;
 
-import org.apache.jena.datatypes.xsd.XSDDatatype;
-import org.apache.jena.sparql.syntax.ElementVisitorBase;
-import org.apache.jena.sparql.syntax.ElementWalker;
 import dev.hindsight.core.Term;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.apache.jena.datatypes.xsd.XSDDatatype;
 import org.apache.jena.graph.Node;
 import org.apache.jena.query.Query;
 import org.apache.jena.sparql.core.TriplePath;
@@ -24,6 +22,8 @@ import org.apache.jena.sparql.syntax.ElementPathBlock;
 import org.apache.jena.sparql.syntax.ElementService;
 import org.apache.jena.sparql.syntax.ElementSubQuery;
 import org.apache.jena.sparql.syntax.ElementUnion;
+import org.apache.jena.sparql.syntax.ElementVisitorBase;
+import org.apache.jena.sparql.syntax.ElementWalker;
 import org.jspecify.annotations.Nullable;
 
 /** What holds for every solution of a SERVICE's body, whatever the endpoint's data. */
@@ -101,7 +101,8 @@ public final class ServiceBody {
               .map(ServiceBody::of)
               .reduce(ServiceBody::or)
               .ifPresent(body::join);
-      case ElementNamedGraph graph -> body.join(of(graph.getElement()).in(graph.getGraphNameNode()));
+      case ElementNamedGraph graph ->
+          body.join(of(graph.getElement()).in(graph.getGraphNameNode()));
       case ElementSubQuery inner -> body.join(selectedBy(inner.getQuery()));
       case ElementService inner when !inner.getSilent() ->
           body.bound.addAll(of(inner.getElement()).bound);
@@ -121,7 +122,9 @@ public final class ServiceBody {
         arguments.add(object.getName());
       }
       limitsASearch |=
-          inList && object.isLiteral() && XSDDatatype.XSDinteger.equals(object.getLiteralDatatype());
+          inList
+              && object.isLiteral()
+              && XSDDatatype.XSDinteger.equals(object.getLiteralDatatype());
     }
   }
 

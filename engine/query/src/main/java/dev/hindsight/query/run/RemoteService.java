@@ -1,30 +1,19 @@
 package dev.hindsight.query.run;
 
-import dev.hindsight.sparql.ServiceBody;
-import java.util.function.Supplier;
-import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
-
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
-import dev.hindsight.core.TermKind;
 import dev.hindsight.core.Terms;
 import dev.hindsight.operators.Batch;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.operators.Sink;
 import dev.hindsight.query.Endpoints;
-import java.security.SecureRandom;
-import java.util.HashMap;
-import java.util.HashSet;
+import dev.hindsight.sparql.ServiceBody;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.UUID;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +62,12 @@ final class RemoteService {
   /** Whether an answer may have been shorter than the next, which then had a limit of its own. */
   private boolean hasGrown;
 
-  RemoteService(QueryRun run, String address, String query, List<String> names, Supplier<ServiceBody> parsed) {
+  RemoteService(
+      QueryRun run,
+      String address,
+      String query,
+      List<String> names,
+      Supplier<ServiceBody> parsed) {
     this.parsed = parsed;
     this.run = run;
     this.address = address;
@@ -108,7 +102,8 @@ final class RemoteService {
     return read(ServiceKeys.NONE, limit, true, deadline, sink);
   }
 
-  private End read(ServiceKeys asked, long limit, boolean countsFirst, Deadline deadline, Sink sink) {
+  private End read(
+      ServiceKeys asked, long limit, boolean countsFirst, Deadline deadline, Sink sink) {
     String pattern = asked.variables().isEmpty() ? body : asked.narrow(body, parsed.get());
     // Data that grows gives at least what was counted before, and an endpoint's own limit does not.
     long counted = countsFirst && !isRandom() ? count(pattern, limit, deadline) : Long.MAX_VALUE;

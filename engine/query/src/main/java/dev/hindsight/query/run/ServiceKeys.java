@@ -1,8 +1,5 @@
 package dev.hindsight.query.run;
 
-import java.util.stream.DoubleStream;
-import java.util.DoubleSummaryStatistics;
-import java.util.UUID;
 import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -10,9 +7,12 @@ import static java.util.stream.Collectors.joining;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.sparql.ServiceBody;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -72,8 +72,10 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
   }
 
   private boolean canBeJoined(int column, ServiceBody body) {
-    return body.takesArgument(variables.get(column)) || (body.alwaysBinds(variables.get(column))
-        && terms(column).stream().allMatch(term -> term.kind() == TermKind.IRI && isExact(term)));
+    return body.takesArgument(variables.get(column))
+        || (body.alwaysBinds(variables.get(column))
+            && terms(column).stream()
+                .allMatch(term -> term.kind() == TermKind.IRI && isExact(term)));
   }
 
   private boolean canBeLookedUp(int column, ServiceBody body) {
@@ -131,7 +133,11 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
     return range.getCount() == 0
         ? ""
         : String.format(
-            Locale.ROOT, " || (%1$s >= %2$.9e && %1$s <= %3$.9e)", name, range.getMin(), range.getMax());
+            Locale.ROOT,
+            " || (%1$s >= %2$.9e && %1$s <= %3$.9e)",
+            name,
+            range.getMin(),
+            range.getMax());
   }
 
   private Stream<String> spellings(int column) {
@@ -144,7 +150,8 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
         term.toString(),
         switch (term.kind()) {
           case STRING -> term + "^^<" + TermKind.XSD + "string>";
-          case LANGUAGE -> Term.string(term.text()) + "@" + term.language().toLowerCase(Locale.ROOT);
+          case LANGUAGE ->
+              Term.string(term.text()) + "@" + term.language().toLowerCase(Locale.ROOT);
           default -> term.toString();
         });
   }

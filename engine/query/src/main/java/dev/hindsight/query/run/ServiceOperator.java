@@ -1,15 +1,11 @@
 package dev.hindsight.query.run;
 
-import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
-import dev.hindsight.core.MemoryAccount;
-import dev.hindsight.sparql.ParseMeter;
-import dev.hindsight.sparql.ServiceBody;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.core.Terms;
@@ -20,9 +16,13 @@ import dev.hindsight.operators.Operator;
 import dev.hindsight.operators.Run;
 import dev.hindsight.operators.Sink;
 import dev.hindsight.query.plan.Leaves;
+import dev.hindsight.sparql.ParseMeter;
+import dev.hindsight.sparql.ServiceBody;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * SERVICE. Values that the input binds are sent along as keys, a batch at a time. With none, the

@@ -1,6 +1,5 @@
 package dev.hindsight.query.run;
 
-import java.util.UUID;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
@@ -8,7 +7,6 @@ import dev.hindsight.core.Terms;
 import dev.hindsight.operators.Batch;
 import dev.hindsight.rdf.TermRules;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

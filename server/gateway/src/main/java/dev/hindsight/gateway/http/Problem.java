@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The body of an error, as RFC 9457 lays it out. */
-final class Problem {
+public final class Problem {
   static final String MEDIA_TYPE = "application/problem+json";
 
   private static final Pattern PLACE =
@@ -18,7 +18,12 @@ final class Problem {
   private static final int MAX_DETAIL_CHARACTERS = 4000;
 
   /** The ledger sends this refusal with no mark but its words. */
-  private static final String KEY_USED = "this Idempotency-Key was used for another request";
+  public static final String KEY_USED = "this Idempotency-Key was used for another request";
+
+  /** These begin the refusal of a keyed write to a caller who may not write. */
+  public static final String KEY_APPLIED = "a write with this Idempotency-Key was applied, but ";
+
+  public static final String KEY_UNUSED = "no write has had this Idempotency-Key so far, and ";
 
   private record Written(HindsightException failure, byte[] body) {}
 
@@ -57,8 +62,10 @@ final class Problem {
         problem.put("column", Long.parseLong(place.group(2)));
       }
     }
-    if (status == 400 && detail.startsWith(KEY_USED)) {
+    if ((status == 400 && detail.startsWith(KEY_USED)) || detail.startsWith(KEY_APPLIED)) {
       problem.put("reason", "IDEMPOTENCY_KEY_USED");
+    } else if (detail.startsWith(KEY_UNUSED)) {
+      problem.put("reason", "IDEMPOTENCY_KEY_UNUSED");
     }
     if (outcome != null) {
       problem.put("outcome", outcome.name());

@@ -12,6 +12,7 @@ import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.changes.ChangeStream;
 import dev.hindsight.gateway.forward.Forwarder;
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.write.FormerWriters;
 import dev.hindsight.gateway.write.StandbyGate;
 import dev.hindsight.gateway.write.StrayGraphs;
 import dev.hindsight.learning.Learner;
@@ -137,7 +138,7 @@ public final class Router implements Consumer<Exchange> {
       right.check(Probes.rightsDuring(Fiber.await(readiness.survey()), call));
       return;
     }
-    call.require(right);
+    FormerWriters.require(call, right);
     if (!route.queues()) {
       right.check(call.rights());
     }

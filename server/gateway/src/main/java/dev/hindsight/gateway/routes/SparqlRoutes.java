@@ -19,6 +19,7 @@ import dev.hindsight.gateway.results.Answer;
 import dev.hindsight.gateway.results.Format;
 import dev.hindsight.gateway.results.GraphAnswer;
 import dev.hindsight.gateway.results.SolutionAnswer;
+import dev.hindsight.gateway.write.FormerWriters;
 import dev.hindsight.gateway.write.Updates;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.query.PseudoGraphs;
@@ -105,7 +106,7 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
     Exchange exchange = call.exchange();
     exchange.allow("POST");
     exchange.outcomeIfFailed(ErrorCode.WRITE_NOT_APPLIED);
-    call.require(Route.UPDATE.rightFor(exchange));
+    FormerWriters.require(call, Route.UPDATE.rightFor(exchange));
     WriteKind.UPDATE.check(exchange);
     if (call.dataset("default-graph-uri", "named-graph-uri") != null) {
       // Ignoring them would let a write that was meant for one graph go to others.

@@ -114,7 +114,7 @@ public final class Commits {
             .collect(Collectors.joining());
   }
 
-  private static String idempotencyKey(Call call, Supplier<String> content) {
+  static String idempotencyKey(Call call, Supplier<String> content) {
     String given = call.exchange().header("Idempotency-Key");
     if (given == null) {
       return "";

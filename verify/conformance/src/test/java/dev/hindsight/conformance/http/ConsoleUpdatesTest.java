@@ -8,7 +8,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the console does and says about an update, above all when its answer is lost. */
 class ConsoleUpdatesTest extends InBrowser {
@@ -223,15 +222,57 @@ class ConsoleUpdatesTest extends InBrowser {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aTokenThatWasCutDownToReadingCanSettleItsUpdate() {
     Client gateway = cluster.gateway("root-token", List.of(), List.of());
     Client root = gateway.token("root-token");
     Client keyed = gateway.with("Idempotency-Key", "lost");
     keyed.token(tokenOf(root, "cy", "write")).update(UPDATE).ok();
     root.send("DELETE", "/tokens/cy").ok();
-    Client.Reply settling = keyed.token(tokenOf(root, "cy", "read")).update("INSERT DATA {}");
+    String reader = tokenOf(root, "cy", "read");
+    Client.Reply settling = keyed.token(reader).update("INSERT DATA {}");
     assertEquals("IDEMPOTENCY_KEY_USED", settling.json().path("reason").asText());
+
+    // A reader hears of no other user's keys, and takes none.
+    Client.Reply foreign = keyed.token(tokenOf(root, "di", "read")).update("INSERT DATA {}");
+    assertEquals("403 FORBIDDEN", foreign.problem());
+    assertEquals("IDEMPOTENCY_KEY_UNUSED", foreign.json().path("reason").asText());
+    root.send("DELETE", "/tokens/di").ok();
+    keyed.token(tokenOf(root, "di", "write")).update(UPDATE).ok();
+  }
+
+  @Test
+  void aTextStaysWithItsUserWhoseSignInGotNoAnswer() {
+    Client root = cluster.gateway("root-token", List.of(), List.of()).token("root-token");
+    browser.open(root.url());
+    String eve = tokenOf(root, "eve", "read");
+    intercept("caller", "() => Promise.reject(new TypeError())");
+    enter(eve);
+    write("ASK {} # secret");
+    signIn(tokenOf(root, "fay", "read"));
+    assertFalse(written().contains("secret"));
+    signIn(eve);
+    assertEquals("ASK {} # secret", written());
+  }
+
+  @Test
+  void textsThatWereKeptWithNoAuthorGoOnlyToTheTabThatHadThem() {
+    Client root = cluster.gateway("root-token", List.of(), List.of()).token("root-token");
+    browser.open(root.url());
+    browser.script(
+        """
+        sessionStorage.clear();
+        localStorage.setItem('query', 'ASK {} # old text');
+        localStorage.setItem('draft 1', '{"text": "ASK {} # old draft", "why": ""}');
+        """);
+    browser.open(root.url());
+    for (String other : List.of("", tokenOf(root, "gil", "read"))) {
+      signIn(other);
+      assertFalse((browser.texts("main") + written()).contains("# old"));
+    }
+    browser.script("sessionStorage.setItem('query', 'ASK {} # old text')");
+    browser.open(root.url());
+    browser.awaitText("#notices", "old draft");
+    browser.awaitText("#notices", "old text");
   }
 
   private static String tokenOf(Client root, String name, String right) {
@@ -243,10 +284,14 @@ class ConsoleUpdatesTest extends InBrowser {
         .asText();
   }
 
-  private void signIn(String token) {
+  private void enter(String token) {
     browser.script(
         "document.getElementById('token').value = arguments[0]; document.getElementById('sign-in').requestSubmit()",
         token);
+  }
+
+  private void signIn(String token) {
+    enter(token);
     if (!token.isEmpty()) {
       browser.awaitText("#limited", "only some stores");
     }

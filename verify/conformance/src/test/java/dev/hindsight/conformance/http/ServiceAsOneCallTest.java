@@ -354,9 +354,7 @@ class ServiceAsOneCallTest extends OnSmallCluster {
         };
     String query = "SELECT ?s { VALUES ?o { " + each(450, "#") + " } SERVICE <E> { ?s :dose ?o } }";
     assertEquals(450, rows(query).size());
-    assertTrue(
-        asked.stream().allMatch(text -> text.contains("VALUES ( ?o")),
-        asked::toString);
+    assertTrue(asked.stream().allMatch(text -> text.contains("VALUES ( ?o")), asked::toString);
   }
 
   @Test
@@ -551,7 +549,8 @@ class ServiceAsOneCallTest extends OnSmallCluster {
             "BIND(BNODE() AS ?o)",
             "SERVICE <E> { :d :p ?o }")) {
       assertEquals(
-          rows("SELECT ?s (STR(?o) AS ?t) { " + keys + " { SELECT * {" + service + "} LIMIT 99 } }"),
+          rows(
+              "SELECT ?s (STR(?o) AS ?t) { " + keys + " { SELECT * {" + service + "} LIMIT 99 } }"),
           rows("SELECT ?s (STR(?o) AS ?t) { " + keys + service + "}"),
           keys);
     }
@@ -563,7 +562,8 @@ class ServiceAsOneCallTest extends OnSmallCluster {
     hold("");
     answers = text -> text.contains("* WHERE { VALUES ( ?words )") ? evaluate(text) : null;
     String search = "?s <http://jena.apache.org/text#query> " + argument;
-    assertEquals(List.of(), rows("SELECT ?s { VALUES ?words { 'a' } SERVICE <E> { " + search + " } }"));
+    assertEquals(
+        List.of(), rows("SELECT ?s { VALUES ?words { 'a' } SERVICE <E> { " + search + " } }"));
   }
 
   @Test
