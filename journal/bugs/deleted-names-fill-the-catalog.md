@@ -12,7 +12,7 @@ The summary is a proof that queries rely on, so three things guard it:
 
 - The commit carries the predicates as its reads, and is refused if one was written since the count.
 - A wide load does not list predicates that the catalog knows. If one began before the commit, the ledger has it describe itself again. A store that has files of a running load is left alone.
-- A read of an earlier version uses the catalog from before the commit.
+- A read of an earlier version [rules out nothing](forgetting-ends-past-versions.md) for that store.
 
 Forgetting at every `CLEAR ALL` and `drop-store` was rejected. It misses plain deletes, and would put these risks, and the emptying of caches and views, on every cluster.
 

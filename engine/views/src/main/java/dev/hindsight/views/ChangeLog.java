@@ -4,7 +4,6 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.catalog.Summary;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
@@ -28,20 +27,15 @@ final class ChangeLog {
   private static final int GROWTH = 5;
 
   /** What one version did to the data. */
-  static final class Commit {
+  final class Commit {
     private final long version;
     private final @Nullable CommitRecord record;
-
-    /** Of a commit that does not list its predicates. A later summary may have forgotten them. */
-    private final @Nullable Summary summary;
-
     private volatile @Nullable List<Quad> quads;
     private volatile boolean decoded;
 
-    private Commit(Catalog after, @Nullable CommitRecord record) {
-      version = after.version();
+    private Commit(long version, @Nullable CommitRecord record) {
+      this.version = version;
       this.record = record;
-      summary = record == null || record.wholeStores() == 0 ? null : after.summary();
     }
 
     /** All that it inserted or deleted, whether or not that changed anything. Null if unknown. */
@@ -56,9 +50,15 @@ final class ChangeLog {
     /** Whether it may have changed a predicate's triples. */
     boolean mayChange(Term predicate) {
       return record != null
-          && ((summary != null && (record.wholeStores() & summary.stores(predicate)) != 0)
+          && (mayHaveHeld(record.wholeStores(), predicate)
               || record.effects().stream()
                   .anyMatch(effect -> !effect.among(Set.of(predicate)).isEmpty()));
+    }
+
+    private boolean mayHaveHeld(long stores, Term predicate) {
+      Catalog now = latest;
+      return stores != 0
+          && ((stores & now.summary().stores(predicate)) | now.narrowedAfter(version, stores)) != 0;
     }
 
     private boolean changesAny(long stores) {
@@ -122,7 +122,7 @@ final class ChangeLog {
       bytes.addAndGet(dropped == null ? 0 : -dropped.bytes());
     }
     if (known) {
-      Commit commit = new Commit(after, change instanceof CommitRecord record ? record : null);
+      Commit commit = new Commit(version, change instanceof CommitRecord record ? record : null);
       commits.set(place(version), commit);
       bytes.addAndGet(commit.bytes());
     }

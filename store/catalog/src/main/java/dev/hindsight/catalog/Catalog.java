@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +18,7 @@ import org.pcollections.TreePMap;
 /** The cluster as of one version. Immutable; successive versions share nearly everything. */
 public final class Catalog {
 
-  /** With a store's id, the setting that has its {@link #narrowedVersion}. */
+  /** With a store's id, the setting that has its last version that forgot predicates. */
   private static final String NARROWED = "narrowed/";
 
   private static final String BELOW_LEVEL = "below-level/v1/";
@@ -195,16 +194,18 @@ public final class Catalog {
     return emptiedVersion(store) > 0 && !emptyings.isTidy(store);
   }
 
-  /** The last version at which some of a store's predicates left the summary, or 0. */
-  public long narrowedVersion(int store) {
-    return Long.parseLong(settings.getOrDefault(NARROWED + store, "0"));
+  /** Those of some stores that have had predicates forgotten since a version. */
+  public long narrowedAfter(long earlier, long stores) {
+    return Store.maskOf(
+        Store.idsIn(stores & layout.allStores())
+            .filter(store -> Long.parseLong(settings.getOrDefault(NARROWED + store, "0")) > earlier)
+            .boxed()
+            .toList());
   }
 
-  /** Whether any did since an earlier catalog. It is quick if this one was derived from that. */
-  public boolean wasNarrowedAfter(Catalog earlier) {
-    return !summary.hasSameOrigin(earlier.summary)
-        && layout.stores().stream()
-            .anyMatch(store -> narrowedVersion(store.id()) > earlier.version);
+  /** This version with a summary that also holds for some stores at an earlier one. */
+  public Catalog widenedFor(long earlier, long stores) {
+    return edited(draft -> draft.summary = summary.opened(narrowedAfter(earlier, stores)));
   }
 
   /**
@@ -213,8 +214,7 @@ public final class Catalog {
    */
   public boolean hasWithdrawn(CommitRecord record) {
     if (record.wholeStores() != 0
-        && Store.idsIn(record.wholeStores())
-            .anyMatch(store -> narrowedVersion(store) > record.id().begin())) {
+        && narrowedAfter(record.id().begin(), record.wholeStores()) != 0) {
       return true;
     }
     return record.operations().stream()
@@ -413,7 +413,7 @@ public final class Catalog {
         next.emptyings = next.emptyings.tidied(store).releasing(homes, next.homes, next.version);
       } else if (operation instanceof StoreOperation.Forget(int store, List<Term> predicates)) {
         next.summary = next.summary.without(store, predicates);
-        next.statistics = next.statistics.without(store, Set.copyOf(predicates));
+        next.statistics = next.statistics.without(store, predicates);
         next.settings = next.settings.plus(NARROWED + store, Long.toString(next.version));
       } else if (operation instanceof Standby.Step step) {
         next.settings = settings.plus(Standby.SETTING, Standby.text(step.to()));

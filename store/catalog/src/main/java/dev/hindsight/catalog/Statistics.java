@@ -4,15 +4,17 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
+import org.pcollections.ConsPStack;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
+import org.pcollections.PStack;
 
 /** The counts of every store and predicate, and the epoch that says when they moved by much. */
 final class Statistics {
-  static final Statistics EMPTY = new Statistics(0, HashTreePMap.empty(), Longs.ZEROS, 0);
+  static final Statistics EMPTY = empty(0);
 
   /** Without it, the first few triples of each new predicate would each start an epoch. */
   private static final long LEAST_DRIFT_TRIPLES = 64;
@@ -34,11 +36,20 @@ final class Statistics {
   private final Longs triples;
   private final long bytes;
 
-  private Statistics(long epoch, PMap<Key, Tally> tallies, Longs triples, long bytes) {
+  /** The slots of forgotten predicates, each with a count of zero. */
+  private final PStack<Integer> freeSlots;
+
+  private Statistics(
+      long epoch, PMap<Key, Tally> tallies, Longs triples, long bytes, PStack<Integer> freeSlots) {
+    this.freeSlots = freeSlots;
     this.triples = triples;
     this.bytes = bytes;
     this.epoch = epoch;
     this.tallies = tallies;
+  }
+
+  private static Statistics empty(long epoch) {
+    return new Statistics(epoch, HashTreePMap.empty(), Longs.ZEROS, 0, ConsPStack.empty());
   }
 
   long epoch() {
@@ -58,7 +69,9 @@ final class Statistics {
   /** One that is not there yet has the next free slot. */
   private Tally tally(Key key) {
     Tally tally = tallies.get(key);
-    return tally == null ? new Tally(Counts.NONE, tallies.size()) : tally;
+    return tally == null
+        ? new Tally(Counts.NONE, freeSlots.isEmpty() ? tallies.size() : freeSlots.getFirst())
+        : tally;
   }
 
   /** Whether no epoch between the two was started by this store's count of this predicate. */
@@ -84,8 +97,8 @@ final class Statistics {
     if (now == before) {
       return this;
     }
-    return old.slot < tallies.size()
-        ? new Statistics(epoch, tallies, triples.with(old.slot, now), bytes)
+    return tallies.containsKey(key)
+        ? new Statistics(epoch, tallies, triples.with(old.slot, now), bytes, freeSlots)
         : with(epoch, key, old.atEpoch, now);
   }
 
@@ -100,26 +113,37 @@ final class Statistics {
     return rest;
   }
 
-  /** Without some of a store's predicates, in a new epoch. The other tallies get new slots. */
-  Statistics without(int store, Set<Term> predicates) {
-    Statistics rest = new Statistics(epoch + 1, HashTreePMap.empty(), Longs.ZEROS, 0);
-    for (Map.Entry<Key, Tally> each : tallies.entrySet()) {
-      Key key = each.getKey();
-      if (key.store != store || !predicates.contains(key.predicate)) {
-        rest =
-            rest.with(rest.epoch, key, each.getValue().atEpoch, triples.get(each.getValue().slot));
-      }
+  /** Without some of a store's predicates, in a new epoch. It shares the other tallies. */
+  Statistics without(int store, List<Term> predicates) {
+    Statistics rest = new Statistics(epoch + 1, tallies, triples, bytes, freeSlots);
+    for (Term predicate : predicates) {
+      rest = rest.without(new Key(store, predicate));
     }
     return rest;
+  }
+
+  private Statistics without(Key key) {
+    Tally old = tallies.get(key);
+    return old == null
+        ? this
+        : new Statistics(
+            epoch,
+            tallies.minus(key),
+            triples.with(old.slot, 0),
+            bytes - old.bytes() - Catalog.bytes(key.predicate),
+            freeSlots.plus(old.slot));
   }
 
   private Statistics with(long newEpoch, Key key, Counts atEpoch, long now) {
     Tally old = tally(key);
     Tally tally = new Tally(atEpoch, old.slot);
-    long growth =
-        tally.bytes() + (old.slot < tallies.size() ? -old.bytes() : Catalog.bytes(key.predicate));
+    boolean known = tallies.containsKey(key);
     return new Statistics(
-        newEpoch, tallies.plus(key, tally), triples.with(tally.slot, now), bytes + growth);
+        newEpoch,
+        tallies.plus(key, tally),
+        triples.with(tally.slot, now),
+        bytes + tally.bytes() + (known ? -old.bytes() : Catalog.bytes(key.predicate)),
+        known || freeSlots.isEmpty() ? freeSlots : freeSlots.subList(1));
   }
 
   void encode(Encoder out) {
@@ -136,7 +160,7 @@ final class Statistics {
 
   static Statistics decode(Decoder in) {
     long epoch = in.number();
-    Statistics statistics = new Statistics(epoch, HashTreePMap.empty(), Longs.ZEROS, 0);
+    Statistics statistics = empty(epoch);
     for (int left = in.count(); left > 0; left--) {
       statistics =
           statistics.with(

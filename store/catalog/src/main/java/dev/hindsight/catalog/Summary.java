@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 
@@ -18,9 +20,13 @@ import org.pcollections.PMap;
  * <p>A predicate may be listed by its name, by one of its {@link Digests}, or by both.
  */
 public final class Summary {
-  static final Summary EMPTY = new Summary(HashTreePMap.empty(), 0, Longs.ZEROS, 0, new Object());
+  static final Summary EMPTY =
+      new Summary(HashTreePMap.empty(), 0, Longs.ZEROS, 0, 0, new Object());
 
   private static final Entry ABSENT = new Entry(0, new Namespaces[0], new Namespaces[0]);
+
+  /** Stands for the predicates that an {@linkplain #opened open} store may once have held. */
+  private static final Term FORGOTTEN = Digests.shortOf(Term.iri("urn:x-forgotten"));
 
   /** The arrays have one element for each store in the mask, in order. */
   private record Entry(long stores, Namespaces[] subjects, Namespaces[] objects) {
@@ -58,8 +64,20 @@ public final class Summary {
 
   private final long concealed;
 
+  /** The mask of the stores of which it rules out nothing. */
+  private final long open;
+
+  /** The last answer of {@link #opened}. */
+  private volatile @Nullable Summary lastOpened;
+
   private Summary(
-      PMap<Term, Entry> entries, long bytes, Longs changes, long concealed, Object origin) {
+      PMap<Term, Entry> entries,
+      long bytes,
+      Longs changes,
+      long concealed,
+      long open,
+      Object origin) {
+    this.open = open;
     this.concealed = concealed;
     this.changes = changes;
     this.origin = origin;
@@ -79,7 +97,7 @@ public final class Summary {
 
   /** The mask of the stores that may hold the predicate. */
   public long stores(Term predicate) {
-    return entry(predicate).stores | underDigest(predicate).stores;
+    return entry(predicate).stores | underDigest(predicate).stores | open;
   }
 
   /** The mask of the stores that have predicates whose names are not listed. */
@@ -97,20 +115,26 @@ public final class Summary {
   }
 
   public Namespaces subjects(int store, Term predicate) {
-    Entry entry = entry(predicate);
-    Entry other = underDigest(predicate);
-    return entry.get(entry.subjects, store).union(other.get(other.subjects, store));
+    return namespaces(store, predicate, Entry::subjects);
   }
 
   public Namespaces objects(int store, Term predicate) {
+    return namespaces(store, predicate, Entry::objects);
+  }
+
+  private Namespaces namespaces(int store, Term predicate, Function<Entry, Namespaces[]> side) {
+    if ((open >>> store & 1) != 0) {
+      return Namespaces.ANY;
+    }
     Entry entry = entry(predicate);
     Entry other = underDigest(predicate);
-    return entry.get(entry.objects, store).union(other.get(other.objects, store));
+    return entry.get(side.apply(entry), store).union(other.get(side.apply(other), store));
   }
 
   /** True only if both say the same of a predicate, as they do until it gains something. */
   public boolean agreesWith(Summary other, Term predicate) {
-    return entry(predicate) == other.entry(predicate)
+    return open == other.open
+        && entry(predicate) == other.entry(predicate)
         && underDigest(predicate) == other.underDigest(predicate);
   }
 
@@ -149,6 +173,7 @@ public final class Summary {
         bytes - before + bytes(predicate, allSubjects, allObjects),
         changes.with(store, changes.get(store) + 1),
         concealed | (Digests.isDigest(predicate) ? 1L << store : 0),
+        open,
         entries.isEmpty() ? new Object() : origin);
   }
 
@@ -168,6 +193,7 @@ public final class Summary {
               rest.bytes - freed,
               rest.changes,
               rest.concealed,
+              open,
               new Object());
       for (int other : Store.idsIn(old.stores & ~(1L << store)).toArray()) {
         rest =
@@ -178,7 +204,23 @@ public final class Summary {
     return rest;
   }
 
-  /** False for one that has lost a predicate, is of a rebuilt ledger, or was read anew. */
+  /** The same, except that some stores may hold anything. It is never encoded. */
+  Summary opened(long stores) {
+    Summary known = stores == open ? this : lastOpened;
+    if (known == null || known.open != stores) {
+      Summary wide = this;
+      for (int store : Store.idsIn(stores).toArray()) {
+        wide = wide.widened(store, FORGOTTEN, Namespaces.ANY, Namespaces.ANY);
+      }
+      known = new Summary(wide.entries, bytes, wide.changes, wide.concealed, stores, new Object());
+      lastOpened = known;
+    }
+    return known;
+  }
+
+  /**
+   * False for one that has lost a predicate, was opened, is of a rebuilt ledger, or was read anew.
+   */
   public boolean hasSameOrigin(Summary other) {
     return origin == other.origin;
   }

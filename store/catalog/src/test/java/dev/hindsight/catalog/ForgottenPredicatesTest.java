@@ -4,11 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.management.ThreadMXBean;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ForgottenPredicatesTest {
@@ -47,7 +50,7 @@ class ForgottenPredicatesTest {
     assertEquals(1, after.counts(1, SHARED).triples());
     assertEquals(1, after.counts(0, OTHER).triples());
     assertTrue(after.contentBytes() < before.contentBytes());
-    assertTrue(after.wasNarrowedAfter(before));
+    assertEquals(0b01, after.narrowedAfter(before.version(), -1));
     Encoder image = new Encoder();
     after.encode(image);
     assertEquals(after.contentBytes(), Catalog.decode(new Decoder(image.toBytes())).contentBytes());
@@ -58,5 +61,44 @@ class ForgottenPredicatesTest {
     assertTrue(after.hasWithdrawn(begunAt(before, CommitRecord.builder().vague(0))));
     assertFalse(after.hasWithdrawn(begunAt(before, CommitRecord.builder().vague(1))));
     assertFalse(after.hasWithdrawn(begunAt(after, CommitRecord.builder().vague(0))));
+  }
+
+  @Test
+  void aNewPredicateTakesOverNoCount() {
+    Catalog later = with(after, List.of(name(1), name(1), name(2)));
+
+    assertEquals(2, later.counts(0, name(1)).triples());
+    assertEquals(1, later.counts(0, name(2)).triples());
+    assertEquals(0, later.counts(0, SHARED).triples());
+    assertEquals(1, later.counts(0, OTHER).triples());
+    assertEquals(1, later.counts(1, SHARED).triples());
+    assertEquals(1, later.counts(1, OTHER).triples());
+  }
+
+  @Test
+  void forgettingOnePredicateCopiesNoneOfTheOthers() {
+    Catalog wide = with(before, IntStream.range(0, 10_000).mapToObj(i -> name(i)).toList());
+    CommitRecord forget = begunAt(wide, CommitRecord.builder().forget(0, List.of(SHARED)));
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+    long start = threads.getCurrentThreadAllocatedBytes();
+    Catalog narrower = wide.apply(forget);
+    long bytes = threads.getCurrentThreadAllocatedBytes() - start;
+
+    assertEquals(1, narrower.counts(0, name(7)).triples());
+    assertTrue(bytes < wide.contentBytes() / 10, bytes + " bytes");
+  }
+
+  private static Term name(int number) {
+    return Term.iri("urn:p" + number);
+  }
+
+  private static Catalog with(Catalog catalog, List<Term> predicates) {
+    Layout layout = catalog.layout();
+    CommitRecordBuilder record = CommitRecord.builder();
+    for (Term name : predicates) {
+      record.insert(layout.shard(0), new Quad(name, name, name, layout.store(0).graph()));
+    }
+    return catalog.apply(begunAt(catalog, record));
   }
 }

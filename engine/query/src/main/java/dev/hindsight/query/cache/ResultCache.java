@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a repeated query from memory when that is provably its answer at the query's snapshot: no
@@ -170,6 +171,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
   private final LongAdder hits = new LongAdder();
   private final Map<Miss, LongAdder> misses = new EnumMap<>(Miss.class);
   private final LongAdder tooLarge = new LongAdder();
+  private @Nullable Summary heard;
   private volatile long bytes;
   private volatile Consumer<Query> hitListener = _ -> {};
 
@@ -206,10 +208,21 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
 
   public synchronized void changed(Change change, Catalog after) {
     writes.changed(change, after);
+    dropIfUnrelated(after.summary());
   }
 
   public synchronized void jumped(Catalog to) {
     writes.jumped(to);
+    dropIfUnrelated(to.summary());
+  }
+
+  /** No entry holds for a summary of another origin, and each would keep its own alive. */
+  private void dropIfUnrelated(Summary now) {
+    if (heard != null && !heard.hasSameOrigin(now)) {
+      entries.invalidateAll();
+      weigh();
+    }
+    heard = now;
   }
 
   /** How many queries were answered from memory. */

@@ -75,6 +75,23 @@ class ResultCacheTest {
   }
 
   @Test
+  void noResultKeepsForgottenPredicatesInMemory(@TempDir Path folder) {
+    try (TestFederation stores = new TestFederation(folder, 1)) {
+      ResultCache cache = cache(stores);
+      String text = "SELECT * { <urn:x:s> <urn:x:p> ?o }";
+      insert(stores, "o");
+      ask(stores, cache, text);
+      ask(stores, cache, text);
+      assertTrue(cache.bytes() > 0);
+
+      stores.clear(0);
+      stores.forget(0, Term.iri("urn:x:p"));
+
+      assertEquals(0, cache.bytes());
+    }
+  }
+
+  @Test
   void writesOfOtherPredicatesKeepAResultWhateverTheyAddToTheCatalog(@TempDir Path folder) {
     try (TestFederation stores = new TestFederation(folder, 1, 1)) {
       ResultCache cache = cache(stores);

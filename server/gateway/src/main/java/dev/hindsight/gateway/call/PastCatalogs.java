@@ -6,6 +6,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.CommitListener;
+import java.lang.ref.SoftReference;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
@@ -18,16 +19,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives a catalog with which to read an earlier version. For any thread.
  *
- * <p>A later catalog will do, since its summary only widens and its graphs keep their homes. So a
- * gateway need not have heard of the version. The exceptions are a split, the emptying of a store
- * and the forgetting of predicates, and only the catalog from just before each of those is kept.
+ * <p>A later catalog will do, since its graphs keep their homes and its summary can be {@linkplain
+ * Catalog#widenedFor widened}. So a gateway need not have heard of the version. The exceptions are
+ * a split and the emptying of a store. The catalog from just before each of those is kept while the
+ * heap has room, since it may hold many names that no later one shares.
  */
 public final class PastCatalogs implements CommitListener {
   /** Longer than replicas keep a version that nobody reads. */
   private static final Executor EXPIRY =
       CompletableFuture.delayedExecutor(2, TimeUnit.MINUTES, Runnable::run);
 
-  private final NavigableMap<Long, Catalog> kept = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, SoftReference<Catalog>> kept = new ConcurrentSkipListMap<>();
   private volatile @Nullable Catalog heard;
 
   @Override
@@ -41,10 +43,11 @@ public final class PastCatalogs implements CommitListener {
     heard = to;
     if (before != null
         && (to.layout().shards().size() != before.layout().shards().size()
-            || to.wasEmptiedAfter(before)
-            || to.wasNarrowedAfter(before))) {
-      kept.put(before.version(), before);
-      EXPIRY.execute(() -> kept.remove(before.version(), before));
+            || to.wasEmptiedAfter(before))) {
+      long version = before.version();
+      SoftReference<Catalog> held = new SoftReference<>(before);
+      kept.put(version, held);
+      EXPIRY.execute(() -> kept.remove(version, held));
     }
   }
 
@@ -71,10 +74,14 @@ public final class PastCatalogs implements CommitListener {
             .anyMatch(shard -> shard.isDropped() && now.lastCommit(shard.id()) > version)) {
       throw gone(version);
     }
-    return Stream.concat(Stream.of(now), kept.subMap(version, now.version()).values().stream())
+    return Stream.concat(
+            Stream.of(now),
+            kept.subMap(version, now.version()).values().stream()
+                .flatMap(held -> Stream.ofNullable(held.get())))
         .filter(later -> describes(later, version, stores))
         .findFirst()
         .orElseThrow(() -> gone(version))
+        .widenedFor(version, stores)
         .with(now.outages())
         .skippedTo(version, Map.of());
   }
@@ -83,9 +90,7 @@ public final class PastCatalogs implements CommitListener {
     return shardsOf(stores, later)
         .allMatch(
             shard ->
-                shard.bornVersion() <= version
-                    && later.emptiedVersion(shard.store()) <= version
-                    && later.narrowedVersion(shard.store()) <= version);
+                shard.bornVersion() <= version && later.emptiedVersion(shard.store()) <= version);
   }
 
   private static Stream<Shard> shardsOf(long stores, Catalog catalog) {

@@ -7,8 +7,12 @@ import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Outages;
+import dev.hindsight.catalog.Summary;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.query.plan.NamespaceProof;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -40,5 +44,25 @@ class PastCatalogsTest {
     past.jumped(heard);
     past.jumped(now);
     assertEquals(2, past.at(2, now, -1).version());
+  }
+
+  @Test
+  void aGatewayThatNeverHeardOfAForgottenPredicateStillLooksForIt() {
+    Term name = Term.iri("urn:forgotten");
+    Catalog now =
+        Catalog.of(Layout.EMPTY.with(new LayoutChange.AddStore("a", List.of(List.of("node")))))
+            .skippedTo(2, Map.of(0, 2L))
+            .apply(CommitRecord.builder().forget(0, List.of(name)).build(new WriteId(2, 1, 1)));
+
+    Summary then = new PastCatalogs().at(1, now, -1).summary();
+
+    assertEquals(0, now.summary().stores(name));
+    assertEquals(1, then.stores(name));
+    assertEquals(1, then.concealed());
+    for (Term predicate : Arrays.asList(name, null)) {
+      for (NamespaceProof.End end : NamespaceProof.End.values()) {
+        assertEquals(1, new NamespaceProof(then, 1, predicate, end).stores(name.namespace()));
+      }
+    }
   }
 }
