@@ -119,7 +119,7 @@ final class SearchCursor implements ShardView.Cursor {
     }
     if (!hasServed) {
       hasServed = true;
-      view.textIndexes().served(predicate);
+      view.textIndexes().served(view.indexScope(predicate));
     }
     int at = from;
     while (at < to) {
@@ -147,7 +147,7 @@ final class SearchCursor implements ShardView.Cursor {
         !isReportedWhole ? count : unreported > 0 && conditions.isFirstScan(run) ? unreported : 0;
     unreported = 0;
     if (triples > 0) {
-      tests = tests == null ? view.textIndexes().testsOf(predicate) : tests;
+      tests = tests == null ? view.textIndexes().testsOf(view.indexScope(predicate)) : tests;
       tests.accept(triples);
     }
   }

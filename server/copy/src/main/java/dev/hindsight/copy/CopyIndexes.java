@@ -25,7 +25,7 @@ record CopyIndexes(HeldCopies held, Executor threads) {
     if (serving == null || !serving.copy().scope().equals(successor.scope())) {
       return;
     }
-    for (Term predicate : requireNonNull(serving.copy().tables()).text().indexedPredicates()) {
+    for (var predicate : requireNonNull(serving.copy().tables()).text().indexedPredicates()) {
       successor.checkOpen();
       requireNonNull(successor.tables()).text().expectSearches(predicate);
       long roomBytes = spareBytes() - of(serving.copy()).totals().bytes();

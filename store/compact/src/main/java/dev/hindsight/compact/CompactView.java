@@ -1,5 +1,6 @@
 package dev.hindsight.compact;
 
+import dev.hindsight.text.index.IndexScope;
 import dev.hindsight.compact.table.PatternCursor;
 import dev.hindsight.compact.table.Root;
 import dev.hindsight.compact.table.Sight;
@@ -78,7 +79,14 @@ final class CompactView implements ShardView, Searchable {
     checkOpen();
     indexes = indexes == null ? new HashMap<>() : indexes;
     return indexes.computeIfAbsent(
-        predicate, _ -> textIndexes().snapshot(predicate, sight.version()));
+        predicate, _ -> textIndexes().snapshot(indexScope(predicate), sight.version()));
+  }
+
+  @Override
+  public IndexScope indexScope(int predicate) {
+    int number = root.numberOf(predicate);
+    boolean seesAll = number < 0 || sight.seesStoresOf(root.table(number + 1));
+    return new IndexScope(predicate, seesAll ? IndexScope.ALL_STORES : sight.stores());
   }
 
   @Override

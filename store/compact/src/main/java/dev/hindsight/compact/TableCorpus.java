@@ -1,5 +1,6 @@
 package dev.hindsight.compact;
 
+import dev.hindsight.text.index.IndexScope;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.compact.table.Root;
@@ -23,23 +24,24 @@ record TableCorpus(Dictionary dictionary, Tables tables, Lifetime lifetime) impl
   }
 
   @Override
-  public long triples(int predicate) {
+  public long triples(IndexScope scope) {
     Root root = tables.current();
-    int number = root.numberOf(predicate);
-    return number < 0 ? 0 : root.table(number).rowsAndChanges();
+    int number = root.numberOf(scope.predicate());
+    return number < 0 ? 0 : root.table(number).rowsAndChanges(scope.stores());
   }
 
   @Override
-  public long watch(int predicate, IntConsumer present, ObjectWatcher later) {
+  public long watch(IndexScope scope, IntConsumer present, ObjectWatcher later) {
+    int backward = tables.current().numberOf(scope.predicate()) + 1;
     Root root;
     long version;
     synchronized (tables) {
       version = tables.applied();
       root = requireNonNull(tables.hold(version));
-      tables.watchers.put(backward(predicate), later);
+      tables.watchers.add(backward, later, scope.stores());
     }
     try {
-      root.table(backward(predicate)).forEachKey(present);
+      root.table(backward).forEachKey(scope.stores(), tables.sources, present);
       return version;
     } finally {
       root.release();
@@ -47,11 +49,7 @@ record TableCorpus(Dictionary dictionary, Tables tables, Lifetime lifetime) impl
   }
 
   @Override
-  public void unwatch(int predicate, ObjectWatcher watcher) {
-    tables.watchers.remove(backward(predicate), watcher);
-  }
-
-  private int backward(int predicate) {
-    return tables.current().numberOf(predicate) + 1;
+  public void unwatch(ObjectWatcher watcher) {
+    tables.watchers.remove(watcher);
   }
 }

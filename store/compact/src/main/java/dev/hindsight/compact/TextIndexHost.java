@@ -1,5 +1,6 @@
 package dev.hindsight.compact;
 
+import dev.hindsight.text.index.IndexScope;
 import dev.hindsight.compact.table.Tables;
 import dev.hindsight.compact.terms.Dictionary;
 import dev.hindsight.core.Slice;
@@ -13,6 +14,9 @@ import java.util.List;
  * are neither counted in the store's bytes nor saved with it. For any thread.
  */
 public final class TextIndexHost {
+  /** An {@link IndexScope}, with a term for its predicate. */
+  public record Indexed(Term predicate, long stores) {}
+
   private final Dictionary dictionary;
   private final Lifetime lifetime;
   private final TextIndexes indexes;
@@ -28,21 +32,21 @@ public final class TextIndexHost {
   }
 
   /** Those that have an index, or are getting one. */
-  public List<Term> indexedPredicates() {
-    List<Term> predicates = new ArrayList<>();
+  public List<Indexed> indexedPredicates() {
+    List<Indexed> predicates = new ArrayList<>();
     Slice term = new Slice();
     lifetime.whileOpen(
         () -> {
-          for (int id : indexes.predicates()) {
-            dictionary.snapshot().read(id, term);
-            predicates.add(term.toTerm());
+          for (IndexScope scope : indexes.scopes()) {
+            dictionary.snapshot().read(scope.predicate(), term);
+            predicates.add(new Indexed(term.toTerm(), scope.stores()));
           }
         });
     return predicates;
   }
 
   /** See {@link TextIndexes#expectSearches}. */
-  public void expectSearches(Term predicate) {
-    lifetime.whileOpen(() -> indexes.expectSearches(dictionary.find(predicate)));
+  public void expectSearches(Indexed scope) {
+    lifetime.whileOpen(() -> indexes.expectSearches(new IndexScope(dictionary.find(scope.predicate), scope.stores)));
   }
 }

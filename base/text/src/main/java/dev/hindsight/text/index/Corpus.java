@@ -10,15 +10,15 @@ public interface Corpus {
   /** Knows every id that has been given out so far. */
   TermReader terms();
 
-  /** About how many triples have the predicate. */
-  long triples(int predicate);
+  /** About how many triples a scan of the scope reads. */
+  long triples(IndexScope scope);
 
   /**
-   * Passes a predicate's present objects to one, and all that come later to the other.
+   * Passes a scope's present objects to one, and all that come later to the other.
    *
    * @return the version from which on the two together have them all
    */
-  long watch(int predicate, IntConsumer present, ObjectWatcher later);
+  long watch(IndexScope scope, IntConsumer present, ObjectWatcher later);
 
-  void unwatch(int predicate, ObjectWatcher watcher);
+  void unwatch(ObjectWatcher watcher);
 }

@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The index of one predicate as it grows. A new object waits in a batch, where every search takes
+ * The index of one scope as it grows. A new object waits in a batch, where every search takes
  * it for a candidate. A full batch becomes a generation of segments, and generations of like size
  * are merged. Nothing that blocks is done under its lock.
  */
@@ -67,7 +67,7 @@ final class TextIndex implements ObjectWatcher {
   }
 
   private final Corpus corpus;
-  private final int predicate;
+  private final IndexScope scope;
   private final Workshop workshop;
   private final Executor threads;
   private final LongAdder written = new LongAdder();
@@ -84,9 +84,9 @@ final class TextIndex implements ObjectWatcher {
   private boolean flushing;
   private int working;
 
-  TextIndex(Corpus corpus, int predicate, Path folder, Semaphore heapText, Executor threads) {
+  TextIndex(Corpus corpus, IndexScope scope, Path folder, Semaphore heapText, Executor threads) {
     this.corpus = corpus;
-    this.predicate = predicate;
+    this.scope = scope;
     this.threads = threads;
     workshop = new Workshop(corpus, folder, heapText, this::checkWanted);
   }
@@ -96,12 +96,12 @@ final class TextIndex implements ObjectWatcher {
     attempt(
         () -> {
           IdSet present = new IdSet();
-          long version = corpus.watch(predicate, id -> claim(id, present), this);
+          long version = corpus.watch(scope, id -> claim(id, present), this);
           publish(workshop.write(present::forEach), null, List.of());
           firstVersion = version;
         });
     if (dropped) {
-      corpus.unwatch(predicate, this);
+      corpus.unwatch(this);
     }
   }
 
@@ -302,7 +302,7 @@ final class TextIndex implements ObjectWatcher {
   /** Open snapshots stay readable. */
   synchronized void drop() {
     dropped = true;
-    corpus.unwatch(predicate, this);
+    corpus.unwatch(this);
     generations.forEach(this::retire);
     generations.clear();
   }

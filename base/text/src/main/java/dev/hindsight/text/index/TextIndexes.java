@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The text indexes of one corpus, which follow from how it is searched. Each predicate has an
+ * The text indexes of one corpus, which follow from how it is searched. Each scope has an
  * account, in triples tested. Scans pay in until an index is built. From then on the scans that it
  * saves pay in, and its upkeep is taken out. For any thread.
  */
@@ -92,7 +92,7 @@ public final class TextIndexes {
   }
 
   private final Corpus corpus;
-  private final Map<Integer, Account> accounts = new ConcurrentHashMap<>();
+  private final Map<IndexScope, Account> accounts = new ConcurrentHashMap<>();
   private final LongAdder searches = new LongAdder();
   private final Set<TextIndex> unreclaimed = ConcurrentHashMap.newKeySet();
   private final Semaphore heapText = new Semaphore(MOST_HEAP_TEXT_BYTES);
@@ -103,34 +103,34 @@ public final class TextIndexes {
   }
 
   /** What hears of the triples whose objects a search had to test, for want of an index. */
-  public LongConsumer testsOf(int predicate) {
-    return account(predicate).tested::add;
+  public LongConsumer testsOf(IndexScope scope) {
+    return account(scope).tested::add;
   }
 
   /** Has the next review build an index, as scans would. */
-  public void expectSearches(int predicate) {
-    account(predicate).tested.add((long) Math.ceil(SCANS_BEFORE_BUILD) * corpus.triples(predicate));
+  public void expectSearches(IndexScope scope) {
+    account(scope).tested.add((long) Math.ceil(SCANS_BEFORE_BUILD) * corpus.triples(scope));
   }
 
   /** Hears that an index took the place of a scan. */
-  public void served(int predicate) {
-    account(predicate).served.increment();
+  public void served(IndexScope scope) {
+    account(scope).served.increment();
     searches.increment();
   }
 
-  private Account account(int predicate) {
-    return accounts.computeIfAbsent(predicate, _ -> new Account());
+  private Account account(IndexScope scope) {
+    return accounts.computeIfAbsent(scope, _ -> new Account());
   }
 
   /** For a reader at an applied version, who closes it. Null if there is none. */
-  public @Nullable IndexSnapshot snapshot(int predicate, long version) {
-    Account account = accounts.get(predicate);
+  public @Nullable IndexSnapshot snapshot(IndexScope scope, long version) {
+    Account account = accounts.get(scope);
     TextIndex index = account == null ? null : account.index;
     return index == null ? null : index.snapshot(version);
   }
 
-  /** The predicates that have an index, or are getting one. */
-  public List<Integer> predicates() {
+  /** The scopes that have an index, or are getting one. */
+  public List<IndexScope> scopes() {
     return accounts.keySet().stream().filter(each -> account(each).index != null).toList();
   }
 
@@ -148,12 +148,12 @@ public final class TextIndexes {
     shrinkTo(roomBytes);
     List<CompletableFuture<?>> builds = new ArrayList<>();
     accounts.forEach(
-        (predicate, account) -> {
+        (scope, account) -> {
           // One at a time, since each takes a core and some heap.
-          if (isDue(predicate, account, roomBytes) && totals().building == 0 && prepare(folder)) {
-            TextIndex index = new TextIndex(corpus, predicate, folder, heapText, threads);
+          if (isDue(scope, account, roomBytes) && totals().building == 0 && prepare(folder)) {
+            TextIndex index = new TextIndex(corpus, scope, folder, heapText, threads);
             account.index = index;
-            account.balance = MOST_SAVED_SCANS * corpus.triples(predicate) / 2;
+            account.balance = MOST_SAVED_SCANS * corpus.triples(scope) / 2;
             unreclaimed.add(index);
             builds.add(CompletableFuture.runAsync(() -> build(index), threads));
           }
@@ -161,8 +161,8 @@ public final class TextIndexes {
     return CompletableFuture.allOf(builds.toArray(CompletableFuture[]::new));
   }
 
-  private void settle(int predicate, Account account) {
-    long triples = Math.max(LEAST_TRIPLES, corpus.triples(predicate));
+  private void settle(IndexScope scope, Account account) {
+    long triples = Math.max(LEAST_TRIPLES, corpus.triples(scope));
     long tested = account.tested.sumThenReset();
     TextIndex index = account.index;
     long income = index == null ? tested : account.served.sumThenReset() * triples;
@@ -187,11 +187,11 @@ public final class TextIndexes {
     }
   }
 
-  private boolean isDue(int predicate, Account account, long roomBytes) {
+  private boolean isDue(IndexScope scope, Account account, long roomBytes) {
     if (stopped || account.index != null || Clock.nanos() - account.restUntilNanos < 0) {
       return false;
     }
-    long triples = corpus.triples(predicate);
+    long triples = corpus.triples(scope);
     account.expectedBytes = (long) (account.bytesEach * triples);
     return triples >= LEAST_TRIPLES
         && unreclaimed.size() < MOST_INDEXES

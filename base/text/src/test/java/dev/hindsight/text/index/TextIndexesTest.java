@@ -39,7 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** An index must name every object that a scan finds, once. */
 class TextIndexesTest {
-  private static final int LABEL = 1;
+  private static final IndexScope LABEL = new IndexScope(1, IndexScope.ALL_STORES);
   private static final long AMPLE = 1L << 30;
   private static final Effort FREE =
       new Effort() {
@@ -76,19 +76,19 @@ class TextIndexesTest {
     }
 
     @Override
-    public long triples(int predicate) {
+    public long triples(IndexScope scope) {
       return byId.size();
     }
 
     @Override
-    public long watch(int predicate, IntConsumer present, ObjectWatcher later) {
+    public long watch(IndexScope scope, IntConsumer present, ObjectWatcher later) {
       watcher = later;
       byId.keySet().forEach(present::accept);
       return 7;
     }
 
     @Override
-    public void unwatch(int predicate, ObjectWatcher old) {
+    public void unwatch(ObjectWatcher old) {
       watcher = null;
     }
   }
@@ -177,7 +177,7 @@ class TextIndexesTest {
     AtomicInteger files = new AtomicInteger();
     labels.onRead = () -> files.addAndGet(folder.resolve("text").toFile().list().length);
     for (int predicate = 2; predicate <= 6; predicate++) {
-      indexes.expectSearches(predicate);
+      indexes.expectSearches(new IndexScope(predicate, IndexScope.ALL_STORES));
       assertEquals(predicate, readyAfterReview(AMPLE));
     }
     assertTrue(files.get() > 0);

@@ -236,7 +236,7 @@ public final class PatternCursor implements ShardView.Cursor {
       long rows = 0;
       long asked = 1L + tableCount / TABLES_PER_LOOK_UP;
       for (int number = firstTable; number < root.count(); number += 2) {
-        long own = root.table(number).rowsAndChanges();
+        long own = root.table(number).rowsAndChanges(-1L);
         rows += own;
         asked += own > KeyFilters.MOST_TOLD_APART ? 1 : 0;
       }

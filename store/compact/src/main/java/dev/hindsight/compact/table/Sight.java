@@ -57,7 +57,11 @@ public final class Sight {
     return sources;
   }
 
-  boolean seesStoresOf(Table table) {
+  public long stores() {
+    return stores;
+  }
+
+  public boolean seesStoresOf(Table table) {
     return (table.stores & ~stores) == 0;
   }
 

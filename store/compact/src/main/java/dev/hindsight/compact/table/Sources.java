@@ -75,6 +75,10 @@ public final class Sources {
     return columns.kinds[source] & (STORES - 1);
   }
 
+  boolean isIn(int source, long stores) {
+    return (stores >>> store(source) & 1) != 0;
+  }
+
   boolean subtracts(int source) {
     return (columns.kinds[source] & SUBTRACTS) != 0;
   }

@@ -1,5 +1,6 @@
 package dev.hindsight.compact.table;
 
+import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -136,24 +137,47 @@ public final class Table {
     return Arrays.stream(chunks).mapToLong(chunk -> chunk.blob.bytes()).sum();
   }
 
-  /** Passes the key of every row and change, whoever may see it. Some come more than once. */
-  public void forEachKey(IntConsumer action) {
+  /** Passes the key of every row and change in some stores, at any version. Some come more than once. */
+  public void forEachKey(long wanted, Sources sources, IntConsumer action) {
     int[] keys = new int[KEYS_AT_A_TIME];
-    int[] counts = new int[KEYS_AT_A_TIME];
+    int[] unused = new int[KEYS_AT_A_TIME];
+    int[] codes = new int[KEYS_AT_A_TIME];
     for (Chunk chunk : chunks) {
       ChunkRows rows = new ChunkRows(chunk);
       rows.seek(chunk, 0, Integer.MAX_VALUE);
-      for (int count; (count = rows.readKeys(keys, counts, 0)) > 0; ) {
-        Arrays.stream(keys, 0, count).forEach(action);
+      boolean isAllWanted = (chunk.stores & ~wanted) == 0;
+      for (int count;
+          (count =
+                  isAllWanted
+                      ? rows.readKeys(keys, unused, 0)
+                      : rows.read(keys, unused, codes, 0, keys.length))
+              > 0; ) {
+        IntStream.range(0, count)
+            .filter(row -> isAllWanted || isIn(chunk.members, codes[row], wanted, sources))
+            .forEach(row -> action.accept(keys[row]));
       }
-      chunk.forEachChange(0, Long.MAX_VALUE, (pair, _, _) -> action.accept(Pairs.key(pair)));
+      chunk.forEachChange(
+          0,
+          Long.MAX_VALUE,
+          (pair, _, source) -> {
+            if (sources.isIn(source, wanted)) {
+              action.accept(Pairs.key(pair));
+            }
+          });
     }
   }
 
-  public long rowsAndChanges() {
+  private static boolean isIn(Members members, int code, long wanted, Sources sources) {
+    int member = members.codes().number(code);
+    return IntStream.range(0, members.size(member))
+        .anyMatch(at -> sources.isIn(members.source(member, at), wanted));
+  }
+
+  /** Without the rows of chunks that have none of some stores. */
+  public long rowsAndChanges(long wanted) {
     long count = 0;
     for (Chunk chunk : chunks) {
-      count += chunk.rows + chunk.loud.size();
+      count += ((chunk.stores & wanted) == 0 ? 0 : chunk.rows) + chunk.loud.size();
     }
     return count;
   }

@@ -49,9 +49,7 @@ public final class Tables {
 
   public final Sources sources;
   public final int chunkRows;
-
-  /** By the number of a table, what hears of its new keys before a reader can see them. */
-  public final Map<Integer, ObjectWatcher> watchers = new ConcurrentHashMap<>();
+  public final Watchers watchers;
 
   private final Allocator allocator;
 
@@ -80,6 +78,7 @@ public final class Tables {
 
   public Tables(Sources sources, int chunkRows, Allocator allocator) {
     this.sources = sources;
+    watchers = new Watchers(sources);
     this.chunkRows = chunkRows;
     this.allocator = allocator;
     empty = writer(0, 0, chunkRows).finish().chunks()[0].blob;
@@ -145,9 +144,8 @@ public final class Tables {
     root.table(number).change(pair, time, source, sources);
     root.keyFilters.add(number, Pairs.key(pair));
     changeCount = changeCount + 1;
-    ObjectWatcher watcher = watchers.isEmpty() ? null : watchers.get(number);
-    if (watcher != null && !Times.isDelete(time)) {
-      watcher.written(Pairs.key(pair));
+    if (!Times.isDelete(time)) {
+      watchers.written(number, pair, source);
     }
   }
 
@@ -156,12 +154,11 @@ public final class Tables {
     load.commit(version);
     for (Load.Deferred deferred : takeDeferred(load)) {
       Entries run = deferred.run();
-      ObjectWatcher watcher = watchers.get(deferred.number());
       for (int at = 0; at < run.size; at++) {
         boolean inserts = !Times.isDelete(run.times[at]);
         run.times[at] = Times.ofChange(version, inserts);
-        if (watcher != null && inserts) {
-          watcher.written(Pairs.key(run.pairs[at]));
+        if (inserts) {
+          watchers.written(deferred.number(), run.pairs[at], run.sources[at]);
         }
       }
       root.table(deferred.number()).change(run);
@@ -242,10 +239,7 @@ public final class Tables {
       lock.unlock();
     }
     // One that begins to watch later finds these rows in the chunks, or hears of them as changes.
-    ObjectWatcher watcher = watchers.get(number);
-    if (watcher != null) {
-      watcher.staged(Arrays.stream(rows.pairs, 0, rows.size).mapToInt(Pairs::key).toArray());
-    }
+    watchers.staged(number, rows);
   }
 
   /**

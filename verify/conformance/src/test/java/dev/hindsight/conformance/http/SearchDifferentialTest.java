@@ -127,7 +127,7 @@ class SearchDifferentialTest {
           return metric("hindsight_copy_builds_total") > builds;
         });
     assertEquals(
-        1, metric("hindsight_text_indexes"), "a new copy begins with the last one's index");
+        2, metric("hindsight_text_indexes"), "a new copy begins with the last one's indexes");
     compare("a new copy");
   }
 
@@ -159,7 +159,8 @@ class SearchDifferentialTest {
     SmallCluster.await(
         () -> {
           ask(ROOT, fill(QUERIES.getFirst()), "").ok();
-          return metric(SERVED) > 0;
+          ask(limitedToken, fill(QUERIES.getFirst()), "").ok();
+          return metric(SERVED) > 0 && metric("hindsight_text_indexes") == 2;
         });
     String explained = "/explain?query=" + Client.encode(TextQueryTest.PREFIXES + COUNT);
     assertEquals(List.of("ready"), root.get(explained).ok().json().findValuesAsText("textIndex"));
