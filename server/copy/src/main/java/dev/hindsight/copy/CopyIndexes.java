@@ -2,7 +2,6 @@ package dev.hindsight.copy;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.core.Term;
 import dev.hindsight.text.index.TextIndexes;
 import java.util.concurrent.Executor;
 

@@ -1,12 +1,12 @@
 package dev.hindsight.compact;
 
-import dev.hindsight.text.index.IndexScope;
 import dev.hindsight.compact.table.PatternCursor;
 import dev.hindsight.compact.table.Root;
 import dev.hindsight.compact.table.Sight;
 import dev.hindsight.compact.terms.Dictionary;
 import dev.hindsight.core.Slice;
 import dev.hindsight.storage.ShardView;
+import dev.hindsight.text.index.IndexScope;
 import dev.hindsight.text.index.IndexSnapshot;
 import dev.hindsight.text.index.Searchable;
 import dev.hindsight.text.index.TextIndexes;

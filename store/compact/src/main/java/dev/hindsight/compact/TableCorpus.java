@@ -1,12 +1,12 @@
 package dev.hindsight.compact;
 
-import dev.hindsight.text.index.IndexScope;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.compact.table.Root;
 import dev.hindsight.compact.table.Tables;
 import dev.hindsight.compact.terms.Dictionary;
 import dev.hindsight.text.index.Corpus;
+import dev.hindsight.text.index.IndexScope;
 import dev.hindsight.text.index.ObjectWatcher;
 import dev.hindsight.text.index.TermReader;
 import java.util.function.IntConsumer;

@@ -1,10 +1,10 @@
 package dev.hindsight.compact;
 
-import dev.hindsight.text.index.IndexScope;
 import dev.hindsight.compact.table.Tables;
 import dev.hindsight.compact.terms.Dictionary;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import dev.hindsight.text.index.IndexScope;
 import dev.hindsight.text.index.TextIndexes;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +47,8 @@ public final class TextIndexHost {
 
   /** See {@link TextIndexes#expectSearches}. */
   public void expectSearches(Indexed scope) {
-    lifetime.whileOpen(() -> indexes.expectSearches(new IndexScope(dictionary.find(scope.predicate), scope.stores)));
+    lifetime.whileOpen(
+        () ->
+            indexes.expectSearches(new IndexScope(dictionary.find(scope.predicate), scope.stores)));
   }
 }

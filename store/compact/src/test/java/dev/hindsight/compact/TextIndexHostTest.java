@@ -2,14 +2,14 @@ package dev.hindsight.compact;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.storage.ShardChange;
+import dev.hindsight.storage.ShardView;
 import dev.hindsight.text.Clause;
 import dev.hindsight.text.index.Effort;
 import dev.hindsight.text.index.Searchable;
-import dev.hindsight.compact.memory.Workers;
-import dev.hindsight.storage.ShardChange;
-import dev.hindsight.storage.ShardView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

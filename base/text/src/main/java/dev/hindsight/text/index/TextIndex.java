@@ -21,9 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The index of one scope as it grows. A new object waits in a batch, where every search takes
- * it for a candidate. A full batch becomes a generation of segments, and generations of like size
- * are merged. Nothing that blocks is done under its lock.
+ * The index of one scope as it grows. A new object waits in a batch, where every search takes it
+ * for a candidate. A full batch becomes a generation of segments, and generations of like size are
+ * merged. Nothing that blocks is done under its lock.
  */
 final class TextIndex implements ObjectWatcher {
   private static final Logger LOG = LoggerFactory.getLogger(TextIndex.class);

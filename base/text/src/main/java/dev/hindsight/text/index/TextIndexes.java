@@ -22,9 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The text indexes of one corpus, which follow from how it is searched. Each scope has an
- * account, in triples tested. Scans pay in until an index is built. From then on the scans that it
- * saves pay in, and its upkeep is taken out. For any thread.
+ * The text indexes of one corpus, which follow from how it is searched. Each scope has an account,
+ * in triples tested. Scans pay in until an index is built. From then on the scans that it saves pay
+ * in, and its upkeep is taken out. For any thread.
  */
 public final class TextIndexes {
   private static final Logger LOG = LoggerFactory.getLogger(TextIndexes.class);

@@ -1,6 +1,7 @@
 package dev.hindsight.cli.local;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.node.NodeReport;
 import dev.hindsight.node.NodeState;
@@ -14,6 +15,7 @@ import dev.hindsight.wire.Address;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Service;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -27,13 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 class AdminClientTest {
   @Test
   void aReportIsAwaitedLongerWhenManyNodesAreAskedOverTls(@TempDir Path folder) throws IOException {
-    ClusterConfig config =
-        Deployment.create(
-            folder,
-            Topology.of(List.of("a"), 1, 1, 1),
-            Settings.DEFAULT,
-            Host.parse("127.0.0.1", 7170),
-            7070);
+    ClusterConfig config = configIn(folder);
     byte[] ready =
         new NodeReport(NodeState.READY, "", 1, List.of(), 0, Map.of(), 0, 0, 0, 0).encode();
     Executor late = CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS);
@@ -48,5 +44,27 @@ class AdminClientTest {
 
       assertEquals(NodeState.READY, operator.reports(asked).get("node-1").state());
     }
+  }
+
+  @Test
+  void aCommandThatNoGatewayHearsOfIsNotedInTheOperatorsFolder(@TempDir Path folder)
+      throws IOException {
+    ClusterConfig config = configIn(folder);
+    try (AdminClient operator = new AdminClient(config, folder);
+        NettyNetwork node = new Secrets(folder).issuedTo("node-1").connect(config, "node-1", 1)) {
+      operator.network().locate("node-1", node.listen(Address.parse("127.0.0.1:0")));
+      operator.audit("cluster drop-store a", "STARTED");
+    }
+
+    assertTrue(Files.readString(folder.resolve("audit.jsonl")).contains("cluster drop-store a"));
+  }
+
+  private static ClusterConfig configIn(Path folder) throws IOException {
+    return Deployment.create(
+        folder,
+        Topology.of(List.of("a"), 1, 1, 1),
+        Settings.DEFAULT,
+        Host.parse("127.0.0.1", 7170),
+        7070);
   }
 }

@@ -35,6 +35,10 @@ public final class WriteNotes {
         stores |= 1L << write.likelyHome(graph, catalog);
       }
     }
+    for (String name : write.homes().values()) {
+      Store home = catalog.layout().store(name);
+      stores |= home == null ? 0 : home.mask();
+    }
     Map<String, Object> notes =
         Json.object(
             "inserted", write.inserts().size() + (load == null ? 0 : load.quads(false)),

@@ -1,12 +1,12 @@
 package dev.hindsight.compact.table;
 
-import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * One predicate in one direction. Each chunk is for the pairs from its fence to the next, so a long
@@ -137,7 +137,10 @@ public final class Table {
     return Arrays.stream(chunks).mapToLong(chunk -> chunk.blob.bytes()).sum();
   }
 
-  /** Passes the key of every row and change in some stores, at any version. Some come more than once. */
+  /**
+   * Passes the key of every row and change in some stores, at any version. Some come more than
+   * once.
+   */
   public void forEachKey(long wanted, Sources sources, IntConsumer action) {
     int[] keys = new int[KEYS_AT_A_TIME];
     int[] unused = new int[KEYS_AT_A_TIME];

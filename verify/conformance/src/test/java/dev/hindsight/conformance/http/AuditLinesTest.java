@@ -137,4 +137,13 @@ class AuditLinesTest extends OnSmallCluster {
         400,
         client.send("POST", "/tokens", "application/json", order.replace(name, secret)).status());
   }
+
+  @Test
+  void takingAGraphNamesBothStores() {
+    client.send("POST", "/claim?store=a&prefix=urn:taken:").ok();
+
+    assertAudited(
+        client.send("POST", "/claim?store=b&take=true", "text/plain", "urn:taken:1\n"),
+        "'stores':['a','b']");
+  }
 }

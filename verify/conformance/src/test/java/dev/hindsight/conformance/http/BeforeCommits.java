@@ -8,14 +8,22 @@ import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.util.concurrent.CompletableFuture;
 
-/** A gateway's way to the ledger, on which something else happens before each commit arrives. */
-record BeforeCommits(Network network, Runnable step) implements Network {
+/**
+ * A gateway's way to the ledger, on which something else happens before each commit, or each
+ * command of another kind, arrives.
+ */
+record BeforeCommits(Network network, Class<? extends Command> kind, Runnable step)
+    implements Network {
+  BeforeCommits(Network network, Runnable step) {
+    this(network, Command.Commit.class, step);
+  }
+
   @Override
   public CompletableFuture<byte[]> call(String node, Service service, byte[] request, long millis) {
     Decoder in = new Decoder(request);
     boolean commits =
         LedgerRequest.of(in) == LedgerRequest.SUBMIT
-            && Codec.commands(in).stream().anyMatch(Command.Commit.class::isInstance);
+            && Codec.commands(in).stream().anyMatch(kind::isInstance);
     return commits
         ? CompletableFuture.runAsync(step, Thread::startVirtualThread)
             .thenCompose(_ -> network.call(node, service, request, millis))

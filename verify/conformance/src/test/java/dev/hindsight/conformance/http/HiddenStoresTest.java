@@ -1,6 +1,7 @@
 package dev.hindsight.conformance.http;
 
 import static dev.hindsight.conformance.http.SmallCluster.await;
+import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -9,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Region;
@@ -223,5 +225,24 @@ class HiddenStoresTest extends OnSmallCluster {
     client.send("POST", "/claim?store=b&prefix=urn:b:").ok();
 
     onlyAVisibleWriteEndsACachedAnswer("?s <urn:note> 'x'", "CLEAR ALL");
+  }
+
+  @Test
+  void onlyAReaderOfEveryStoreGetsAllKeys() {
+    String all = "/keys?version=" + tenant.query("ASK {}").header("Hindsight-Version");
+
+    assertEquals("403 FORBIDDEN", tenant.get(all).problem());
+    assertEquals("403 FORBIDDEN", tenant.get(all + "&store=a").problem());
+    // An answer to this one would tell it that no other store exists.
+    String order =
+        "{\"name\": \"listed\", \"read\": [\"%s\"]}"
+            .formatted(
+                cluster.ledger().snapshot().join().layout().liveStores().stream()
+                    .map(Store::name)
+                    .collect(joining("\", \"")));
+    String listed =
+        client.send("POST", "/tokens", "application/json", order).ok().json().get("token").asText();
+    assertEquals("403 FORBIDDEN", client.token(listed).get(all).problem());
+    client.get(all).ok();
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 
+import dev.hindsight.ledger.Command;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,7 @@ class LastingWorkTest extends OnSmallCluster {
   private final Semaphore asked = new Semaphore(0);
   private final Semaphore answers = new Semaphore(0);
   private final AtomicReference<Runnable> beforeCommit = new AtomicReference<>(() -> {});
+  private final AtomicReference<Runnable> beforeChange = new AtomicReference<>(() -> {});
   private MockServer source;
   private Client gateway;
   private Client root;
@@ -41,7 +43,11 @@ class LastingWorkTest extends OnSmallCluster {
               exchange.close();
             });
     cluster.toLedger =
-        network -> new BeforeCommits(network, () -> beforeCommit.getAndSet(() -> {}).run());
+        network ->
+            new BeforeCommits(
+                new BeforeCommits(
+                    network, Command.Amend.class, () -> beforeChange.getAndSet(() -> {}).run()),
+                () -> beforeCommit.getAndSet(() -> {}).run());
     gateway = cluster.gateway("root-token", List.of(), List.of(source.address()));
     root = gateway.token("root-token");
   }
@@ -111,5 +117,18 @@ class LastingWorkTest extends OnSmallCluster {
 
     assertEquals("401 UNAUTHENTICATED", holder.update("INSERT DATA { " + TRIPLE + " }").problem());
     assertEquals(List.of(), root.quads());
+  }
+
+  @Test
+  void theLedgerRefusesATokenWhoseMakersRevocationOvertookIt() {
+    String order = "{\"name\": \"%s\", \"admin\": [\"a\"]}";
+    Client.Reply made = root.send("POST", "/tokens", "application/json", order.formatted("maker"));
+    Client maker = gateway.token(made.ok().json().get("token").asText());
+    beforeChange.set(() -> client.send("DELETE", "/tokens/maker").ok());
+
+    assertEquals(
+        4,
+        maker.send("POST", "/tokens", "application/json", order.formatted("heir")).status() / 100);
+    assertEquals(404, root.send("DELETE", "/tokens/heir").status());
   }
 }
