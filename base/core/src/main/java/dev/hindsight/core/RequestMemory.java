@@ -71,6 +71,12 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
     recount();
   }
 
+  /** Says that it waits for its client no longer. */
+  public void pass() {
+    passes = true;
+    recount();
+  }
+
   /** What others hold that may not come back soon, such as answers that wait to be read. */
   private long lastingBytes() {
     return root.held.get() - root.passing.get() - (passes ? 0 : chargedBytes());

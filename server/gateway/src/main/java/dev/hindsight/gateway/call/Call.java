@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.call;
 
+import java.util.function.LongConsumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Dataset;
@@ -384,7 +385,9 @@ public final class Call implements AutoCloseable {
     MemoryAccount.Holding parsed = exchange.memory().hold();
     parses.add(parsed);
     try {
-      return runParser(source, () -> ParseMeter.during(parsed::add, parser));
+      LongConsumer meter = parsed::add;
+      LongConsumer untilDeadline = source.length() < LONG_TEXT_CHARACTERS ? meter : meter.andThen(_ -> deadline().check());
+      return runParser(source, () -> ParseMeter.during(untilDeadline, parser));
     } catch (HindsightException failure) {
       parsed.close();
       throw failure;

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.call;
 
+import dev.hindsight.gateway.http.Recipient;
 import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -28,7 +29,9 @@ final class FreshStarts {
   /** So many requests that run short of memory together are no overload. */
   private static final int FEW = 4;
 
-  private final Exchange exchange;
+  private static final int LIMIT_PER_PARKING = 8;
+
+private final Exchange exchange;
   private final CallJob job;
   private final Permits memory;
   private long pauseNanos = FIRST_PAUSE_NANOS;
@@ -88,7 +91,12 @@ final class FreshStarts {
     pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
     switch (lack) {
       case MemoryAccount.Spent _ -> {
-        exchange.memory().expectNothing();
+        RequestMemory own = exchange.memory();
+        own.expectNothing();
+        if (ranShort || !own.willHaveRoom(own.limitBytes() / 2)) {
+          // What stalled downloads hold would otherwise come back only when their clients please.
+          Recipient.parkStalled(own.limitBytes() / LIMIT_PER_PARKING);
+        }
         // One that has had its turn in vain leaves others time to end, and holds up none meanwhile.
         if (ranShort) {
           sleep(nanos);

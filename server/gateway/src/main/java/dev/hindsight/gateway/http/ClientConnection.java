@@ -71,7 +71,11 @@ final class ClientConnection extends ChannelDuplexHandler {
   private int pipelinedRequests;
   private boolean holdsTooMuch;
   private @Nullable Exchange current;
-  private boolean started;
+  
+/** The current request, while its answer waits for a slow client. */
+private volatile @Nullable Exchange stalledOne;
+
+private boolean started;
   private boolean handled;
   private boolean closing;
   private boolean draining;
@@ -252,6 +256,27 @@ final class ClientConnection extends ChannelDuplexHandler {
     return outbound == null ? 0 : Math.max(leastBytes, outbound.totalPendingWriteBytes());
   }
 
+  /**
+   * Does as {@link #park} if a request that is answering waits for its client, and says whether.
+   * For any thread.
+   *
+   * @param parked runs on the connection's loop then
+   */
+  boolean parkIfStalled(Object client, Path folder, Runnable parked) {
+    Exchange waiting = stalledOne;
+    if (waiting != null) {
+      channel.eventLoop().execute(
+          () -> {
+            if (current == waiting && !handled && !waiting.response().hasEnded()) {
+              park(client, folder);
+              parked.run();
+              wakeWriter();
+            }
+          });
+    }
+    return waiting != null;
+  }
+
   /** Sends the rest of the current response by way of the disk. */
   void park(Object client, Path folder) {
     if (channel.isActive() && channel.pipeline().get(ParkedAnswer.class) == null) {
@@ -347,13 +372,15 @@ final class ClientConnection extends ChannelDuplexHandler {
 
   /** Waits until the client has taken enough of the response, or until {@link #wakeWriter}. */
   void awaitWritable(Consumer<Runnable> stalled) {
-    if (!channel.isWritable() && channel.isActive()) {
+    if (!channel.isWritable() && channel.isActive() && (parked == null || !parked.takesMore())) {
       quietMinutes = 0;
       CompletableFuture<Void> waiting = new CompletableFuture<>();
       writable = waiting;
       Fiber.await(waiting.copy().completeOnTimeout(null, STALL_MILLIS, TimeUnit.MILLISECONDS));
       if (!waiting.isDone()) {
-        stalled.accept(() -> Fiber.await(waiting));
+        stalledOne = current;
+waiting.thenRun(() -> stalledOne = null);
+stalled.accept(() -> Fiber.await(waiting));
       }
     }
   }

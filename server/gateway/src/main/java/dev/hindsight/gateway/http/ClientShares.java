@@ -44,7 +44,7 @@ public final class ClientShares {
     return total <= allowed || (total < 2 * poolBytes && heldBy(client) <= allowed);
   }
 
-  private synchronized long heldBy(Object client) {
+  synchronized long heldBy(Object client) {
     return byClient.getOrDefault(client, 0L);
   }
 

@@ -90,6 +90,9 @@ public final class Exchange {
   }
 
   private boolean parks(Object client) {
+    if (memory.isAnswering()) {
+      return connection.parkIfStalled(client, scratch, this::lingerUnlessBrisk);
+    }
     boolean parks = !mayRefuse();
     if (parks) {
       connection.park(client, scratch);
@@ -138,16 +141,31 @@ public final class Exchange {
     releaseAnswer = release;
   }
 
+  /**
+   * Finds room for a long answer, or refuses it. While others' answers hold most of the memory, a
+   * client's first goes by way of the disk.
+   */
+  public void beginDownload(long bytes) {
+    if (!mayRefuse() || !memory.isCrowdedOut()) {
+      recipient.beginDownload(bytes);
+    } else if (recipient.isFirst() && ParkedAnswer.hasRoom(recipient.client(), scratch)) {
+      connection.park(recipient.client(), scratch);
+    } else {
+      throw MemoryAccount.spent();
+    }
+  }
+
   /** Begins a long answer, whose client sets the pace from now on. */
   public void beginAnswer(long roomBytes) {
     memory.beginAnswer(roomBytes);
     text.makeWay();
     if (memory.chargedBytes() > memory.limitBytes() / 8) {
       // One such answer is no crowd, and others may wait for it unless it is read slowly.
-      loop().schedule(memory::linger, BRISK_ANSWER_SECONDS, TimeUnit.SECONDS);
-    } else {
-      memory.linger();
-    }
+      lingerUnlessBrisk(); } else { memory.linger(); } }
+
+  private void lingerUnlessBrisk() {
+    memory.pass();
+    loop().schedule(memory::linger, BRISK_ANSWER_SECONDS, TimeUnit.SECONDS);
   }
 
   /** Names the folder in which a long body may wait. */

@@ -51,7 +51,8 @@ final class ParkedAnswer extends ChannelOutboundHandlerAdapter {
   private long written;
   private long sent;
   private boolean sending;
-  private boolean stalled;
+  private boolean isFull;
+private boolean stalled;
   private boolean ended;
 
   /** {@code progress} runs whenever the client has taken some. */
@@ -69,7 +70,7 @@ final class ParkedAnswer extends ChannelOutboundHandlerAdapter {
           if (stalled) {
             context.channel().close();
           }
-          stalled = overflow != null || (!ended && !context.channel().isWritable());
+          stalled = overflow != null || (!ended && isFull);
         };
     watch =
         context
@@ -122,18 +123,19 @@ final class ParkedAnswer extends ChannelOutboundHandlerAdapter {
     context.channel().close();
   }
 
+  static boolean hasRoom(Object client, Path folder) {
+    return ClientShares.PARKED.hasRoom(client)
+        && 4 * ClientShares.PARKED.totalBytes() < folder.toFile().getUsableSpace();
+  }
+
   /** Past its share of the disk, the writer waits until the client has emptied the file. */
   private void charge(ChannelHandlerContext context) {
     giveBack.run();
     giveBack = ClientShares.PARKED.hold(client, written);
     ChannelOutboundBuffer outbound = context.channel().unsafe().outboundBuffer();
+    isFull = written > 0 && (overflow != null || !hasRoom(client, folder));
     if (outbound != null) {
-      outbound.setUserDefinedWritability(
-          1,
-          written == 0
-              || (overflow == null
-                  && ClientShares.PARKED.hasRoom(client)
-                  && 4 * ClientShares.PARKED.totalBytes() < folder.toFile().getUsableSpace()));
+      outbound.setUserDefinedWritability(1, !isFull);
     }
   }
 
@@ -202,6 +204,11 @@ final class ParkedAnswer extends ChannelOutboundHandlerAdapter {
                 context.channel().close();
               }
             });
+  }
+
+  /** Whether the writer may go on, though the connection still has parts from before it came. */
+  boolean takesMore() {
+    return !ended && !isFull;
   }
 
   /** Hears that nothing more will be written. It leaves the connection once all is sent. */

@@ -1,7 +1,11 @@
 package dev.hindsight.gateway.http;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import dev.hindsight.core.Refusal;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Whoever reads one request's answer. Its other answers decide whether there is room for this. */
 public final class Recipient {
@@ -11,11 +15,23 @@ public final class Recipient {
   /** A client may need several at once, as to merge them. Large ones move to disk of themselves. */
   private static final int LEAST_DOWNLOADS = 12;
 
+  /** The downloads that hold memory at their clients' pace, oldest first. Guarded by itself. */
+  private static final Map<Recipient, Download> DOWNLOADS = new LinkedHashMap<>();
+
+  private record Download(long bytes, Runnable giveBack) {}
+
   private final Predicate<Object> parks;
   private Object client;
-  private Runnable endDownload = () -> {};
 
-  /** {@code parks} has the answer wait for a client on disk, unless it may still be refused. */
+/** Whether it has ever begun one. Most requests never take the lock. */
+private volatile boolean downloads;
+
+  
+
+  /**
+   * {@code parks} has the answer wait for a client on disk, unless it may still be refused, or has
+   * begun and is being read briskly. Any thread may ask it of one that has begun.
+   */
   Recipient(Object connection, Predicate<Object> parks) {
     client = connection;
     this.parks = parks;
@@ -51,20 +67,58 @@ public final class Recipient {
 
   /** Refuses a long answer, or counts what it holds until the request ends. */
   public void beginDownload(long bytes) {
-    if (!hasRoom()) {
+    long pool = ClientShares.DOWNLOADS.poolBytes();
+    long counted = Math.clamp(bytes, pool / MOST_DOWNLOADS, pool / LEAST_DOWNLOADS);
+    if (!hasRoom() && !(isFirst() && parkStalled(counted))) {
       refuseOrPark();
       return;
     }
     endDownload();
-    long pool = ClientShares.DOWNLOADS.poolBytes();
-    endDownload =
-        ClientShares.DOWNLOADS.hold(
-            client, Math.clamp(bytes, pool / MOST_DOWNLOADS, pool / LEAST_DOWNLOADS));
+    Download download = new Download(counted, ClientShares.DOWNLOADS.hold(client, counted));
+    synchronized (DOWNLOADS) {
+      DOWNLOADS.put(this, download);
+    }
+    downloads = true;
   }
 
-  void endDownload() {
-    endDownload.run();
-    endDownload = () -> {};
+  /** Whether the client has no other answer under way, or unread. */
+  boolean isFirst() {
+    return Stream.of(ClientShares.DOWNLOADS, ClientShares.UNREAD, ClientShares.PARKED)
+        .allMatch(shares -> shares.heldBy(client) == 0);
+  }
+
+  /**
+   * Has the oldest downloads that wait for their clients go on by way of the disk, so that they end
+   * and free their memory. Says whether they held so much.
+   */
+  public static boolean parkStalled(long bytes) {
+    List<Recipient> begun;
+    synchronized (DOWNLOADS) {
+      begun = List.copyOf(DOWNLOADS.keySet());
+    }
+    long freed = 0;
+    for (Recipient other : begun) {
+      if (freed < bytes && other.parks.test(other.client)) {
+        freed += other.endDownload();
+      }
+    }
+    return freed >= bytes;
+  }
+
+  /** Gives what was counted for it. For any thread. */
+  long endDownload() {
+    if (!downloads) {
+      return 0;
+    }
+    Download ended;
+    synchronized (DOWNLOADS) {
+      ended = DOWNLOADS.remove(this);
+    }
+    if (ended == null) {
+      return 0;
+    }
+    ended.giveBack.run();
+    return ended.bytes;
   }
 
   /** Counts the rest of an answer that has ended, and returns what to run once that has left. */

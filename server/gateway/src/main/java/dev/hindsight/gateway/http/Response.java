@@ -29,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 public final class Response {
   private static final int MIN_COMPRESSED_BYTES = 1024;
   private static final int MAX_UNFLUSHED_BYTES = 64 << 10;
+
+  /** What the connection has been given stays in memory until it is read, and cannot be parked. */
+  private static final int MAX_CHUNK_BYTES = 192 << 10;
+
   private static final AsciiString NO_SNIFF_NAME = AsciiString.cached("x-content-type-options");
   private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
 
@@ -122,7 +126,13 @@ public final class Response {
     if (state == State.HOLDING) {
       hold(bytes, length, false);
     } else if (state == State.STREAMING) {
-      stream(chunk(bytes, length, false));
+      stream(chunk(bytes, Math.min(length, MAX_CHUNK_BYTES), false));
+      for (int from = MAX_CHUNK_BYTES;
+          from < length && state == State.STREAMING;
+          from += MAX_CHUNK_BYTES) {
+        byte[] next = Arrays.copyOfRange(bytes, from, Math.min(length, from + MAX_CHUNK_BYTES));
+        stream(chunk(next, next.length, false));
+      }
     }
   }
 

@@ -176,15 +176,13 @@ public abstract sealed class Answer implements ResultSink
 
   /** Long rows need more room. They have a long text, or make the buffer outgrow its usual size. */
   private void begin() {
-    if (exchange.mayRefuse() && exchange.memory().isCrowdedOut()) {
-      throw MemoryAccount.spent();
-    }
+    
     long room =
         roomBytes()
             + ROOM_PER_BUFFER_BYTE
                 * Math.max(longestTextBytes, grownBytes - Output.MAX_SPARE_BYTES);
     // Its connection holds a copy of what is sent.
-    exchange.recipient().beginDownload(exchange.memory().heldBytes() + room + grownBytes);
+    exchange.beginDownload(exchange.memory().heldBytes() + room + grownBytes);
     exchange.beginAnswer(room);
   }
 

@@ -1,5 +1,10 @@
 package dev.hindsight.gateway.call;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import dev.hindsight.gateway.http.Exchange;
+import java.util.concurrent.CountDownLatch;
+import java.net.Socket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -80,7 +85,63 @@ class CallMemoryTest extends OnOneCall {
   }
 
   @Test
-  void oneOldAnswerPassesItsClientsShareOfDownloads() throws Exception {
+  void aStalledDownloadMovesToDiskForAQueryThatNeedsItsMemory() throws Exception {
+    long limit = MemoryAccount.PROCESS.limitBytes();
+    int parts = 256;
+    byte[] part = "x".repeat(128 << 10).getBytes(US_ASCII);
+    CountDownLatch begun = new CountDownLatch(1);
+    steps =
+        call -> {
+          Exchange exchange = call.exchange();
+          exchange.memory().hold().insist(limit / 4 * 3);
+          exchange.recipient().beginDownload(limit / 4 * 3);
+          exchange.beginAnswer(0);
+          begun.countDown();
+          for (int sent = 0; sent < parts; sent++) {
+            exchange.response().part(part, part.length);
+          }
+          return "the end";
+        };
+    try (Socket stalled = server.open("GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n")) {
+      begun.await();
+      steps =
+          call -> {
+            Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
+            return call.carryThrough(
+                () -> {
+                  call.exchange().memory().hold().resize(limit / 4);
+                  return "done";
+                });
+          };
+      assertEquals(200, server.send(server.request("/?timeout=60")).statusCode());
+
+      String all = new String(stalled.getInputStream().readAllBytes(), US_ASCII);
+      String chunk = "20000\r\n" + new String(part, US_ASCII) + "\r\n";
+      assertTrue(all.endsWith("\r\n\r\n" + chunk.repeat(parts) + "7\r\nthe end\r\n0\r\n\r\n"));
+    }
+  }
+
+  @Test
+  void parsingEndsWithItsRequest() throws Exception {
+    String text = "ASK { %s }".formatted("<urn:s> <urn:ended> ?o . ".repeat(2000));
+    CompletableFuture<Boolean> parsedAll = new CompletableFuture<>();
+    ask(
+        call ->
+            call.parse(
+                text,
+                () -> {
+                  try {
+                    call.deadline().cancel();
+                    var _ = Queries.parse(text, null);
+                    return parsedAll.complete(true);
+                  } finally {
+                    parsedAll.complete(false);
+                  }
+                }));
+    assertFalse(parsedAll.get());
+  }
+
+  @Test void oneOldAnswerPassesItsClientsShareOfDownloads() throws Exception {
     assertAnOldAnswerBegins(UnreadAnswers::fillShareOf);
   }
 

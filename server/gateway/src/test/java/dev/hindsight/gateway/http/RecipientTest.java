@@ -29,7 +29,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecipientTest {
   @Test
@@ -173,7 +172,6 @@ class RecipientTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aClientWithNoDownloadIsNotRefusedForOthersThatHaveStalled() {
     long bytes = 2 << 20;
     List<Recipient> begun = new ArrayList<>();

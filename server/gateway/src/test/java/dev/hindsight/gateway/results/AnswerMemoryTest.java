@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.RequestMemory;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.gateway.TestServer;
@@ -54,5 +55,24 @@ class AnswerMemoryTest {
       assertTrue(server.send(server.request("/")).body().length > 2_000_000);
     }
     assertTrue(charged.get() < 3 << 20, "charged " + charged);
+  }
+
+  @Test
+  void aClientsFirstLongAnswerIsNotRefusedForWhatOthersLeaveUnread() throws Exception {
+    try (RequestMemory unread = new RequestMemory(MemoryAccount.PROCESS);
+        TestServer server =
+            new TestServer(
+                exchange -> {
+                  Answer answer =
+                      new SolutionAnswer(exchange, Format.chosenBy(exchange, false), List.of("o"));
+                  TermTable terms = new TermTable();
+                  int[][] columns = new int[1][2_000];
+                  Arrays.fill(columns[0], terms.intern(Term.string("x".repeat(1000))));
+                  answer.rows(columns, columns[0].length, terms);
+                  answer.finish();
+                })) {
+      unread.hold().insist(MemoryAccount.PROCESS.limitBytes() / 4 * 3);
+      assertTrue(server.send(server.request("/")).body().length > 2_000_000);
+    }
   }
 }
