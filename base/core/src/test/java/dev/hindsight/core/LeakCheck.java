@@ -3,13 +3,16 @@ package dev.hindsight.core;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Fails a test whose nodes do not give back the memory that they booked. A cluster inside the
- * test's process opens one before its nodes start, and closes it after they have stopped. All such
- * clusters share one account, so the last to close does the check.
+ * Fails a test whose nodes do not give back the memory that they booked, or the versions that they
+ * held. A cluster inside the test's process opens one before its nodes start, and closes it after
+ * they have stopped. All such clusters share one account, so the last to close does the check.
  */
 public final class LeakCheck implements AutoCloseable {
   /**
@@ -25,6 +28,9 @@ public final class LeakCheck implements AutoCloseable {
   private static int open;
   private static long bytesAtStart;
 
+  private static long versionsAtStart;
+  private static final List<BooleanSupplier> EXCUSES = new CopyOnWriteArrayList<>();
+
   private boolean closed;
 
   public LeakCheck() {
@@ -34,6 +40,8 @@ public final class LeakCheck implements AutoCloseable {
   private static synchronized void enter() {
     if (open++ == 0) {
       bytesAtStart = checkedBytes();
+      versionsAtStart = OpenVersions.count();
+      EXCUSES.clear();
     }
   }
 
@@ -43,13 +51,24 @@ public final class LeakCheck implements AutoCloseable {
 
   /** Waits until a node holds no more than so much. */
   public static void awaitAtMost(long mostBytes, LongSupplier heldBytes) {
+    awaitAtMost(mostBytes, "bytes of booked memory", heldBytes);
+  }
+
+  /** The same for anything that it counts. */
+  public static void awaitAtMost(long most, String what, LongSupplier count) {
     long end = System.nanoTime() + LIMIT.toNanos();
-    for (long held; (held = heldBytes.getAsLong()) > mostBytes; ) {
-      assertTrue(
-          System.nanoTime() < end,
-          (held - mostBytes) + " bytes of booked memory have not come back");
+    for (long held; (held = count.getAsLong()) > most; ) {
+      assertTrue(System.nanoTime() < end, "%d %s have not come back".formatted(held - most, what));
       LockSupport.parkNanos(20_000_000);
     }
+  }
+
+  /**
+   * Leaves the versions unchecked once this holds: for a node whose event loops the test has
+   * stopped under its readers, or one with {@linkplain #EXPIRING cursors}.
+   */
+  public void excuseVersionsIf(BooleanSupplier excuse) {
+    EXCUSES.add(excuse);
   }
 
   @Override
@@ -59,6 +78,13 @@ public final class LeakCheck implements AutoCloseable {
         closed = true;
         if (--open == 0) {
           awaitAtMost(bytesAtStart, LeakCheck::checkedBytes);
+          awaitAtMost(
+              versionsAtStart,
+              "held versions",
+              () ->
+                  EXCUSES.stream().anyMatch(BooleanSupplier::getAsBoolean)
+                      ? 0
+                      : OpenVersions.count());
         }
       }
     }

@@ -16,6 +16,7 @@ public final class LocalNetworks implements AutoCloseable {
   private final Map<String, NettyNetwork> networks = new LinkedHashMap<>();
   private final Map<String, Address> addresses = new HashMap<>();
   private final Set<String> isolated = new HashSet<>();
+  private boolean hasStoppedAny;
 
   /** Starts a node with one loop. If the name is in use, that node is stopped first. */
   public NettyNetwork start(String name) {
@@ -34,10 +35,15 @@ public final class LocalNetworks implements AutoCloseable {
   public synchronized void stop(String name) {
     NettyNetwork network = networks.remove(name);
     if (network != null) {
+      hasStoppedAny = true;
       network.close();
       addresses.put(name, NOWHERE);
       rewire();
     }
+  }
+
+  public synchronized boolean hasStoppedAny() {
+    return hasStoppedAny;
   }
 
   /** Sees each request that a node sends, and says whether it gets through. */

@@ -8,6 +8,7 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.LeakCheck;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
@@ -134,6 +135,7 @@ final class CopyCluster implements AutoCloseable {
     }
   }
 
+  private final LeakCheck leaks = new LeakCheck();
   private final LocalNetworks networks = new LocalNetworks();
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private final Set<String> refusing = ConcurrentHashMap.newKeySet();
@@ -259,6 +261,9 @@ final class CopyCluster implements AutoCloseable {
     for (AutoCloseable part : parts) {
       part.close();
     }
-    networks.close();
+    leaks.excuseVersionsIf(networks::hasStoppedAny);
+    try (networks) {
+      leaks.close();
+    }
   }
 }

@@ -69,6 +69,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A running gateway. */
@@ -97,6 +98,7 @@ public final class Gateway implements AutoCloseable {
 
   private final RunningCalls running = new RunningCalls();
   private final LedgerClient ledger;
+  private final Admission admission;
   private final ServingCopies copies;
   private final Writer writer;
   private final Learner learner;
@@ -126,7 +128,7 @@ public final class Gateway implements AutoCloseable {
             QueryEngine.Limits.DEFAULT,
             settings.scratch());
 
-    Admission admission =
+    admission =
         new Admission(
             network.loops(),
             store -> {
@@ -365,6 +367,13 @@ public final class Gateway implements AutoCloseable {
   /** Whether a query, an update or a load is running. */
   public boolean isWorking() {
     return running.size() > 0;
+  }
+
+  /** How many requests run or wait in its lanes. */
+  public int admitted() {
+    return Stream.of(Admission.Kind.values())
+        .mapToInt(kind -> admission.count(kind, false) + admission.count(kind, true))
+        .sum();
   }
 
   /** Has the serving copy built, as a query would. */

@@ -10,6 +10,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.LeakCheck;
 import dev.hindsight.core.Quad;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.LedgerAdmin;
@@ -43,6 +44,7 @@ final class KeptCluster implements AutoCloseable {
   static final String LEDGER = "ledger";
   private static final List<String> MEMBERS = List.of(LEDGER);
 
+  private final LeakCheck leaks = new LeakCheck();
   final LocalNetworks networks = new LocalNetworks();
   LedgerClient ledger;
   Writer writer;
@@ -271,6 +273,9 @@ final class KeptCluster implements AutoCloseable {
     if (member != null) {
       member.close();
     }
-    networks.close();
+    leaks.excuseVersionsIf(networks::hasStoppedAny);
+    try (networks) {
+      leaks.close();
+    }
   }
 }

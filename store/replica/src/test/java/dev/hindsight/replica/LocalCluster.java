@@ -230,6 +230,7 @@ final class LocalCluster implements AutoCloseable {
     writer.close();
     networks.close();
     servers.values().forEach(ReplicaServer::close);
+    leaks.excuseVersionsIf(networks::hasStoppedAny);
     leaks.close();
   }
 }

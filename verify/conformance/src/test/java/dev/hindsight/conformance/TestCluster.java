@@ -1,21 +1,15 @@
 package dev.hindsight.conformance;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hindsight.cli.Main;
 import dev.hindsight.cli.local.LocalCluster;
-import dev.hindsight.core.LeakCheck;
 import dev.hindsight.node.config.ClusterConfig;
-import dev.hindsight.node.config.NodeConfig;
-import dev.hindsight.node.config.Role;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
-import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,10 +21,6 @@ public final class TestCluster implements AutoCloseable {
   private static final int FIRST_PORT = Integer.getInteger("firstPort", 26_000);
   private static final int BLOCKS = 280;
   private static final int BLOCK_PORTS = 24;
-  private static final int METRICS_MILLIS = 2_000;
-
-  /** For the connections that the test's clients keep open. */
-  private static final long IDLE_BYTES = 2 << 20;
 
   /**
    * A block looks free until its nodes have started. So this process listens on its last port for
@@ -150,40 +140,9 @@ public final class TestCluster implements AutoCloseable {
   public void close() {
     Runtime.getRuntime().removeShutdownHook(onExit);
     try {
-      awaitIdleMemory();
+      IdleGateways.await(folder);
     } finally {
       destroy();
-    }
-  }
-
-  /** Only gateways tell what they hold. Beside a replica, that would include its old versions. */
-  private void awaitIdleMemory() {
-    if (LocalCluster.existsIn(folder) && !local().config().tls()) {
-      for (NodeConfig node : local().config().nodesWith(Role.GATEWAY)) {
-        if (!node.has(Role.REPLICA)) {
-          LeakCheck.awaitAtMost(IDLE_BYTES, () -> heldBytes(node));
-        }
-      }
-    }
-  }
-
-  /** None if the test has stopped the gateway, paused it, or made it ask for a token. */
-  private static long heldBytes(NodeConfig gateway) {
-    String name = "hindsight_memory_held_bytes ";
-    try {
-      URLConnection metrics =
-          URI.create("http://" + gateway.httpAddress() + "/metrics").toURL().openConnection();
-      metrics.setConnectTimeout(METRICS_MILLIS);
-      metrics.setReadTimeout(METRICS_MILLIS);
-      try (InputStream text = metrics.getInputStream()) {
-        return new String(text.readAllBytes(), UTF_8)
-            .lines()
-            .filter(line -> line.startsWith(name))
-            .mapToLong(line -> (long) Double.parseDouble(line.substring(name.length())))
-            .sum();
-      }
-    } catch (IOException _) {
-      return 0;
     }
   }
 }

@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.call;
 
-import java.util.function.LongConsumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Dataset;
@@ -40,6 +39,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -386,7 +386,8 @@ public final class Call implements AutoCloseable {
     parses.add(parsed);
     try {
       LongConsumer meter = parsed::add;
-      LongConsumer untilDeadline = source.length() < LONG_TEXT_CHARACTERS ? meter : meter.andThen(_ -> deadline().check());
+      LongConsumer untilDeadline =
+          source.length() < LONG_TEXT_CHARACTERS ? meter : meter.andThen(_ -> deadline().check());
       return runParser(source, () -> ParseMeter.during(untilDeadline, parser));
     } catch (HindsightException failure) {
       parsed.close();

@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.call;
 
-import dev.hindsight.gateway.http.Recipient;
 import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -11,6 +10,7 @@ import dev.hindsight.core.Shortage;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Permits;
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.http.Recipient;
 import dev.hindsight.wire.Fiber;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
@@ -31,7 +31,7 @@ final class FreshStarts {
 
   private static final int LIMIT_PER_PARKING = 8;
 
-private final Exchange exchange;
+  private final Exchange exchange;
   private final CallJob job;
   private final Permits memory;
   private long pauseNanos = FIRST_PAUSE_NANOS;

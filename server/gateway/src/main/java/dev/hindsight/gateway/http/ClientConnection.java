@@ -71,11 +71,11 @@ final class ClientConnection extends ChannelDuplexHandler {
   private int pipelinedRequests;
   private boolean holdsTooMuch;
   private @Nullable Exchange current;
-  
-/** The current request, while its answer waits for a slow client. */
-private volatile @Nullable Exchange stalledOne;
 
-private boolean started;
+  /** The current request, while its answer waits for a slow client. */
+  private volatile @Nullable Exchange stalledOne;
+
+  private boolean started;
   private boolean handled;
   private boolean closing;
   private boolean draining;
@@ -265,14 +265,16 @@ private boolean started;
   boolean parkIfStalled(Object client, Path folder, Runnable parked) {
     Exchange waiting = stalledOne;
     if (waiting != null) {
-      channel.eventLoop().execute(
-          () -> {
-            if (current == waiting && !handled && !waiting.response().hasEnded()) {
-              park(client, folder);
-              parked.run();
-              wakeWriter();
-            }
-          });
+      channel
+          .eventLoop()
+          .execute(
+              () -> {
+                if (current == waiting && !handled && !waiting.response().hasEnded()) {
+                  park(client, folder);
+                  parked.run();
+                  wakeWriter();
+                }
+              });
     }
     return waiting != null;
   }
@@ -379,8 +381,8 @@ private boolean started;
       Fiber.await(waiting.copy().completeOnTimeout(null, STALL_MILLIS, TimeUnit.MILLISECONDS));
       if (!waiting.isDone()) {
         stalledOne = current;
-waiting.thenRun(() -> stalledOne = null);
-stalled.accept(() -> Fiber.await(waiting));
+        waiting.thenRun(() -> stalledOne = null);
+        stalled.accept(() -> Fiber.await(waiting));
       }
     }
   }

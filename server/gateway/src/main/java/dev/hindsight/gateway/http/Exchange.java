@@ -161,7 +161,11 @@ public final class Exchange {
     text.makeWay();
     if (memory.chargedBytes() > memory.limitBytes() / 8) {
       // One such answer is no crowd, and others may wait for it unless it is read slowly.
-      lingerUnlessBrisk(); } else { memory.linger(); } }
+      lingerUnlessBrisk();
+    } else {
+      memory.linger();
+    }
+  }
 
   private void lingerUnlessBrisk() {
     memory.pass();

@@ -52,7 +52,7 @@ final class ParkedAnswer extends ChannelOutboundHandlerAdapter {
   private long sent;
   private boolean sending;
   private boolean isFull;
-private boolean stalled;
+  private boolean stalled;
   private boolean ended;
 
   /** {@code progress} runs whenever the client has taken some. */

@@ -1,9 +1,9 @@
 package dev.hindsight.gateway.http;
 
+import dev.hindsight.core.Refusal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.hindsight.core.Refusal;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -23,10 +23,8 @@ public final class Recipient {
   private final Predicate<Object> parks;
   private Object client;
 
-/** Whether it has ever begun one. Most requests never take the lock. */
-private volatile boolean downloads;
-
-  
+  /** Whether it has ever begun one. Most requests never take the lock. */
+  private volatile boolean downloads;
 
   /**
    * {@code parks} has the answer wait for a client on disk, unless it may still be refused, or has

@@ -176,7 +176,7 @@ public abstract sealed class Answer implements ResultSink
 
   /** Long rows need more room. They have a long text, or make the buffer outgrow its usual size. */
   private void begin() {
-    
+
     long room =
         roomBytes()
             + ROOM_PER_BUFFER_BYTE

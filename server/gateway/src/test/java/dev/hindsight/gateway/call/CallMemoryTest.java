@@ -1,12 +1,9 @@
 package dev.hindsight.gateway.call;
 
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import dev.hindsight.gateway.http.Exchange;
-import java.util.concurrent.CountDownLatch;
-import java.net.Socket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Clock;
@@ -16,10 +13,12 @@ import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.RequestMemory;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Permits;
+import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Recipient;
 import dev.hindsight.gateway.http.UnreadAnswers;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -27,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -141,7 +141,8 @@ class CallMemoryTest extends OnOneCall {
     assertFalse(parsedAll.get());
   }
 
-  @Test void oneOldAnswerPassesItsClientsShareOfDownloads() throws Exception {
+  @Test
+  void oneOldAnswerPassesItsClientsShareOfDownloads() throws Exception {
     assertAnOldAnswerBegins(UnreadAnswers::fillShareOf);
   }
 

@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
@@ -60,6 +61,7 @@ final class SmallCluster implements AutoCloseable {
   private static final List<String> HUB = List.of("hub");
 
   private final LeakCheck leaks = new LeakCheck();
+  private final List<Gateway> everStarted = new CopyOnWriteArrayList<>();
   final LocalNetworks networks = new LocalNetworks();
 
   /** What gateways are told of the one node. */
@@ -118,7 +120,8 @@ final class SmallCluster implements AutoCloseable {
             ReplicaServer.start(
                 folder.resolve(node), network, keep(RemoteLedger.connect(network, HUB)), HUB));
     replicas.put(node, replica);
-    FragmentService.start(network, replica, LeakCheck.EXPIRING);
+    FragmentService fragments = FragmentService.start(network, replica, LeakCheck.EXPIRING);
+    leaks.excuseVersionsIf(() -> networks.hasStoppedAny() || fragments.openCursors() > 0);
     KeyFilterService.start(network, replica);
     keep(SegmentService.start(network, replica, folder.resolve(node + "-extracts")));
   }
@@ -256,6 +259,7 @@ final class SmallCluster implements AutoCloseable {
                 all,
                 new OnlyHub()));
 
+    everStarted.add(gateway);
     return new Client("http://127.0.0.1:" + gateway.port(), List.of());
   }
 
@@ -340,8 +344,11 @@ final class SmallCluster implements AutoCloseable {
       part.close();
     }
     // While the event loops still run, since work that they had begun ends on them.
-    try (networks) {
-      leaks.close();
+    try (networks;
+        leaks) {
+      for (Gateway gateway : everStarted) {
+        LeakCheck.awaitAtMost(0, "places in lanes", gateway::admitted);
+      }
     }
   }
 }
