@@ -84,13 +84,13 @@ final class CopyCluster implements AutoCloseable {
             @Override
             public void changed(dev.hindsight.catalog.Change change, Catalog after) {
               if (!deaf) {
-                listeners.getFirst().changed(change, after);
+                listeners.forEach(listener -> listener.changed(change, after));
               }
             }
 
             @Override
             public void jumped(Catalog to) {
-              listeners.getFirst().jumped(to);
+              listeners.forEach(listener -> listener.jumped(to));
             }
           });
       writer = keep(new Writer(network, ledger, copies.holders(), folder.resolve(name + "-loads")));
@@ -108,7 +108,7 @@ final class CopyCluster implements AutoCloseable {
       steps.run();
       Catalog after = snapshot();
       deaf = false;
-      listeners.getFirst().jumped(after);
+      listeners.forEach(listener -> listener.jumped(after));
     }
 
     Catalog snapshot() {
