@@ -12,4 +12,6 @@ A refused connection extends a lease that has not run out. Otherwise stopping th
 | Having the start seal the gateways | With several roles on a machine, the old gateways have been replaced too |
 | A lease of a second or two | A short pause of the stores would stop all queries |
 
+**A wrong guess.** At first one keeper's later era ended a lease for good. A node on another cluster's disk would so have stopped all queries.
+
 **Costs.** Each cold start on several machines takes 11 s more. Queries stop 10 s after more than half of the stores fall silent.

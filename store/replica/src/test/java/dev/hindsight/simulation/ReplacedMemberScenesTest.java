@@ -4,9 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Release;
+import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Safeguards;
+import dev.hindsight.wire.Service;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,6 +141,26 @@ class ReplacedMemberScenesTest extends Scene {
 
     cutOff("a");
     simulator.run(1_000);
+    assertTrue(takesASnapshot());
+  }
+
+  /** As a node does that has started on another cluster's disk, until it has set that aside. */
+  @Test
+  void oneKeeperThatNamesALaterEraForAMomentEndsNoLease() {
+    begin("abc");
+    cluster
+        .host("a")
+        .serve(
+            Service.KEEPER,
+            request ->
+                LedgerRequest.of(new Decoder(request)) == LedgerRequest.PROMISE
+                    ? CompletableFuture.completedFuture(
+                        new Encoder().number(Long.MAX_VALUE).toBytes())
+                    : new CompletableFuture<>());
+    simulator.run(2_000);
+    wipe("a");
+    simulator.run(20_000);
+
     assertTrue(takesASnapshot());
   }
 

@@ -32,9 +32,12 @@ final class ReadLease {
   private final long lengthMicros;
   private final long enteredMicros;
 
+  /** The keepers whose last answer named a later era. */
+  private final Set<String> sealed = new HashSet<>();
+
   private long renewalMicros = Long.MIN_VALUE;
   private boolean granted;
-  private boolean overtaken;
+
   private volatile long endMicros = Long.MIN_VALUE;
 
   /** When it last asked, if some keeper then gave no answer. */
@@ -76,7 +79,7 @@ final class ReadLease {
     if (!isNeeded()) {
       // So no query fails in the moment in which the level rises.
       endMicros = nowMicros + lengthMicros;
-    } else if (nowMicros >= renewalMicros && view.outline().last().era() == era && !overtaken) {
+    } else if (nowMicros >= renewalMicros && view.outline().last().era() == era) {
       renewalMicros = nowMicros + lengthMicros / RENEWALS_PER_LEASE;
       renew(view.roster(), nowMicros);
     }
@@ -96,16 +99,19 @@ final class ReadLease {
                       Decoder::number))
           .whenComplete(
               (promise, failure) -> {
-                if (failure == null) {
-                  overtaken |= promise > era;
+                if (failure == null && promise > era) {
+                  sealed.add(keeper);
+                } else if (failure == null) {
+                  sealed.remove(keeper);
                   unsealed.add(keeper);
-                } else if (ConnectionRefused.caused(failure) && (isHeld() || !granted)) {
+                } else if (ConnectionRefused.caused(failure)
+                    && !sealed.contains(keeper)
+                    && (isHeld() || !granted)) {
                   unsealed.add(keeper);
                 } else {
                   unansweredMicros = askedMicros;
                 }
-                if (!overtaken
-                    && askedMicros + lengthMicros > endMicros
+                if (askedMicros + lengthMicros > endMicros
                     && roster.settled(node -> unsealed.contains(node) ? 1 : 0) > 0) {
                   granted = true;
                   endMicros = askedMicros + lengthMicros;
