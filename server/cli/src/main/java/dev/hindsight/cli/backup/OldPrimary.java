@@ -75,7 +75,9 @@ final class OldPrimary {
     // Not before, since this client may reach it through a balancer.
     StandbyClient own = new StandbyClient(client);
     if (Standby.RETIRED.equals(own.status().state())) {
-      own.move(Standby.RETIRED, Standby.HANDED_OVER);
+      // One that returns after the promotion is long out of date, and its readers get no notice.
+      long handedOver = standby.status().required().following() ? System.currentTimeMillis() : 0;
+      own.move(Standby.RETIRED, Standby.handedOverAt(handedOver));
     }
   }
 

@@ -44,7 +44,7 @@ public record OutageGate(QueryRunner next) implements QueryRunner {
 
   /** Fails in a retired primary, which cannot tell what the newest data is. */
   public static void requireCurrent(Catalog catalog) {
-    if (Standby.isRetired(catalog)) {
+    if (Standby.isPastNotice(catalog, System.currentTimeMillis())) {
       throw new HindsightException(
           ErrorCode.STANDBY,
           "%s; use the promoted cluster, or read what this one last held with version=%d"

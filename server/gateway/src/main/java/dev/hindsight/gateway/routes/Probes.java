@@ -109,7 +109,7 @@ public final class Probes {
       throw new HindsightException(
           ErrorCode.NOT_READY, "this node has been removed from the cluster");
     }
-    if (catalog != null && Standby.HANDED_OVER.equals(Standby.of(catalog))) {
+    if (catalog != null && Standby.hasHandedOver(catalog)) {
       throw new HindsightException(ErrorCode.NOT_READY, Standby.RETIREMENT);
     }
     if (down.contains(self)
