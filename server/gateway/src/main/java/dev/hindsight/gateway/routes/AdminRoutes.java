@@ -11,7 +11,7 @@ import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.routes.ClusterShapes.Action;
 import dev.hindsight.gateway.routes.ClusterShapes.Order;
-import dev.hindsight.gateway.write.Commits;
+import dev.hindsight.gateway.write.IdempotencyKey;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
@@ -65,7 +65,7 @@ record AdminRoutes(
           default -> throw Route.notFound(call.exchange());
         };
     List<Object> answers = new ArrayList<>();
-    Commits.ofAdministration(
+    IdempotencyKey.ofAdministration(
             call,
             () ->
                 order
@@ -128,7 +128,7 @@ record AdminRoutes(
       try {
         String name = path.getFirst();
         boolean keepMade = call.parameters().flag("keep-made");
-        Commits.ofAdministration(call, () -> "revoke " + keepMade + " " + name)
+        IdempotencyKey.ofAdministration(call, () -> "revoke " + keepMade + " " + name)
             .endOnce(
                 tokens.targetOf(name, keepMade, rights, call.catalog()),
                 () -> tokens.revoke(call.caller(), rights, call.catalog(), name, keepMade));

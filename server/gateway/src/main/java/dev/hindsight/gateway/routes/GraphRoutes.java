@@ -23,6 +23,7 @@ import dev.hindsight.gateway.results.PatchAnswer;
 import dev.hindsight.gateway.results.QuadAnswer;
 import dev.hindsight.gateway.write.Commits;
 import dev.hindsight.gateway.write.GraphClaim;
+import dev.hindsight.gateway.write.IdempotencyKey;
 import dev.hindsight.gateway.write.Inheritance;
 import dev.hindsight.gateway.write.Rollback;
 import dev.hindsight.gateway.write.UploadedFiles;
@@ -310,7 +311,7 @@ final class GraphRoutes {
               + " delete=true");
     }
     call.enter(Admission.Kind.WRITE, description(call), Call.USUAL_TIMEOUT_MILLIS);
-    Commits commits = new Commits(call, () -> Commits.outlineOf(exchange));
+    Commits commits = new Commits(call, () -> IdempotencyKey.outlineOf(exchange));
     Term graph = requiredGraph(call);
     long version = call.carryThrough(() -> commits.drop(graph));
     exchange.response().json(200, Map.of("version", version));
@@ -330,7 +331,7 @@ final class GraphRoutes {
           ErrorCode.BAD_REQUEST,
           "delete=true needs a graph; name one with ?graph=IRI, ?store=NAME or ?default");
     } else if (graph == null) {
-      graph = commits.newGraph(bases(call).stream().map(base -> base + "/data/").toList());
+      graph = commits.key().newGraph(bases(call).stream().map(base -> base + "/data/").toList());
       if (UploadedFiles.isForm(call)) {
         mode = UploadedFiles.Mode.ADD_FORM;
       } else {
@@ -350,7 +351,7 @@ final class GraphRoutes {
 
   private Commits beginUpload(Call call, WriteKind kind) {
     kind.check(call.exchange());
-    Commits commits = new Commits(call, () -> Commits.outlineOf(call.exchange()));
+    Commits commits = new Commits(call, () -> IdempotencyKey.outlineOf(call.exchange()));
     call.enterLoad(
         likelyStore(call, commits),
         description(call),

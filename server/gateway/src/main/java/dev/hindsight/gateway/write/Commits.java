@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.write;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -18,15 +17,11 @@ import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.access.Rights;
-import dev.hindsight.gateway.access.TokenSecrets;
 import dev.hindsight.gateway.admission.CommitDelay;
 import dev.hindsight.gateway.audit.WriteNotes;
 import dev.hindsight.gateway.call.Call;
-import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.call.OutageGate;
 import dev.hindsight.gateway.http.Exchange;
-import dev.hindsight.ledger.Command;
-import dev.hindsight.rdf.TermRules;
 import dev.hindsight.update.Pending;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
@@ -34,19 +29,15 @@ import dev.hindsight.writer.Write;
 import dev.hindsight.writer.Writer;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,19 +47,13 @@ public final class Commits {
   private static final long GRACE_MILLIS = 3_000;
   private static final long UNDECIDED = -1;
 
-  private static final int MAX_KEY_CHARACTERS = 1024;
-
   private final Call call;
   private final Store store;
   private final @Nullable String named;
   private final RightOfWay rightOfWay;
   private final Clearings clearings;
-  private String request;
+  private final IdempotencyKey key;
   private Set<String> noted = Set.of();
-  private volatile boolean repeat;
-
-  /** Whether the write makes its graph, or null if its answer does not say. */
-  private @Nullable Boolean creates;
 
   /**
    * Refuses a caller who may not write at all.
@@ -87,96 +72,7 @@ public final class Commits {
     boolean usable = known != null && (named == null || known.layout().store(named) != null);
     Layout layout = (usable ? requireNonNull(known) : call.catalog()).layout();
     store = named == null ? layout.store(0) : call.rights().writableStore(layout, named);
-    request = idempotencyKey(call, content);
-  }
-
-  /** For a change that is not of the data, whose key counts in this cluster alone. */
-  public static Commits ofAdministration(Call call, Supplier<String> content) {
-    Commits commits = new Commits(call, content);
-    if (commits.hasKey()) {
-      String scope = Inheritance.keyScope(call.catalog());
-      commits.request =
-          scope + commits.request.replace(Command.Commit.ALIAS, Command.Commit.ALIAS + scope);
-    }
-    return commits;
-  }
-
-  /** Describes a request whose body is a stream. {@link #fingerprint} adds the body. */
-  public static String outlineOf(Exchange exchange) {
-    return exchange.method()
-        + " "
-        + exchange.path()
-        + Stream.of("store", "graph", "default", "delete", "base", "skip-bad", "keep-labels")
-            .map(exchange.parameters()::all)
-            .toList()
-        + Stream.of("replace", "to", "prefix")
-            .flatMap(name -> exchange.parameters().all(name).stream())
-            .collect(Collectors.joining());
-  }
-
-  static String idempotencyKey(Call call, Supplier<String> content) {
-    String given = call.exchange().header("Idempotency-Key");
-    if (given == null) {
-      return "";
-    }
-    if (given.isEmpty() || given.length() > MAX_KEY_CHARACTERS) {
-      throw new HindsightException(
-          ErrorCode.BAD_REQUEST, "an Idempotency-Key has 1 to 1,024 characters");
-    }
-    return call.backend().callers().keyHolders(call.caller()).stream()
-            .map(holder -> TokenSecrets.hash(holder + " " + given).substring(0, 32))
-            .collect(Collectors.joining(Command.Commit.ALIAS))
-        + " "
-        + TokenSecrets.hash(content.get()).substring(0, 16);
-  }
-
-  boolean hasKey() {
-    return !request.isEmpty();
-  }
-
-  /** The ledger keeps only a key's version and fingerprint, so that has the answer's status too. */
-  private String key() {
-    return hasKey() && creates() ? request + "+" : request;
-  }
-
-  void creates(boolean graph) {
-    creates = graph;
-  }
-
-  /** Whether the write made its graph, or after a repeat, whether the first try did. */
-  boolean creates() {
-    return Boolean.TRUE.equals(creates);
-  }
-
-  /** Makes a digest of the body part of what a repeat of this request must match. */
-  void fingerprint(byte[] digest) {
-    request += HexFormat.of().formatHex(digest, 0, Long.BYTES);
-  }
-
-  /**
-   * A name for a graph that the request makes. A repeat with the same key gets the same one, under
-   * any of the prefixes.
-   */
-  public Term newGraph(List<String> prefixes) {
-    if (!hasKey()) {
-      return TermRules.iri(prefixes.getFirst() + UUID.randomUUID());
-    }
-    List<Term> names =
-        Command.Commit.formsOf(request).stream()
-            .map(form -> UUID.nameUUIDFromBytes(form.getBytes(UTF_8)))
-            .flatMap(id -> prefixes.stream().map(prefix -> TermRules.iri(prefix + id)))
-            .toList();
-    // An earlier release may have made it, under an alias of the key, or another cluster.
-    return names.stream().skip(1).filter(this::wasMade).findFirst().orElse(names.getFirst());
-  }
-
-  /** Only its store knows a graph under a prefix. The upload's size is not known yet. */
-  private boolean wasMade(Term graph) {
-    if (call.catalog().homes().claimOn(graph) == null) {
-      return call.catalog().home(graph) != GraphHomes.NONE;
-    }
-    return StorePatience.commit(call, true, () -> new Lookups(call, null).hasTriples(graph) ? 1 : 0)
-        == 1;
+    key = new IdempotencyKey(call, content);
   }
 
   /** Where triples with no graph go, and the home of new graphs. */
@@ -184,109 +80,18 @@ public final class Commits {
     return store;
   }
 
-  /**
-   * Runs a write and returns its version. If it fails because it has been applied already, as a
-   * second MOVE would, the first one's version stands.
-   */
+  public IdempotencyKey key() {
+    return key;
+  }
+
+  /** As {@link IdempotencyKey#unlessRepeated}. The audit log is told of no change by a repeat. */
   long unlessRepeated(LongSupplier write) {
     try {
-      return write.getAsLong();
-    } catch (HindsightException failure) {
-      boolean ofTheData = mayLast(failure);
-      boolean mayBeOtherForm = creates != null && failure.code() == ErrorCode.WRITE_NOT_APPLIED;
-      if (!hasKey() || !(ofTheData || mayBeOtherForm)) {
-        throw failure;
-      }
-      long version = recall(ofTheData).orElseThrow(() -> failure);
-      repeat = true;
-      call.exchange().response().header(Call.VERSION, version);
-      return version;
+      return key.unlessRepeated(write);
     } finally {
-      noteIfRepeat();
-    }
-  }
-
-  /** Whether sending the request again may well fail in the same way. */
-  static boolean mayLast(HindsightException failure) {
-    return failure.code().httpStatus() < ErrorCode.OVERLOADED.httpStatus()
-        || failure.code() == ErrorCode.SERVICE_FAILED;
-  }
-
-  /** Whether a write of any content has this request's key. It may block. */
-  boolean isKeyTaken() {
-    try {
-      return Fiber.await(call.backend().writer().recall(key())).isPresent();
-    } catch (HindsightException refusal) {
-      return refusal.code() == ErrorCode.BAD_REQUEST;
-    }
-  }
-
-  /** The version of the first try, which may have found the graph otherwise than this one. */
-  private OptionalLong recall(boolean mayFail) {
-    try {
-      return Fiber.await(call.backend().writer().recall(key()));
-    } catch (HindsightException refusal) {
-      if (creates == null || refusal.code() != ErrorCode.BAD_REQUEST) {
-        if (mayFail) {
-          throw refusal;
-        }
-        return OptionalLong.empty();
+      if (key.isRepeat()) {
+        call.exchange().notes().keySet().removeAll(noted);
       }
-      creates = !creates;
-      return Fiber.await(call.backend().writer().recall(key()));
-    }
-  }
-
-  /**
-   * Makes a change that is not of the data, unless a request with this key has made it.
-   *
-   * @return the version at which the key was recorded, if there is a key
-   */
-  public OptionalLong once(Runnable change) {
-    String key = key();
-    Writer writer = call.backend().writer();
-    OptionalLong earlier = hasKey() ? Fiber.await(writer.recall(key)) : OptionalLong.empty();
-    if (earlier.isPresent()) {
-      repeat = true;
-      noteIfRepeat();
-      return earlier;
-    }
-    change.run();
-    return hasKey()
-        ? OptionalLong.of(Fiber.await(writer.write(Write.EMPTY.withIdempotencyKey(key))))
-        : earlier;
-  }
-
-  /**
-   * Ends something once, even if a try is cut off before its key is recorded. The first try notes
-   * its target under a key of its own, so a repeat that finds another, or none, has nothing to do.
-   *
-   * @param target tells the thing from a later one of its name; empty if there is none
-   */
-  public void endOnce(String target, Runnable end) {
-    once(
-        () -> {
-          if (!hasKey() || !hadOtherTarget(target)) {
-            end.run();
-          }
-        });
-  }
-
-  private boolean hadOtherTarget(String target) {
-    String intent = TokenSecrets.hash(Command.Commit.formsOf(request).getFirst()) + " " + target;
-    Writer writer = call.backend().writer();
-    try {
-      if (target.isEmpty()) {
-        Fiber.await(writer.recall(intent));
-      } else {
-        Fiber.await(writer.write(Write.EMPTY.withIdempotencyKey(intent)));
-      }
-      return false;
-    } catch (HindsightException refusal) {
-      if (refusal.code() != ErrorCode.BAD_REQUEST) {
-        throw refusal;
-      }
-      return true;
     }
   }
 
@@ -301,7 +106,10 @@ public final class Commits {
   }
 
   Write prepare(Write write) {
-    return write.withNewGraphStore(named).withIdempotencyKey(key()).asStep(StandbyGate.pass(call));
+    return write
+        .withNewGraphStore(named)
+        .withIdempotencyKey(key.text())
+        .asStep(StandbyGate.pass(call));
   }
 
   /** Refuses by name a graph that the caller may not write. The writer checks once more. */
@@ -341,7 +149,7 @@ public final class Commits {
     pending.endWork();
     return write
         .unless(() -> call.deadline().isCancelled() || call.stopIfAccessEnded())
-        .ifRepeated(() -> repeat = true)
+        .ifRepeated(key::markRepeat)
         .withUnplaced(pending.unplaced().build())
         .withHomes(homes)
         .withReads(pending.hasRead() || isGuarded() ? readsOf(pending) : null);
@@ -417,18 +225,6 @@ public final class Commits {
     call.exchange().notes().keySet().removeAll(noted);
     call.exchange().notes().putAll(changes);
     noted = changes.keySet();
-  }
-
-  /** Whether the request was answered with the version of an earlier one, and changed nothing. */
-  boolean isRepeat() {
-    return repeat;
-  }
-
-  private void noteIfRepeat() {
-    if (isRepeat()) {
-      call.exchange().notes().keySet().removeAll(noted);
-      call.exchange().notes().put("repeat", true);
-    }
   }
 
   /** The mask of the stores that a small write is likely to go to. */
@@ -532,7 +328,7 @@ public final class Commits {
     // The ledger cannot tell this from a salvage's own claim, and that one's load would release it.
     OutageGate.requireInService(call.catalog(), store.mask());
     GraphHomes.Claim claim = new GraphHomes.Claim(prefix, store.id());
-    return unlessRepeated(() -> decide(() -> call.backend().writer().claim(claim, key())));
+    return unlessRepeated(() -> decide(() -> call.backend().writer().claim(claim, key.text())));
   }
 
   /**

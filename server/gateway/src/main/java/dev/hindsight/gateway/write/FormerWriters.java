@@ -32,7 +32,7 @@ public final class FormerWriters {
   /** Empty if the ledger cannot be asked now. */
   private static String stateOfKey(Call call) {
     try {
-      String key = Commits.idempotencyKey(call, () -> "");
+      String key = new IdempotencyKey(call, () -> "").text();
       call.enter(Admission.Kind.WRITE, "", Call.USUAL_TIMEOUT_MILLIS);
       return Fiber.await(call.backend().writer().recall(key)).isPresent()
           ? Problem.KEY_APPLIED

@@ -20,8 +20,8 @@ public final class GraphClaim {
 
   /** Makes the request's store the graph's home, and returns the version. */
   public static long run(Call call, Commits commits, Term graph) {
-    if (commits.hasKey()) {
-      commits.fingerprint(TokenSecrets.newDigest().digest(graph.bytes()));
+    if (commits.key().isGiven()) {
+      commits.key().fingerprint(TokenSecrets.newDigest().digest(graph.bytes()));
     }
     Write write = Write.EMPTY.withHomes(Map.of(graph, commits.store().name()));
     return Attempts.run(call, commits, pending -> commits.commit(write, pending));
@@ -33,8 +33,8 @@ public final class GraphClaim {
    */
   public static long take(Call call, Commits commits, List<Term> graphs) {
     call.rights().requireAdmin();
-    if (commits.hasKey()) {
-      commits.fingerprint(TokenSecrets.newDigest().digest(graphs.toString().getBytes(UTF_8)));
+    if (commits.key().isGiven()) {
+      commits.key().fingerprint(TokenSecrets.newDigest().digest(graphs.toString().getBytes(UTF_8)));
     }
     return Attempts.run(
         call,

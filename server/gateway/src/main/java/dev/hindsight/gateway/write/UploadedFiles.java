@@ -105,7 +105,7 @@ public final class UploadedFiles {
       Term graph,
       Mode mode,
       @Nullable String usualBase) {
-    content = commits.hasKey() ? TokenSecrets.newDigest() : null;
+    content = commits.key().isGiven() ? TokenSecrets.newDigest() : null;
     this.graph = graph;
     ownGraph = mode == Mode.ADD_FORM ? commits.store().graph() : null;
     meantForGraph = ownGraph == null;
@@ -190,21 +190,22 @@ public final class UploadedFiles {
               },
               call.backend().workers()));
       if (upload.content != null) {
-        commits.fingerprint(upload.content.digest());
+        commits.key().fingerprint(upload.content.digest());
       }
       // A token may have been revoked, or a graph made, while the files came.
       call.renewCatalog();
       HindsightException failed = upload.failure;
       if (failed != null) {
         if (!newNames.isEmpty()) {
-          commits.creates(false);
+          commits.key().creates(false);
         }
         long first =
             commits.unlessRepeated(
                 () -> {
                   throw failed;
                 });
-        return new Result(Json.object("version", first), upload.meantForGraph, commits.creates());
+        return new Result(
+            Json.object("version", first), upload.meantForGraph, commits.key().creates());
       }
       long version =
           StorePatience.commit(
@@ -235,7 +236,8 @@ public final class UploadedFiles {
         report.put("added", intake.count(false));
         report.put("deleted", intake.count(true));
       }
-      return new Result(upload.omissions.addedTo(report), upload.meantForGraph, commits.creates());
+      return new Result(
+          upload.omissions.addedTo(report), upload.meantForGraph, commits.key().creates());
     } finally {
       intake.abort();
     }
@@ -243,8 +245,8 @@ public final class UploadedFiles {
 
   /** The statements were read under one name, so they cannot follow a rival that took another. */
   private static void noteIfNew(Term graph, List<Term> names, Reads reads, Commits commits) {
-    commits.creates(!reads.existed(graph));
-    for (Term name : commits.creates() ? names : List.<Term>of()) {
+    commits.key().creates(!reads.existed(graph));
+    for (Term name : commits.key().creates() ? names : List.<Term>of()) {
       if (!name.equals(graph) && reads.existed(name)) {
         throw new HindsightException(
             ErrorCode.WRITE_NOT_APPLIED,
@@ -348,7 +350,9 @@ public final class UploadedFiles {
         step.run();
       }
     } catch (HindsightException refusal) {
-      if (!commits.hasKey() || !Commits.mayLast(refusal) || !commits.isKeyTaken()) {
+      if (!commits.key().isGiven()
+          || !IdempotencyKey.mayLast(refusal)
+          || !commits.key().isTaken()) {
         throw refusal;
       }
       failure = refusal;
