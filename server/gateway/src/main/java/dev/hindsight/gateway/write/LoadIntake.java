@@ -49,6 +49,10 @@ final class LoadIntake {
   private final Catalog catalog;
   private final PatchHomes patchHomes;
   final PatchReplay replay;
+
+  /** Once there is one, statements are only counted. */
+  final HeldRefusal refusal;
+
   private final List<Sink> sinks = new ArrayList<>();
   private final List<Sink> forParsers;
   private @Nullable BulkLoad bulk;
@@ -83,12 +87,13 @@ final class LoadIntake {
     rights = call.rights();
     catalog = call.catalog();
     replay = new PatchReplay(rights);
-    patchHomes = new PatchHomes(catalog, rights, replay);
+    refusal = new HeldRefusal(commits.key());
+    patchHomes = new PatchHomes(catalog, rights, replay, refusal);
     this.rest = rest.withNewHomes(patchHomes::home);
     // A request that names no graph may have no statement for the store's own.
     if (mode != UploadedFiles.Mode.ADD_FORM
         && (mode != UploadedFiles.Mode.ADD || !usualGraph.equals(commits.store().graph()))) {
-      checkGraph(usualGraph);
+      refusal.passes(() -> checkGraph(usualGraph));
     }
     for (int i = 0; i < threads; i++) {
       sinks.add(new Sink(deleting));
@@ -199,7 +204,7 @@ final class LoadIntake {
         || replay.isPresent()
         || rest.stores().bulk() != 0
         || mode == UploadedFiles.Mode.REPLACE_STORE) {
-      sinks.forEach(Sink::inlet);
+      refusal.passes(() -> sinks.forEach(Sink::inlet));
     }
   }
 
@@ -302,7 +307,19 @@ final class LoadIntake {
         graphless.add(subject, predicate, object);
         return;
       }
-      Slice graph = named == null ? usual : named;
+      if (++count % HELD_QUADS == 0) {
+        call.deadline().check();
+      }
+      try {
+        if (refusal.get() == null) {
+          take(subject, predicate, object, named == null ? usual : named);
+        }
+      } catch (HindsightException failure) {
+        refusal.hold(failure);
+      }
+    }
+
+    private void take(Slice subject, Slice predicate, Slice object, Slice graph) {
       if (!Arrays.equals(checked, 0, checked.length, graph.array(), graph.offset(), graph.end())) {
         Term name = graph.toTerm();
         checkGraph(name);
@@ -311,10 +328,6 @@ final class LoadIntake {
         if (deletes && PseudoGraphs.include(name) && !call.parameters().flag("keep-labels")) {
           pseudoGraphs.add(name);
         }
-      }
-
-      if (++count % HELD_QUADS == 0) {
-        call.deadline().check();
       }
       // What is held is charged to no account, so a long statement counts before it is held.
       bytes += subject.length() + predicate.length() + object.length() + graph.length();

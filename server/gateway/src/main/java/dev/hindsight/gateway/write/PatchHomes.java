@@ -24,6 +24,7 @@ final class PatchHomes implements Patch.Listener, AutoCloseable {
   private final Catalog catalog;
   private final Rights rights;
   private final PatchReplay replay;
+  private final HeldRefusal refusal;
   private final MemoryAccount.Holding memory = MemoryAccount.PROCESS.open();
   private final Map<Term, Integer> names = new HashMap<>();
   private GraphHomes prefixes = GraphHomes.EMPTY;
@@ -35,7 +36,8 @@ final class PatchHomes implements Patch.Listener, AutoCloseable {
   private GraphHomes released = GraphHomes.EMPTY;
 
   /** The replay hears of each header too, with its store. */
-  PatchHomes(Catalog catalog, Rights rights, PatchReplay replay) {
+  PatchHomes(Catalog catalog, Rights rights, PatchReplay replay, HeldRefusal refusal) {
+    this.refusal = refusal;
     this.replay = replay;
     this.catalog = catalog;
     this.rights = rights;
@@ -75,13 +77,14 @@ final class PatchHomes implements Patch.Listener, AutoCloseable {
           && present != GraphHomes.NONE
           && present != store
           && rights.canRead(present)) {
-        throw new HindsightException(
-            ErrorCode.CONFLICT,
-            "the patch adds to the graph %s of store %s, but that name has since gone to store %s"
-                .formatted(
-                    name,
-                    catalog.layout().store(store).name(),
-                    catalog.layout().store(present).name()));
+        refusal.hold(
+            new HindsightException(
+                ErrorCode.CONFLICT,
+                "the patch adds to the graph %s of store %s, but that name has since gone to store %s"
+                    .formatted(
+                        name,
+                        catalog.layout().store(store).name(),
+                        catalog.layout().store(present).name())));
       }
       list(name);
     }

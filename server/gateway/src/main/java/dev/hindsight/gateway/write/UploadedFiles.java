@@ -92,8 +92,8 @@ public final class UploadedFiles {
   private final Omissions omissions = new Omissions();
   private boolean meantForGraph;
 
-  /** Of what may be a repeat. The rest of its body is then read only to recognise it. */
-  private @Nullable HindsightException failure;
+  /** False if what may be a repeat cannot be parsed. It is then read only to recognise it. */
+  private boolean counted = true;
 
   /** Of every file's syntax and bytes, if the request has an idempotency key. */
   private final @Nullable MessageDigest content;
@@ -194,18 +194,16 @@ public final class UploadedFiles {
       }
       // A token may have been revoked, or a graph made, while the files came.
       call.renewCatalog();
-      HindsightException failed = upload.failure;
-      if (failed != null) {
+      HindsightException refusal = intake.refusal.get();
+      if (refusal != null) {
         if (!newNames.isEmpty()) {
           commits.key().creates(false);
         }
-        long first =
+        return upload.result(
             commits.unlessRepeated(
                 () -> {
-                  throw failed;
-                });
-        return new Result(
-            Json.object("version", first), upload.meantForGraph, commits.key().creates());
+                  throw refusal;
+                }));
       }
       long version =
           StorePatience.commit(
@@ -222,25 +220,25 @@ public final class UploadedFiles {
                         return intake.commit(pending);
                       }));
       intake.replay.returnKeys(call);
-      Map<String, Object> report =
-          Json.object(
-              "version",
-              version,
-              "triples",
-              intake.count(),
-              "skipped",
-              upload.rejects.size(),
-              "rejects",
-              upload.rejects);
+      return upload.result(version);
+    } finally {
+      intake.abort();
+    }
+  }
+
+  private Result result(long version) {
+    Map<String, Object> report = Json.object("version", version);
+    if (counted) {
+      report.put("triples", intake.count());
+      report.put("skipped", rejects.size());
+      report.put("rejects", rejects);
       if (intake.isPatch()) {
         report.put("added", intake.count(false));
         report.put("deleted", intake.count(true));
       }
-      return new Result(
-          upload.omissions.addedTo(report), upload.meantForGraph, commits.key().creates());
-    } finally {
-      intake.abort();
     }
+    return new Result(
+        counted ? omissions.addedTo(report) : report, meantForGraph, commits.key().creates());
   }
 
   /** The statements were read under one name, so they cannot follow a rival that took another. */
@@ -345,18 +343,7 @@ public final class UploadedFiles {
   }
 
   private void unlessFailed(Runnable step) {
-    try {
-      if (failure == null) {
-        step.run();
-      }
-    } catch (HindsightException refusal) {
-      if (!commits.key().isGiven()
-          || !IdempotencyKey.mayLast(refusal)
-          || !commits.key().isTaken()) {
-        throw refusal;
-      }
-      failure = refusal;
-    }
+    counted = counted && intake.refusal.passes(step);
   }
 
   private void parse(InputStream file, Document document) {

@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -277,9 +278,28 @@ class GraphHomesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void andItsCounts() {
     assertRepeatAfterAMoveHasTheSame("triples");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"format=nq&replace=true,''", "format=patch,A"})
+  void soDoesThatOfAReplacementOrAPatch(String how, String row) {
+    claim();
+    Client keyed = client.with("Idempotency-Key", "tonight");
+    String path = "/load?store=b&" + how;
+    String quads =
+        OnSmallCluster.numbered(3000)
+            .lines()
+            .map(line -> row + " " + line.replace(" .", " <urn:doc:1> .\n"))
+            .collect(Collectors.joining());
+    Client.Reply first = keyed.send("POST", path, "text/plain", quads).ok();
+    replaceB("<urn:s> <urn:p> <urn:o> .");
+    client.send("POST", "/claim?store=a&prefix=urn:doc:").ok();
+
+    assertEquals(first.json(), keyed.send("POST", path, "text/plain", quads).ok().json());
+    assertEquals(400, keyed.send("POST", path, "text/plain", quads + "\n").status());
+    assertEquals(1, client.quads().size());
   }
 
   private void assertRepeatAfterAMoveHasTheSame(String field) {
