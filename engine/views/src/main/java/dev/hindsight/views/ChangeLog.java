@@ -4,6 +4,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.StoreOperation;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
@@ -88,6 +89,7 @@ final class ChangeLog {
           : 200
               + (long) GROWTH * record.carried().length
               + 200L * record.effects().size()
+              + 2 * record.operations().stream().mapToLong(StoreOperation::nameBytes).sum()
               + 100L * record.graphs().size();
     }
   }

@@ -17,6 +17,8 @@ import org.pcollections.TreePMap;
 
 /** The cluster as of one version. Immutable; successive versions share nearly everything. */
 public final class Catalog {
+  /** The limit of {@link #contentBytes}. A catalog must fit in one message. */
+  public static final long MAX_CONTENT_BYTES = 40 << 20;
 
   /** With a store's id, the setting that has its last version that forgot predicates. */
   private static final String NARROWED = "narrowed/";
@@ -28,6 +30,7 @@ public final class Catalog {
   private final Layout layout;
   private final Longs lastCommits;
   private final GraphHomes homes;
+  private final Announcements announced;
   private final Summary summary;
   private final Statistics statistics;
   private final TreePMap<String, String> settings;
@@ -45,6 +48,7 @@ public final class Catalog {
     Layout layout = Layout.EMPTY;
     Longs lastCommits = Longs.ZEROS;
     GraphHomes homes = GraphHomes.EMPTY;
+    Announcements announced = Announcements.NONE;
     Summary summary = Summary.EMPTY;
     Statistics statistics = Statistics.EMPTY;
     TreePMap<String, String> settings = TreePMap.empty();
@@ -70,6 +74,7 @@ public final class Catalog {
     layout = draft.layout;
     lastCommits = draft.lastCommits;
     homes = draft.homes;
+    announced = draft.announced;
     summary = draft.summary;
     statistics = draft.statistics;
     settings = draft.settings;
@@ -88,6 +93,7 @@ public final class Catalog {
     draft.layout = layout;
     draft.lastCommits = lastCommits;
     draft.homes = homes;
+    draft.announced = announced;
     draft.summary = summary;
     draft.statistics = statistics;
     draft.settings = settings;
@@ -161,6 +167,22 @@ public final class Catalog {
     return homes;
   }
 
+  /** The graphs that the next record lists, and those that it adopts. */
+  public List<CommitRecord.GraphHome> graphsOf(CommitRecord record) {
+    List<CommitRecord.GraphHome> graphs = record.graphs();
+    for (StoreOperation operation : record.operations()) {
+      if (operation instanceof StoreOperation.Adopt adopt) {
+        graphs = Stream.concat(graphs.stream(), announced.takenBy(adopt)).toList();
+      }
+    }
+    return graphs;
+  }
+
+  /** Whether it still has all the graphs that a load has announced. */
+  public boolean allows(StoreOperation.Adopt adopt) {
+    return announced.takenBy(adopt).count() == adopt.graphs();
+  }
+
   /** The last version that emptied a store without naming its graphs, or 0. */
   public long emptiedVersion(int store) {
     return emptyings.version(store);
@@ -226,7 +248,9 @@ public final class Catalog {
                   case StoreOperation.RelyOnDrop(int store) ->
                       layout.shards().stream()
                           .anyMatch(shard -> shard.store() == store && !shard.retired());
+                  case StoreOperation.Adopt adopt -> !allows(adopt);
                   case StoreOperation.Empty _,
+                      StoreOperation.Announce _,
                       StoreOperation.Tidy _,
                       StoreOperation.Survey _,
                       StoreOperation.Rewind _,
@@ -239,6 +263,10 @@ public final class Catalog {
 
   /** No less than its graphs, summaries and counts take when encoded. */
   public long contentBytes() {
+    return contentBytes(homes, summary, statistics);
+  }
+
+  private static long contentBytes(GraphHomes homes, Summary summary, Statistics statistics) {
     return homes.bytes() + summary.bytes() + statistics.bytes();
   }
 
@@ -405,7 +433,7 @@ public final class Catalog {
     for (int shard : record.shards()) {
       next.lastCommits = next.lastCommits.with(shard, next.version);
     }
-    next.homes = homes.after(record, layout);
+    next.homes = homes.after(record, graphsOf(record), layout);
     for (StoreOperation operation : record.operations()) {
       if (operation instanceof StoreOperation.Empty(int store)) {
         next.emptyings = next.emptyings.emptied(store, next.version);
@@ -415,6 +443,10 @@ public final class Catalog {
         next.summary = next.summary.without(store, predicates);
         next.statistics = next.statistics.without(store, predicates);
         next.settings = next.settings.plus(NARROWED + store, Long.toString(next.version));
+      } else if (operation instanceof StoreOperation.Announce more) {
+        next.announced = next.announced.with(more);
+      } else if (operation instanceof StoreOperation.Adopt(int store, long load, _)) {
+        next.announced = next.announced.without(store, load);
       } else if (operation instanceof Standby.Step step) {
         next.settings = settings.plus(Standby.SETTING, Standby.text(step.to()));
       }
@@ -425,6 +457,9 @@ public final class Catalog {
               effect.store(), effect.predicate(), effect.subjects(), effect.objects());
       next.statistics = next.statistics.after(effect);
     }
+    next.announced =
+        next.announced.within(
+            MAX_CONTENT_BYTES - contentBytes(next.homes, next.summary, next.statistics));
     if (origin == null && record.carried().length > 0) {
       next.origin = record.id().toString();
     }
@@ -473,6 +508,9 @@ public final class Catalog {
         .encode(out.string(origin == null ? "" : origin))
         .list(mirrors, (_, mirror) -> mirror.encode(out));
     out.list(gaps, (_, ofShard) -> out.list(ofShard, (_, gap) -> gap.encode(out)));
+    if (level >= Release.SECOND_LEVEL) {
+      announced.encode(out);
+    }
   }
 
   public static Catalog decode(Decoder in) {
@@ -491,6 +529,9 @@ public final class Catalog {
     draft.emptyings = Emptyings.decode(in);
     draft.mirrors = in.list(Mirror::decode);
     draft.gaps = in.list(_ -> in.list(LegacyGap::decode));
+    if (draft.level >= Release.SECOND_LEVEL) {
+      draft.announced = Announcements.decode(in);
+    }
     return new Catalog(draft);
   }
 }

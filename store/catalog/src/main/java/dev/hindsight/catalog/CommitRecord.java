@@ -44,6 +44,12 @@ public record CommitRecord(
     return new CommitRecord(id, shards, graphs, operations, effects, wholeStores, data);
   }
 
+  /** Without the operations that list names, which are large and change no data. */
+  public CommitRecord withoutNameLists() {
+    List<StoreOperation> rest = operations.stream().filter(each -> each.nameBytes() == 0).toList();
+    return new CommitRecord(id, shards, graphs, rest, effects, wholeStores, carried);
+  }
+
   public record GraphHome(Term graph, int store) {}
 
   /** One quad, by the {@code Term.hash} of its subject and object. */

@@ -142,6 +142,16 @@ public final class CommitRecordBuilder {
     return this;
   }
 
+  public CommitRecordBuilder announce(int store, long load, List<Term> names) {
+    operations.add(new StoreOperation.Announce(store, load, List.copyOf(names)));
+    return this;
+  }
+
+  public CommitRecordBuilder adopt(StoreOperation.Adopt adopt) {
+    operations.add(adopt);
+    return this;
+  }
+
   /** Has the record refused unless the store is still dropped. */
   public CommitRecordBuilder relyOnDrop(int store) {
     operations.add(new StoreOperation.RelyOnDrop(store));

@@ -262,8 +262,8 @@ public final class GraphHomes {
     return homes;
   }
 
-  /** After a record. One that contradicts this is thrown. */
-  GraphHomes after(CommitRecord record, Layout layout) {
+  /** After a record with these graphs. One that contradicts this is thrown. */
+  GraphHomes after(CommitRecord record, List<GraphHome> graphs, Layout layout) {
     GraphHomes homes = this;
     long yielding = 0;
     List<Claim> more = new ArrayList<>(0);
@@ -278,6 +278,8 @@ public final class GraphHomes {
             StoreOperation.RelyOnDrop _,
             StoreOperation.Rewind _,
             StoreOperation.Replay _,
+            StoreOperation.Announce _,
+            StoreOperation.Adopt _,
             StoreOperation.Forget _,
             Standby.Step _ -> {}
       }
@@ -292,7 +294,7 @@ public final class GraphHomes {
                   (graph, store) -> !Digests.isDigest(graph) || !record.empties(store));
     }
     homes = more.isEmpty() ? homes : homes.claiming(more, yielding);
-    for (GraphHome entry : record.graphs()) {
+    for (GraphHome entry : graphs) {
       homes = homes.assigning(entry.graph(), layout.store(entry.store()), layout, yielding);
     }
     return homes;

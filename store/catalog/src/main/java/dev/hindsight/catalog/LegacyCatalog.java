@@ -35,6 +35,8 @@ public final class LegacyCatalog {
       case Standby.Step _,
           StoreOperation.Rewind _,
           StoreOperation.Replay _,
+          StoreOperation.Announce _,
+          StoreOperation.Adopt _,
           StoreOperation.Forget _ ->
           throw new IllegalArgumentException("earlier releases had no " + operation);
     };

@@ -18,8 +18,21 @@ public sealed interface StoreOperation
         StoreOperation.RelyOnDrop,
         StoreOperation.Rewind,
         StoreOperation.Replay,
-        StoreOperation.Forget {
+        StoreOperation.Forget,
+        StoreOperation.Announce,
+        StoreOperation.Adopt {
   int store();
+
+  /** What the predicates or graphs take that it lists. */
+  default long nameBytes() {
+    List<Term> names =
+        switch (this) {
+          case Forget forget -> forget.predicates;
+          case Announce announce -> announce.graphs;
+          default -> List.of();
+        };
+    return names.stream().mapToLong(Catalog::bytes).sum();
+  }
 
   /** All its graphs are cleared, and it gives up the prefixes that the record does not claim. */
   record Empty(int store) implements StoreOperation {}
@@ -53,12 +66,21 @@ public sealed interface StoreOperation
    */
   record Forget(int store, List<Term> predicates) implements StoreOperation {}
 
+  /** A running load means to give it these new graphs. From level 2. */
+  record Announce(int store, long load, List<Term> graphs) implements StoreOperation {}
+
+  /** It gets so many of the graphs that a load announced: all, or none if that failed. */
+  record Adopt(int store, long load, int graphs) implements StoreOperation {}
+
   /** The tags are stored: never reuse one. */
   static Encoder encode(Encoder out, StoreOperation operation) {
     out.number(operation.store());
     return switch (operation) {
       case Forget forget -> out.number(8).list(forget.predicates(), Encoder::term);
       case Replay replay -> out.number(12).number(replay.after).number(replay.through);
+      case Announce announce ->
+          out.number(16).fixed(announce.load).list(announce.graphs, Encoder::term);
+      case Adopt adopt -> out.number(17).fixed(adopt.load).number(adopt.graphs);
       case Empty _ -> out.number(0);
       case Tidy _ -> out.number(1);
       case Survey _ -> out.number(2);
@@ -85,6 +107,8 @@ public sealed interface StoreOperation
       case 7 -> new Rewind(store, in.number(), in.bool());
       case 8 -> new Forget(store, in.list(Decoder::term));
       case 12 -> new Replay(store, in.number(), in.number());
+      case 16 -> new Announce(store, in.fixed(), in.list(Decoder::term));
+      case 17 -> new Adopt(store, in.fixed(), in.natural());
       default -> throw Decoder.malformed("unknown operation on a store");
     };
   }

@@ -42,6 +42,7 @@ public final class BulkLoad {
   private final Committer committer;
   private final Write rest;
   private final LoadGraphs graphs;
+  private final AnnouncedGraphs announced;
   private final Path folder;
   private final Uploads uploads;
   private final LoadSegments segments;
@@ -62,6 +63,7 @@ public final class BulkLoad {
     this.committer = committer;
     this.rest = rest;
     graphs = new LoadGraphs(claims, catalog, rest);
+    announced = new AnnouncedGraphs(id);
     uploads =
         new Uploads(
             workshop.network(),
@@ -179,7 +181,7 @@ public final class BulkLoad {
   private Consumer<SplitWrite> finish() {
     Map<LoadContents.Side, LoadStatistics> statistics = segments.finish();
     graphs.settle(committer.catalogs().latest());
-    LoadContents contents = new LoadContents(statistics, graphs);
+    LoadContents contents = new LoadContents(statistics, graphs, announced);
     declare(contents);
     Map<Integer, Long> quads = new HashMap<>();
     statistics.forEach((side, held) -> quads.merge(side.store(), held.quads(), Long::sum));
@@ -231,10 +233,18 @@ public final class BulkLoad {
               uploads.settled().join();
               if (neverCommits) {
                 uploads.tell(false);
+                withdrawGraphs();
               }
               Folders.deleteOrWarn(folder);
               workshop.leave(this);
             });
+  }
+
+  /** If this fails, their names take memory until the catalog needs the room. */
+  private void withdrawGraphs() {
+    if (!announced.isEmpty()) {
+      committer.describe(Write.EMPTY, announced::withdraw, workshop.waiters());
+    }
   }
 
   private void keepAlive() {

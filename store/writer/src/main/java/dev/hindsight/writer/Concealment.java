@@ -6,8 +6,10 @@ import dev.hindsight.catalog.CommitRecord.Effect;
 import dev.hindsight.catalog.CommitRecord.GraphHome;
 import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.StoreOperation;
 import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
+import java.util.List;
 
 /**
  * Puts {@link Digests} in place of the names that the ledger must not be told. A name that the
@@ -28,10 +30,17 @@ record Concealment(Catalog catalog, long confined) {
         plain.id(),
         plain.shards(),
         plain.graphs().stream().map(home -> new GraphHome(nameOf(home), home.store())).toList(),
-        plain.operations(),
+        plain.operations().stream().map(this::of).toList(),
         plain.effects().stream().map(effect -> effect.under(nameOf(effect))).toList(),
         plain.wholeStores(),
         plain.carried());
+  }
+
+  private StoreOperation of(StoreOperation plain) {
+    return plain instanceof StoreOperation.Announce(int store, long load, List<Term> graphs)
+        ? new StoreOperation.Announce(
+            store, load, graphs.stream().map(graph -> nameOf(new GraphHome(graph, store))).toList())
+        : plain;
   }
 
   /** A graph that has no home yet may be meant for any store. */

@@ -8,8 +8,8 @@ import dev.hindsight.catalog.Degrees;
 import dev.hindsight.catalog.Namespaces;
 import dev.hindsight.catalog.Summary;
 import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
-import dev.hindsight.ledger.state.LedgerState;
 import dev.hindsight.storage.LoadStatistics;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,7 +34,7 @@ final class LoadContents {
   /** The most bytes of names in a record that can be split. Every gateway applies it in one go. */
   static final long LISTED_BYTES = 256 << 10;
 
-  /** A graph's home must not outlast a failed load, so new graphs commit with it while they fit. */
+  /** New graphs beyond this do not fit in the load's own record, and are announced. */
   private static final long OWN_GRAPHS_BYTES = 9 << 20;
 
   private static final long COUNTS_BYTES = 2 << 20;
@@ -54,12 +54,14 @@ final class LoadContents {
   private final List<Predicate> predicates = new ArrayList<>();
 
   private final Set<Side> sides;
+  private final AnnouncedGraphs announced;
   private final boolean wide;
 
   /** Whether namespaces are left out, since a catalog that is nearly full has no room for them. */
   private boolean terse;
 
-  LoadContents(Map<Side, LoadStatistics> statistics, LoadGraphs routed) {
+  LoadContents(Map<Side, LoadStatistics> statistics, LoadGraphs routed, AnnouncedGraphs announced) {
+    this.announced = announced;
     graphs = routed.names();
     sides = Set.copyOf(statistics.keySet());
     statistics.forEach(
@@ -89,21 +91,30 @@ final class LoadContents {
       LoadLimits.requireRoom(
           catalog, 0, withNames(catalog).contentBytes() - catalog.contentBytes());
     }
-    List<Consumer<CommitRecordBuilder>> records = new ArrayList<>();
-    long bytes = 0;
-    for (int from = 0, to = 0; wide && to < names.size(); ) {
-      bytes += Catalog.bytes(names.get(to++).term);
-      if (bytes >= LISTED_BYTES || to == names.size()) {
-        List<Name> some = names.subList(from, to);
-        records.add(record -> some.forEach(name -> name.declaration.accept(record)));
-        from = to;
-        bytes = 0;
+    return wide ? recordsOf(names, catalog.level() >= Release.SECOND_LEVEL) : List.of();
+  }
+
+  /** Graphs that cannot be announced get their homes at once. */
+  private List<Consumer<CommitRecordBuilder>> recordsOf(List<Name> names, boolean mayAnnounce) {
+    List<Name> declared = new ArrayList<>();
+    Map<Integer, List<Term>> byStore = new HashMap<>();
+    for (Name name : names) {
+      if (name.isGraph && mayAnnounce) {
+        byStore.computeIfAbsent(name.store, _ -> new ArrayList<>()).add(name.term);
+      } else {
+        declared.add(name);
       }
     }
+    List<Consumer<CommitRecordBuilder>> records = new ArrayList<>();
+    for (List<Name> some : NameBatches.of(declared, Name::term, LISTED_BYTES)) {
+      records.add(record -> some.forEach(name -> name.declaration.accept(record)));
+    }
+    byStore.forEach((store, all) -> records.addAll(announced.announce(store, all)));
     return records;
   }
 
-  private record Name(Term term, boolean isGraph, Consumer<CommitRecordBuilder> declaration) {}
+  private record Name(
+      int store, Term term, boolean isGraph, Consumer<CommitRecordBuilder> declaration) {}
 
   private Catalog withNames(Catalog catalog) {
     CommitRecordBuilder record = CommitRecord.builder();
@@ -117,12 +128,14 @@ final class LoadContents {
         (graph, store) -> {
           Homes.requireAtMost(catalog, graph, store);
           if (catalog.home(graph) == Homes.NONE) {
-            names.add(new Name(graph, true, record -> record.graph(graph, store)));
+            names.add(new Name(store, graph, true, record -> record.graph(graph, store)));
           }
         });
     for (Predicate predicate : predicates) {
       if (!predicate.side.deleting && !isDeclared(catalog.summary(), predicate)) {
-        names.add(new Name(predicate.name, false, record -> declare(record, predicate)));
+        names.add(
+            new Name(
+                predicate.side.store, predicate.name, false, record -> declare(record, predicate)));
       }
     }
     return names;
@@ -148,13 +161,16 @@ final class LoadContents {
 
   /** Fills in the load's own record, with any name that the catalog still lacks. */
   void describe(Catalog catalog, CommitRecordBuilder record) {
-    newNames(catalog).forEach(name -> name.declaration.accept(record));
+    newNames(catalog).stream()
+        .filter(name -> !name.isGraph || !announced.has(name.store, name.term))
+        .forEach(name -> name.declaration.accept(record));
+    announced.adopt(catalog, record);
     if (wide) {
       sides.forEach(side -> record.vague(side.store));
     } else {
       graphs.forEach(record::graph);
     }
-    long share = (LedgerState.MAX_CONTENT_BYTES - withNames(catalog).contentBytes()) / 4;
+    long share = (Catalog.MAX_CONTENT_BYTES - withNames(catalog).contentBytes()) / 4;
     long forCounts = Math.min(COUNTS_BYTES, share);
     long forHeavyTerms = Math.min(HEAVY_TERMS_BYTES, share);
     for (Predicate predicate : predicates) {

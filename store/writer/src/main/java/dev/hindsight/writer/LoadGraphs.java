@@ -56,7 +56,7 @@ final class LoadGraphs {
   synchronized int enter(Term graph, boolean deleting) {
     int store = deleting ? homes.forRemoval(graph) : homes.likelyForInsert(graph);
     if (store == Homes.NONE) {
-      // A wide load gives the graphs that it fills their homes before it commits.
+      // A wide load may give the graphs that it fills their homes before it commits.
       return names.getOrDefault(graph, Homes.NONE);
     }
     if (homes.moves(graph)) {

@@ -5,7 +5,6 @@ import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
-import dev.hindsight.ledger.state.LedgerState;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -54,13 +53,13 @@ final class LoadLimits {
     if (moreBytes > room(catalog)) {
       throw tooLarge(
           "the load passes the limit of %d MiB for the names of a cluster's graphs and predicates"
-              .formatted(LedgerState.MAX_CONTENT_BYTES >> 20));
+              .formatted(Catalog.MAX_CONTENT_BYTES >> 20));
     }
   }
 
   /** By how many bytes the catalog may still grow. */
   static long room(Catalog catalog) {
-    return Math.max(0, LedgerState.MAX_CONTENT_BYTES - catalog.contentBytes());
+    return Math.max(0, Catalog.MAX_CONTENT_BYTES - catalog.contentBytes());
   }
 
   private static HindsightException tooLarge(String message) {

@@ -4,7 +4,6 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
-import dev.hindsight.ledger.state.LedgerState;
 import dev.hindsight.wire.Fiber;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +72,7 @@ final class PrefixClaims {
     long bytes = coming.stream().mapToLong(Catalog::bytes).sum();
     boolean full =
         homes.listed().size() + coming.size() > GraphHomes.MAX_LISTED
-            || (catalog.contentBytes() + bytes + otherBytes > LedgerState.MAX_CONTENT_BYTES
+            || (catalog.contentBytes() + bytes + otherBytes > Catalog.MAX_CONTENT_BYTES
                 && homes.bytes() + bytes > LEAST_NAME_BYTES);
     return full ? homes.proposals(graphs) : List.of();
   }

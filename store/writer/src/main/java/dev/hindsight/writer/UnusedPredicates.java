@@ -131,16 +131,6 @@ final class UnusedPredicates {
   }
 
   private static List<List<Term>> batches(List<Term> predicates) {
-    List<List<Term>> batches = new ArrayList<>();
-    long bytes = BATCH_BYTES;
-    for (Term predicate : predicates) {
-      bytes += Catalog.bytes(predicate);
-      if (bytes > BATCH_BYTES) {
-        batches.add(new ArrayList<>());
-        bytes = Catalog.bytes(predicate);
-      }
-      batches.getLast().add(predicate);
-    }
-    return batches;
+    return NameBatches.of(predicates, name -> name, BATCH_BYTES);
   }
 }

@@ -47,7 +47,9 @@ final class ChangedPlaces {
     }
     for (StoreOperation operation : record.operations()) {
       addStore(version, operation.store(), namesChanged);
-      if (namesChanged && operation instanceof GraphHomes.Claim) {
+      // Both give homes to graphs that the record does not list.
+      if (namesChanged
+          && (operation instanceof GraphHomes.Claim || operation instanceof StoreOperation.Adopt)) {
         lastClaim = version;
       }
     }

@@ -36,7 +36,7 @@ final class HomeChanges {
     return after >= floor;
   }
 
-  void add(long version, CommitRecord record, GraphHomes before, GraphHomes after) {
+  void add(long version, List<CommitRecord.GraphHome> graphs, GraphHomes before, GraphHomes after) {
     if (before == after) {
       return;
     }
@@ -45,7 +45,7 @@ final class HomeChanges {
       changes.addAll(claimsOnlyIn(before, after, version, HomeChange.Kind.RELEASED));
       changes.addAll(claimsOnlyIn(after, before, version, HomeChange.Kind.PREFIX));
     }
-    for (CommitRecord.GraphHome home : record.graphs()) {
+    for (CommitRecord.GraphHome home : graphs) {
       Integer store = after.listed().get(home.graph());
       if (store != null && !store.equals(before.listed().get(home.graph()))) {
         changes.add(new HomeChange(version, store, HomeChange.Kind.GRAPH, home.graph()));
@@ -112,7 +112,7 @@ final class HomeChanges {
 
   private void addWithinLimits(List<HomeChange> changes) {
     add(changes);
-    dropWhile(_ -> byVersion.size() > 1 && (count > MOST || bytes > LedgerState.MAX_CONTENT_BYTES));
+    dropWhile(_ -> byVersion.size() > 1 && (count > MOST || bytes > Catalog.MAX_CONTENT_BYTES));
   }
 
   private static List<HomeChange> claimsOnlyIn(

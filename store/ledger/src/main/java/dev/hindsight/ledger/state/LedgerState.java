@@ -28,9 +28,6 @@ public final class LedgerState {
   /** Of the log and the snapshots. */
   public static final int FORMAT = 7;
 
-  /** The whole catalog must fit in one message to a starting gateway. */
-  public static final long MAX_CONTENT_BYTES = 40 << 20;
-
   private static final Outcome DONE = new Outcome.Done();
 
   /** Of each kind. Entries wait while they are gathered. */
@@ -180,7 +177,7 @@ public final class LedgerState {
   private Outcome commit(Command.Commit commit) {
     ReadSet reads = commit.reads();
     return reads == null || reads.settingsHoldIn(catalog())
-        ? rules.commit(commit, MAX_CONTENT_BYTES)
+        ? rules.commit(commit, Catalog.MAX_CONTENT_BYTES)
         : new Outcome.Refused(Outcome.Reason.READ_CHANGED, "the writer's rights have changed");
   }
 

@@ -103,8 +103,8 @@ public final class LegacyLedger {
   private void run(int tag, Decoder in) {
     switch (tag) {
       case 0 -> commit(new byte[0], in, Long.MAX_VALUE);
-      case 9 -> commit(new byte[0], in, LedgerState.MAX_CONTENT_BYTES);
-      case 20 -> commit(in.bytes(), in, LedgerState.MAX_CONTENT_BYTES);
+      case 9 -> commit(new byte[0], in, Catalog.MAX_CONTENT_BYTES);
+      case 20 -> commit(in.bytes(), in, Catalog.MAX_CONTENT_BYTES);
       case 1, 2, 5, 8, 48 -> today.execute(Codec.command(tag, in), 0);
       case 3 -> applied((Command.Applied) Codec.command(tag, in));
       case 4 -> amend((Command.Amend) Codec.command(tag, in));

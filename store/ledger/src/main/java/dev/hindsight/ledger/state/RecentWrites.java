@@ -182,7 +182,8 @@ final class RecentWrites {
         .map(written -> CommitRecord.decode(new Decoder(written.record)));
   }
 
-  private void remember(long version, CommitRecord record) {
+  private void remember(long version, CommitRecord whole) {
+    CommitRecord record = whole.withoutNameLists();
     int size = 1 + record.graphs().size() + record.operations().size();
     for (CommitRecord.Effect effect : record.effects()) {
       List<CommitRecord.Key> keys = effect.keys();

@@ -145,7 +145,8 @@ final class WriteRules {
     }
     // An earlier release's commits are not in the change stream.
     if (books.times.covers(books.catalog.version())) {
-      books.homeChanges.add(next.version(), record, books.catalog.homes(), next.homes());
+      books.homeChanges.add(
+          next.version(), books.catalog.graphsOf(record), books.catalog.homes(), next.homes());
     }
     advanceTo(next);
     long version = books.catalog.version();
@@ -185,7 +186,7 @@ final class WriteRules {
   private Set<Term> newDigests(Command.Commit commit) {
     return Stream.concat(
             commit.homeless().stream(),
-            commit.record().graphs().stream().map(CommitRecord.GraphHome::graph))
+            books.catalog.graphsOf(commit.record()).stream().map(CommitRecord.GraphHome::graph))
         .filter(graph -> Digests.isFull(graph) && books.catalog.home(graph) == GraphHomes.NONE)
         .collect(Collectors.toSet());
   }

@@ -12,12 +12,14 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.StoreOperation;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -113,6 +115,21 @@ class RecentWritesTest {
     assertTrue(changed(unborn, GraphHomes.NONE));
     add(CommitRecord.builder().vague(0));
     assertTrue(changed(MINE, 0));
+  }
+
+  @Test
+  void aGraphWithNoHomeMayBeAmongThoseThatALoadAdopts() {
+    addName(CommitRecord.builder().vague(1).adopt(new StoreOperation.Adopt(1, 7, 1)));
+    assertTrue(changed(Term.iri("urn:unborn"), GraphHomes.NONE));
+  }
+
+  @Test
+  void forgottenPredicatesAreNotKept() {
+    Term name = Term.iri("urn:" + "p".repeat(1000));
+    add(CommitRecord.builder().forget(0, Collections.nCopies(1000, name)));
+    Encoder image = new Encoder();
+    recent.encode(image);
+    assertTrue(image.size() < 500_000, image.size() + " bytes");
   }
 
   @Test

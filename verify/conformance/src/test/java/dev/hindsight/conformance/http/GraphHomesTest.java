@@ -42,7 +42,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Graphs keep their stores through replacements, drops, backups and old catalogs. */
 @Timeout(180)
@@ -334,7 +333,6 @@ class GraphHomesTest {
 
   /** Their names do not fit in one entry of the ledger. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void norDoesOneWithMoreThanNineMebibytesOfNewNames() {
     assertRefusedLoadLeavesNoHome(6000, "urn:" + "wide".repeat(450));
   }
@@ -349,6 +347,10 @@ class GraphHomesTest {
             .collect(Collectors.joining());
     assertEquals(400, keyed.send("POST", "/load?store=b", "application/n-quads", quads).status());
     assertEquals(before, cluster.ledger().snapshot().join().homes().listed().size());
+
+    client.send("POST", "/load?store=a", "application/n-quads", quads).ok();
+    assertEquals(before + graphs, cluster.ledger().snapshot().join().homes().listed().size());
+    assertEquals(graphs + 1, client.quads().size());
   }
 
   @Test
