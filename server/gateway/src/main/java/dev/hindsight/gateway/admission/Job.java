@@ -132,7 +132,7 @@ public abstract class Job implements Congestion, AutoCloseable {
       boolean full = entering && of == Kind.WRITE && !seat.mayWrite(now);
       resources.judge(shareOf(of), admission.snapshots().nanos(), full, leftNanos, now);
       if (of == Kind.WRITE) {
-        resources.judgeSlow(seat.writes, 0, leftNanos, now);
+        resources.judgeSlow(seat.writes, leftNanos, now);
         resources.commits.screen(seat.client, leftNanos);
       } else if (entering && of == Kind.LIGHT) {
         seat.queryAdmitted();
@@ -282,8 +282,7 @@ public abstract class Job implements Congestion, AutoCloseable {
     judgedAsSlow = true;
     if (first && kind != null && isRefusable() && !isAnswering()) {
       try {
-        long now = System.nanoTime();
-        resources.judgeSlow(shareOf(kind), seat.slowWaitNanos(now), leftNanos(), now);
+        resources.judgeSlow(shareOf(kind), leftNanos(), System.nanoTime());
       } catch (Refusal refusal) {
         throw admission.snapshots().explain(refusal);
       }
@@ -326,12 +325,10 @@ public abstract class Job implements Congestion, AutoCloseable {
         becomeHeavy(own, false);
         return true;
       }
-      if (usedNanos - reportedNanos > RunQueue.LONG_NANOS / 10) {
+      if (usedNanos - reportedNanos > RunQueue.LONG_NANOS / 10 || (remoteNanos > 0 && heavy == null)) {
         countPace(usedNanos);
         if (heavy != null) {
           report(heavy, own.meter, usedNanos);
-        } else if (admission.isStrained()) {
-          seat.slowQueryWaited(waits.nanos(), System.nanoTime());
         }
       }
     } catch (HindsightException refusal) {

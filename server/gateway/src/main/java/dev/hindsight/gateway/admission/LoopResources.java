@@ -83,16 +83,12 @@ final class LoopResources {
     cpu.judgeOld(outlook(RunQueue.of(loop).light(), share, 0, now), leftNanos);
   }
 
-  /**
-   * Refuses a request that is not light, and would wait too long behind others that are not.
-   *
-   * @param metNanos what such requests have lately lost in all their waits
-   */
-  void judgeSlow(Share share, long metNanos, long leftNanos, long now) {
+  /** Refuses a request that is not light, and would wait too long behind others that are not. */
+  void judgeSlow(Share share, long leftNanos, long now) {
     LoopBacklog backlog = RunQueue.of(loop).slow();
     // However few they are, since light work may starve them.
     boolean starved =
-        (double) Math.max(metNanos / 2, backlog.waitByEldest(share, now))
+        (double) backlog.waitByEldest(share, now)
             > Admission.WAIT_SHARE * (double) Math.max(0, leftNanos);
     slow.judge(outlook(backlog, share, 0, now), starved, leftNanos, now);
   }

@@ -16,8 +16,6 @@ final class Seat {
   /** The share of its queries that is let in follows about so many. */
   private static final int REMEMBERED = 256;
 
-  private static final long SLOW_WAIT_KEPT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   final Client client;
   final Share queries;
   final Share writes;
@@ -26,8 +24,6 @@ final class Seat {
   private double savedWrites = MOST_SAVED_WRITES;
   private long refusedNanos;
   private long wroteNanos;
-  private long slowWaitNanos;
-  private long slowWaitSeenNanos;
 
   Seat(Client client, long now) {
     this.client = client;
@@ -44,19 +40,6 @@ final class Seat {
   void queryRefused(long now) {
     admitted -= admitted / REMEMBERED;
     refusedNanos = now;
-  }
-
-  /** Hears what a slow query has lost so far. It takes many steps, so no one queue shows that. */
-  void slowQueryWaited(long nanos, long now) {
-    if (nanos >= slowWaitNanos(now)) {
-      slowWaitNanos = nanos;
-      slowWaitSeenNanos = now;
-    }
-  }
-
-  /** The most of that lately. */
-  long slowWaitNanos(long now) {
-    return now - slowWaitSeenNanos < SLOW_WAIT_KEPT_NANOS ? slowWaitNanos : 0;
   }
 
   /** Counts a write, and says whether it is within that share. */
