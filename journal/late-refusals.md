@@ -10,12 +10,12 @@ The quick judgement is unchanged. After it, a request is refused only if it cann
 
 - **One clock** (`Waits`) counts the time that a request loses to others. A new kind of wait needs only `Congestion.waitForOthers`.
 - **One test** (`Gate.isHopeless`) serves all queues and heavy runs. It trusts an estimate more as the request ages, since an early slowdown often passes.
-- **The deadline is the last judgement.** That 429 is no quicker than the 504 was, only true. So the fault checker still fails every 429 that takes over a second.
+- **The clock alone is the last judgement,** at seven eighths of the `timeout`. That 429 is hardly quicker than the 504 was, only true. So the fault checker still fails every 429 that takes over a second.
 
 ## What it costs
 
 - A 429 can now come after more than a second. A client's later heavy queries may be given up on a guess, though they would just have ended.
-- An endless query that shares its loop gets 429 at its deadline, and not 504. Nothing tells it from one that would have ended alone.
+- An endless query that shares its loop gets 429 near its deadline, and not 504. Nothing tells it from one that would have ended alone.
 - A client past its own `--max-cores` still gets 504, since it waits for nobody else.
 
 ## Not chosen
@@ -26,6 +26,7 @@ The quick judgement is unchanged. After it, a request is refused only if it cann
 
 ## Wrong guesses
 
+- That the last judgement can wait for the deadline. The benchmark's driver gives up just then, as many clients do, and 1,490 of its queries got no answer.
 - That the loop's share of a core is the speed of heavy queries. With two loops on one replica, 70 of 225 were refused late. Their measured pace now counts too.
 - That the pace since the start is telling. In simulation a pause of 3 s then refused three of six queries that had the time, so the longest step is left out.
 - That all of a client's later queries can be given up at the same age. Of 32 that turned out heavy together, none was answered. The further back one is, the sooner it now goes.

@@ -1,5 +1,6 @@
 package dev.hindsight.views;
 
+import dev.hindsight.core.Refusal;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -162,7 +163,7 @@ final class Fills {
         return null;
       }
       if (lead.wasAwaited()
-          && (failure.code() == ErrorCode.DEADLINE || failure.code() == ErrorCode.CANCELLED)) {
+          && (failure instanceof Refusal || failure.code() == ErrorCode.DEADLINE || failure.code() == ErrorCode.CANCELLED)) {
         fillLate(keys, query.parameters());
       }
       throw failure;

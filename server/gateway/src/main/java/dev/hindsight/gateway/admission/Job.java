@@ -20,8 +20,7 @@ import org.jspecify.annotations.Nullable;
  * One request's permits and waits, from its arrival to its end. For its own fiber.
  *
  * <p>While it is young it is refused if it can expect a long wait. After that it is refused only if
- * waits leave it too little time to end, as soon as that shows and at the latest {@linkplain
- * #atDeadline at its deadline}. So it times out only if its own work is too long.
+ * waits leave it too little time to end, as soon as that shows. So it times out only if its own work is too long.
  */
 public abstract class Job implements Congestion, AutoCloseable {
   /** The timing of one query, inside that of the query that it is a step of. */
@@ -35,7 +34,7 @@ public abstract class Job implements Congestion, AutoCloseable {
   private static final long NEARLY_SLOW_NANOS = 7_000_000;
 
   /** Shorter waits may be one pause of the process, and are no overload. */
-  protected static final long TELLING_WAIT_NANOS = 250_000_000;
+  private static final long TELLING_WAIT_NANOS = 250_000_000;
 
   protected final Admission admission;
   private final Waits waits = new Waits(this::queuedNanos);
@@ -231,13 +230,8 @@ public abstract class Job implements Congestion, AutoCloseable {
     waits.countFrom(mark);
   }
 
-  /** What to answer at its deadline: a refusal if it is late because it had to wait. */
-  protected HindsightException atDeadline(HindsightException timeout) {
-    return isHeldUp() ? heldUp() : timeout;
-  }
-
   /** Whether it is others' doing if it is late. A client's own limit is not. */
-  private boolean isHeldUp() {
+  protected final boolean isHeldUp() {
     long waitedNanos = waits.nanos();
     return waitedNanos > TELLING_WAIT_NANOS
         && (2 * (seat.client.isLimited() ? waitedNanos - queuedNanos() : waitedNanos)
@@ -248,7 +242,8 @@ public abstract class Job implements Congestion, AutoCloseable {
                 && timing.meter.isKnownToFit(reportedNanos, allowedNanos / 4 * 3)));
   }
 
-  private HindsightException heldUp() {
+  /** The refusal of one that is. */
+  protected final HindsightException heldUp() {
     return admission
         .snapshots()
         .explain(

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.admission;
 
+import java.util.function.BooleanSupplier;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.util.concurrent.CompletableFuture;
@@ -64,24 +65,25 @@ public final class SnapshotDelay {
         : refusal;
   }
 
-  /** Runs a request's wait. After a long one it takes snapshots of its own, until one is quick. */
-  public <T> T timed(Supplier<T> wait, Supplier<CompletableFuture<?>> snapshots) {
+  /** Runs a request's wait. After a long one it takes snapshots of its own, until one is quick.
+ *
+ * @param gaveUp whether the request was stopped, so that its failure is not the ledger's
+ */
+  public <T> T timed(Supplier<T> wait, BooleanSupplier gaveUp, Supplier<CompletableFuture<?>> snapshots) {
     long sinceNanos = System.nanoTime();
-    boolean gaveUp = false;
     try {
       T snapshot = wait.get();
       reached(true);
       return snapshot;
     } catch (HindsightException failure) {
-      if (failure.code().httpStatus() == ErrorCode.LEDGER_UNREACHABLE.httpStatus()) {
+      if (!gaveUp.getAsBoolean() && failure.code().httpStatus() == ErrorCode.LEDGER_UNREACHABLE.httpStatus()) {
         reached(false);
       }
-      gaveUp = failure.code() == ErrorCode.DEADLINE;
       throw failure;
     } finally {
       long now = System.nanoTime();
       if (now - sinceNanos > SLOW_NANOS && probing.compareAndSet(false, true)) {
-        probe(gaveUp ? sinceNanos : now, snapshots);
+        probe(gaveUp.getAsBoolean() ? sinceNanos : now, snapshots);
       }
     }
   }

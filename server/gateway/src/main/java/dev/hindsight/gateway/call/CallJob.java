@@ -20,6 +20,9 @@ public final class CallJob extends Job {
   /** A request that has waited so long for memory shows an overload. */
   private static final long MEMORY_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** One that only waits is so given up after seven eighths of its time. */
+  private static final int LOST_PER_LEFT = 7;
+
   private final Exchange exchange;
   private final Object client;
   private long timeoutNanos;
@@ -45,7 +48,7 @@ public final class CallJob extends Job {
       exchange.recipient().checkRoom();
     }
     exchange.response().whenStalled(this::standAside);
-    exchange.explainTimeoutWith(this::atDeadline);
+    exchange.reviewWith(this::review);
     enter(kind, placed);
   }
 
@@ -58,14 +61,17 @@ public final class CallJob extends Job {
     return snapshot;
   }
 
-  @Override
-  protected HindsightException atDeadline(HindsightException timeout) {
+  /** Gives up a request that has little time left, beside what it has lost to others. */
+  private @Nullable HindsightException review() {
+    if (timeoutNanos - exchange.ageNanos() > waitedNanos() / LOST_PER_LEFT || !isHeldUp()) {
+      return null;
+    }
     return lacksSnapshot
-            && System.nanoTime() - askedLedgerNanos > Math.max(TELLING_WAIT_NANOS, timeoutNanos / 2)
+            && System.nanoTime() - askedLedgerNanos > timeoutNanos / 2
             && admission.snapshots().isSilentSince(askedLedgerNanos)
         ? new HindsightException(
             ErrorCode.LEDGER_UNREACHABLE, "the ledger did not answer within the request's timeout")
-        : super.atDeadline(timeout);
+        : heldUp();
   }
 
   /** Waits for an upload's permits. */

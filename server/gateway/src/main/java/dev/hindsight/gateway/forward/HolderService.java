@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.forward;
 
+import java.util.concurrent.Future;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -65,7 +66,7 @@ public final class HolderService implements Network.Handler {
     }
     Run run = new Run(kind, Deadline.afterMillis(in.number()), in.number(), Forward.decode(in));
     running.put(id, run.deadline);
-    return Fiber.start(
+    CompletableFuture<byte[]> answer = Fiber.start(
         requireNonNull(Fiber.currentLoop()),
         () -> {
           try {
@@ -82,6 +83,8 @@ public final class HolderService implements Network.Handler {
             run.close();
           }
         });
+    run.refuseIfHeldUp(answer);
+    return answer;
   }
 
   private static Encoder reply(Outcome outcome) {
@@ -110,6 +113,22 @@ public final class HolderService implements Network.Handler {
       this.kind = kind;
       this.deadline = deadline;
       this.forward = forward;
+    }
+
+    /** Its sender cannot see its waits, and must hear of them in time to tell its client. */
+    void refuseIfHeldUp(CompletableFuture<byte[]> answer) {
+      Runnable review =
+          () -> {
+            if (isHeldUp()) {
+              stop(heldUp());
+              answer.complete(reply(Outcome.REFUSED).toBytes());
+            }
+          };
+      long millis = deadline.remainingMillis();
+      Future<?> timer =
+          requireNonNull(Fiber.currentLoop())
+              .schedule(review, millis - millis / 8, TimeUnit.MILLISECONDS);
+      answer.whenComplete((_, _) -> timer.cancel(false));
     }
 
     byte[] answer() {

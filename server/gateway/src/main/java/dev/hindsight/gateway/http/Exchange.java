@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.http;
 
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.hindsight.core.ErrorCode;
@@ -28,7 +29,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -43,6 +44,9 @@ public final class Exchange {
   public static final int RETRY_AFTER_SECONDS = 1;
   public static final long USUAL_TIMEOUT_MILLIS = TimeUnit.MINUTES.toMillis(5);
   static final int MAX_TEXT_BYTES = 32 << 20;
+
+  /** In the last quarter of its time, a request is reviewed after each of so many parts of it. */
+  private static final int REVIEW_PARTS = 32;
 
   private static final int BRISK_ANSWER_SECONDS = 2;
   private static final Path TEMPORARY = Path.of(System.getProperty("java.io.tmpdir"));
@@ -75,7 +79,7 @@ public final class Exchange {
   private @Nullable Map<String, Object> notes;
   private Path scratch = TEMPORARY;
   private Runnable releaseAnswer = () -> {};
-  private UnaryOperator<HindsightException> atDeadline = UnaryOperator.identity();
+  private Supplier<@Nullable HindsightException> review = () -> null;
 
   Exchange(ClientConnection connection, HttpRequest request, long unseenNanos) {
     this.unseenNanos = unseenNanos;
@@ -407,15 +411,34 @@ public final class Exchange {
   public Deadline limitTo(long millis) {
     long left = millis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos);
     deadline = Deadline.afterMillis(left);
-    connection.timer.set(
-        arrivalNanos + TimeUnit.MILLISECONDS.toNanos(millis),
-        () -> interrupt(pastDeadline(millis)));
+    reviewAfter(REVIEW_PARTS / 4 * 3, millis);
     return deadline;
   }
 
-  /** Names what turns a timeout into the answer, for a request that is known to have no effect. */
-  public void explainTimeoutWith(UnaryOperator<HindsightException> explanation) {
-    atDeadline = explanation;
+  /** Many clients give up at the deadline, so a refusal must come before it. */
+  private void reviewAfter(int parts, long millis) {
+    connection.timer.set(
+        arrivalNanos + TimeUnit.MILLISECONDS.toNanos(millis) / REVIEW_PARTS * parts,
+        () -> {
+          HindsightException cause = parts == REVIEW_PARTS ? pastDeadline(millis) : objection();
+          if (cause == null) {
+            reviewAfter(parts + 1, millis);
+          } else {
+            interrupt(cause);
+          }
+        });
+  }
+
+  /** Names what says why a request should be given up, as its time runs out, if it should. */
+  public void reviewWith(Supplier<@Nullable HindsightException> reviewer) {
+    review = reviewer;
+  }
+
+  /** Only a request that is known to have had no effect is given up. */
+  private @Nullable HindsightException objection() {
+    return outcome == ErrorCode.WRITE_OUTCOME_UNKNOWN || response.isCommitted()
+        ? null
+        : review.get();
   }
 
   static HindsightException pastDeadline(long millis) {
@@ -483,8 +506,8 @@ public final class Exchange {
   public void fail(HindsightException thrown) {
     HindsightException failure =
         thrown.code() == ErrorCode.CANCELLED && interruption != null ? interruption : thrown;
-    if (failure.code() == ErrorCode.DEADLINE && outcome != ErrorCode.WRITE_OUTCOME_UNKNOWN) {
-      failure = atDeadline.apply(failure);
+    if (failure.code() == ErrorCode.DEADLINE) {
+      failure = Objects.requireNonNullElse(objection(), failure);
     }
     if (failure.code() == ErrorCode.INTERNAL && failure.getCause() != null) {
       LOG.error("{} {} failed", method(), path(), failure.getCause());

@@ -95,8 +95,18 @@ class CallTest extends OnOneCall {
     assertEquals(504, statusWithin("1"));
 
     Function<Call, Object> endless = steps;
-    steps = call -> call.job().waitForOthers(() -> endless.apply(call));
+    CompletableFuture<ErrorCode> stoppedBy = new CompletableFuture<>();
+    steps =
+        call -> {
+          try {
+            return call.job().waitForOthers(() -> endless.apply(call));
+          } catch (HindsightException stop) {
+            stoppedBy.complete(stop.code());
+            throw stop;
+          }
+        };
     assertEquals(429, statusWithin("3"));
+    assertEquals(ErrorCode.OVERLOADED, stoppedBy.join(), "it is refused before its deadline");
   }
 
   @Test
