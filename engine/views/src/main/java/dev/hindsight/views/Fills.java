@@ -1,9 +1,9 @@
 package dev.hindsight.views;
 
-import dev.hindsight.core.Refusal;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Refusal;
 import dev.hindsight.core.Term;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.cache.SharedWork;
@@ -163,7 +163,9 @@ final class Fills {
         return null;
       }
       if (lead.wasAwaited()
-          && (failure instanceof Refusal || failure.code() == ErrorCode.DEADLINE || failure.code() == ErrorCode.CANCELLED)) {
+          && (failure instanceof Refusal
+              || failure.code() == ErrorCode.DEADLINE
+              || failure.code() == ErrorCode.CANCELLED)) {
         fillLate(keys, query.parameters());
       }
       throw failure;

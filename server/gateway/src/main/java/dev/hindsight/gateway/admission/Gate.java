@@ -145,9 +145,13 @@ final class Gate {
     }
   }
 
-  /** The same for a newcomer that is too old for a quick refusal, so it may use all of its time. */
-  void judgeOld(Outlook outlook, long leftNanos) {
-    if (outlook.ahead >= TELLING && outlook.waitNanos > leftNanos) {
+  /**
+   * The same for a newcomer that is too old for a quick refusal, so it may use all of its time. The
+   * queue is still bounded, and that of a new process, which cannot foresee its waits, by number.
+   */
+  void judgeOld(Outlook outlook, long leftNanos, long now) {
+    if ((outlook.ahead >= TELLING && outlook.waitNanos > leftNanos)
+        || (outlook.ahead >= MANY && (outlook.waitNanos > LONGEST_NANOS || !isWarm(now)))) {
       throw refusal;
     }
   }
@@ -168,6 +172,10 @@ final class Gate {
     idleNanos += (Math.min(nanos, LONGEST_IDLE_NANOS) - idleNanos) / IDLES_REMEMBERED;
   }
 
+  private boolean isWarm(long now) {
+    return demand != null && now - openedNanos > WARMING_NANOS;
+  }
+
   private long shortNanos() {
     return Math.clamp(idleNanos / 2, SHORTEST_NANOS, SHORT_NANOS);
   }
@@ -181,7 +189,7 @@ final class Gate {
       modestNanos = now;
     }
     demand.countOne(now);
-    boolean warm = now - openedNanos > WARMING_NANOS;
+    boolean warm = isWarm(now);
     boolean overloaded =
         stands(outlook, demand, now) && (warm || (now - modestNanos > WARMING_PATIENCE_NANOS));
     if (shedding ? now - countedSinceNanos > SHEDDING_NANOS : overloaded) {

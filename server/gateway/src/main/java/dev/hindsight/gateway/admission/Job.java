@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * One request's permits and waits, from its arrival to its end. For its own fiber.
  *
  * <p>While it is young it is refused if it can expect a long wait. After that it is refused only if
- * waits leave it too little time to end, as soon as that shows. So it times out only if its own work is too long.
+ * waits leave it too little time to end, as soon as that shows. So it times out only if its own
+ * work is too long.
  */
 public abstract class Job implements Congestion, AutoCloseable {
   /** The timing of one query, inside that of the query that it is a step of. */
@@ -320,7 +321,8 @@ public abstract class Job implements Congestion, AutoCloseable {
         becomeHeavy(own, false);
         return true;
       }
-      if (usedNanos - reportedNanos > RunQueue.LONG_NANOS / 10 || (remoteNanos > 0 && heavy == null)) {
+      if (usedNanos - reportedNanos > RunQueue.LONG_NANOS / 10
+          || (remoteNanos > 0 && heavy == null)) {
         countPace(usedNanos);
         if (heavy != null) {
           report(heavy, own.meter, usedNanos);

@@ -1,11 +1,11 @@
 package dev.hindsight.gateway.admission;
 
-import java.util.function.BooleanSupplier;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -65,18 +65,21 @@ public final class SnapshotDelay {
         : refusal;
   }
 
-  /** Runs a request's wait. After a long one it takes snapshots of its own, until one is quick.
- *
- * @param gaveUp whether the request was stopped, so that its failure is not the ledger's
- */
-  public <T> T timed(Supplier<T> wait, BooleanSupplier gaveUp, Supplier<CompletableFuture<?>> snapshots) {
+  /**
+   * Runs a request's wait. After a long one it takes snapshots of its own, until one is quick.
+   *
+   * @param gaveUp whether the request was stopped, so that its failure is not the ledger's
+   */
+  public <T> T timed(
+      Supplier<T> wait, BooleanSupplier gaveUp, Supplier<CompletableFuture<?>> snapshots) {
     long sinceNanos = System.nanoTime();
     try {
       T snapshot = wait.get();
       reached(true);
       return snapshot;
     } catch (HindsightException failure) {
-      if (!gaveUp.getAsBoolean() && failure.code().httpStatus() == ErrorCode.LEDGER_UNREACHABLE.httpStatus()) {
+      if (!gaveUp.getAsBoolean()
+          && failure.code().httpStatus() == ErrorCode.LEDGER_UNREACHABLE.httpStatus()) {
         reached(false);
       }
       throw failure;

@@ -201,7 +201,8 @@ public final class Call implements AutoCloseable {
               .timed(
                   // It has no job while its caller is being recognised.
                   () -> deadline == null ? awaitSnapshot() : job.awaitLedger(this::awaitSnapshot),
-                  exchange::isInterrupted, backend.ledger()::snapshot);
+                  exchange::isInterrupted,
+                  backend.ledger()::snapshot);
     } catch (HindsightException failure) {
       throw backend.callers().asToldTo(caller, failure);
     }

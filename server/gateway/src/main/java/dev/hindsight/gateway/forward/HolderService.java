@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.forward;
 
-import java.util.concurrent.Future;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -31,6 +30,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -66,23 +66,24 @@ public final class HolderService implements Network.Handler {
     }
     Run run = new Run(kind, Deadline.afterMillis(in.number()), in.number(), Forward.decode(in));
     running.put(id, run.deadline);
-    CompletableFuture<byte[]> answer = Fiber.start(
-        requireNonNull(Fiber.currentLoop()),
-        () -> {
-          try {
-            return run.answer();
-          } catch (RowWriter.TooLong _) {
-            return reply(Outcome.TOO_LONG).toBytes();
-          } catch (HindsightException failure) {
-            if (failure.code() != ErrorCode.OVERLOADED && !run.refused) {
-              throw failure;
-            }
-            return reply(Outcome.REFUSED).toBytes();
-          } finally {
-            running.remove(id, run.deadline);
-            run.close();
-          }
-        });
+    CompletableFuture<byte[]> answer =
+        Fiber.start(
+            requireNonNull(Fiber.currentLoop()),
+            () -> {
+              try {
+                return run.answer();
+              } catch (RowWriter.TooLong _) {
+                return reply(Outcome.TOO_LONG).toBytes();
+              } catch (HindsightException failure) {
+                if (failure.code() != ErrorCode.OVERLOADED && !run.refused) {
+                  throw failure;
+                }
+                return reply(Outcome.REFUSED).toBytes();
+              } finally {
+                running.remove(id, run.deadline);
+                run.close();
+              }
+            });
     run.refuseIfHeldUp(answer);
     return answer;
   }
