@@ -167,7 +167,11 @@ final class FailingCluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     Runtime.getRuntime().removeShutdownHook(onExit);
-    stop();
+    try {
+      IdleGateways.await(cluster.folder());
+    } finally {
+      stop();
+    }
   }
 
   private void stop() throws IOException {
