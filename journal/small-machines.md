@@ -45,7 +45,7 @@ A throwaway program built copies of the stand-in with 5 million edges, and added
 I had suspected the sources, and then that the dictionary fell into many pieces. Both guesses were wrong: the IRIs were in 38.
 A new entity's IRI is an old one with a suffix, so it sorts among the numbered ones, and still fits their template. Each place of its suffix becomes a low digit of the whole piece. The numbers are then far apart, and every IRI takes 4.4 bytes where it took none.
 
-**It is not fixed.** Ending a piece at each such term needs no new format. But one IRI in a hundred was of that kind, which makes pieces too short to be numbers, and at 300 million edges would make hundreds of thousands of them.
+**It was [fixed only later](bugs/longer-names-inflate-a-copy.md).** Ending a piece at each such term needs no new format. But one IRI in a hundred was of that kind, which makes pieces too short to be numbers, and at 300 million edges would make hundreds of thousands of them.
 The cure is a piece that keeps its exceptions apart. That changes the format and the path that reads every term, which was too much for the last hours before a release. Neither was built. `DictionaryTest` has the case.
 
 ## The tail

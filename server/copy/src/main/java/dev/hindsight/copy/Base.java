@@ -10,6 +10,7 @@ import dev.hindsight.compact.Part;
 import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.compact.table.Load;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
@@ -159,7 +160,10 @@ final class Base {
       List<Part> parts = answered.stream().flatMap(store -> store.parts.stream()).toList();
       copy.open(
           CompactStore.build(
-              parts, new Workers(threadCount, spare, copy::checkOpen), this::requireRoom));
+              parts,
+              new Workers(threadCount, spare, copy::checkOpen),
+              copy.heard().level() >= Release.SECOND_LEVEL,
+              this::requireRoom));
       requireRoom(copy.bytes());
       LOG.info("{} MiB were read of {} segments", segments.fetchedBytes() >> 20, parts.size());
       answered.forEach(each -> copy.reached(each.store, each.position));

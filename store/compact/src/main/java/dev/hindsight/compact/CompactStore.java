@@ -79,11 +79,16 @@ public final class CompactStore implements AutoCloseable {
 
   /** Merges parts, none of them subtracted, into a store at version 0. */
   public static CompactStore build(List<Part> parts, Workers workers) {
-    return build(parts, workers, _ -> {});
+    return build(parts, workers, true, _ -> {});
   }
 
-  /** The same. It often tells how much the store takes so far, and may be stopped by a throw. */
-  public static CompactStore build(List<Part> parts, Workers workers, LongConsumer checkBytes) {
+  /**
+   * The same. It often tells how much the store takes so far, and may be stopped by a throw.
+   *
+   * @param mixes whether it may spell terms in a way that needs level 2 to be read
+   */
+  public static CompactStore build(
+      List<Part> parts, Workers workers, boolean mixes, LongConsumer checkBytes) {
     Allocator allocator = new Allocator();
     Runnable check =
         () -> {
@@ -94,20 +99,21 @@ public final class CompactStore implements AutoCloseable {
         parts,
         new Workers(workers.threads(), workers.spareThreads(), check),
         Tables.USUAL_CHUNK_ROWS,
+        mixes,
         allocator);
   }
 
   static CompactStore build(List<Part> parts, Workers workers, int chunkRows) {
-    return build(parts, workers, chunkRows, new Allocator());
+    return build(parts, workers, chunkRows, true, new Allocator());
   }
 
   private static CompactStore build(
-      List<Part> parts, Workers workers, int chunkRows, Allocator allocator) {
+      List<Part> parts, Workers workers, int chunkRows, boolean mixes, Allocator allocator) {
     if (parts.stream().anyMatch(Part::subtracted)) {
       throw new IllegalArgumentException("only a load subtracts");
     }
     try (TermMerge terms = termsOf(parts, workers)) {
-      Dictionary dictionary = terms.build(allocator);
+      Dictionary dictionary = terms.build(allocator, mixes);
       Tables tables = new Tables(new Sources(), chunkRows, allocator);
       new Intake(parts, terms, tables, null, workers).run();
       return new CompactStore(allocator, dictionary, tables);

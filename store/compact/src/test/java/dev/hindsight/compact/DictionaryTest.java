@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Terms of every spelling come back as they went in, by each way into a copy. */
 class DictionaryTest {
@@ -155,7 +154,6 @@ class DictionaryTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aFewLongerNamesAmongNumberedOnesTakeOnlyTheirOwnRoom() throws IOException {
     List<Term> all = new ArrayList<>();
     IntStream.range(0, 50_000).forEach(n -> all.add(Term.iri("urn:entry:%06d".formatted(n))));
@@ -210,6 +208,30 @@ class DictionaryTest {
           assertThrows(IOException.class, () -> CompactStore.open(folder.resolve("saved")));
         }
         Files.write(file, sound);
+      }
+    }
+  }
+
+  @Test
+  void longerNamesAmongNumberedOnesAreFoundWhereverTheyLieAlsoOnceSaved() throws IOException {
+    for (int step : List.of(1, 3)) {
+      List<Term> all = new ArrayList<>();
+      IntStream.range(1, 20_000)
+          .forEach(n -> all.add(Term.iri("urn:entry:%06d".formatted(step * n))));
+      all.add(Term.iri("urn:entry:000000-variant-0"));
+      all.add(Term.iri("urn:entry:%06d-variant-1".formatted(step * 20_000)));
+      for (int n = 0; n < 300; n++) {
+        all.add(Term.iri("urn:entry:%06d-variant-%d".formatted(1 + n / 2 * 97, 37 * n)));
+      }
+      try (CompactStore store = build(all)) {
+        assertHolds(store, all);
+        store.save(folder.resolve("saved" + step));
+      }
+      try (CompactStore store = CompactStore.open(folder.resolve("saved" + step));
+          ShardView view = store.view(0, -1)) {
+        assertHolds(store, all);
+        byte[] absent = Term.iri("urn:entry:000001-variant-1").bytes();
+        assertEquals(ShardView.ANY, view.find(absent, 0, absent.length));
       }
     }
   }

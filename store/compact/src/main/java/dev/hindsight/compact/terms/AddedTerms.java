@@ -251,7 +251,7 @@ final class AddedTerms {
       matcher = Symbols.train(TermSample.of(sorted, order.length, SAMPLED_PER_PAGE)).matcher();
     }
     List<Blob> blobs = new ArrayList<>();
-    SortedRun.Writer writer = new SortedRun.Writer(matcher, allocator, blobs);
+    SortedRun.Writer writer = new SortedRun.Writer(matcher, allocator, blobs, false);
     char[] ranks = new char[order.length];
     Slice term = new Slice();
     for (int rank = 0; rank < order.length; rank++) {

@@ -1,6 +1,5 @@
 package dev.hindsight.compact.terms;
 
-import dev.hindsight.compact.memory.Allocator;
 import dev.hindsight.compact.memory.BitBuffer;
 import dev.hindsight.compact.memory.Blob;
 import dev.hindsight.compact.memory.Sequence;
@@ -164,8 +163,8 @@ final class NumberPiece extends Piece {
       return terms.shared(from, Math.min(terms.count, from + LEAST_TERMS) - 1);
     }
 
-    /** Writes terms that {@link #reach} has allowed. */
-    Blob write(TermBuffer terms, int from, int to, BitBuffer out, Allocator allocator) {
+    /** Writes terms that {@link #reach} has allowed, and adds to the header. */
+    void write(TermBuffer terms, int from, int to, BitBuffer out, Encoder header) {
       int longest = from;
       for (int term = from; term < to; term++) {
         longest = terms.length(term) > terms.length(longest) ? term : longest;
@@ -184,12 +183,11 @@ final class NumberPiece extends Piece {
               numberOf(digits, terms.bytes, terms.start(from + index), terms.length(from + index));
       long first = numbers.applyAsLong(0);
       boolean hasGaps = numbers.applyAsLong(to - from - 1) - first != to - from - 1;
-      Encoder header = new Encoder().bool(false).number(to - from).bytes(template).bytes(digits);
+      header.number(Kind.NUMBER.ordinal()).number(to - from).bytes(template).bytes(digits);
       header.number(first).bool(hasGaps);
       if (hasGaps) {
         Sequence.write(numbers, to - from, out, header);
       }
-      return out.finish(header, allocator);
     }
 
     private byte[] digits(int length) {

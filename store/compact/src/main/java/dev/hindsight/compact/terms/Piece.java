@@ -5,7 +5,15 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Slice;
 
 /** Neighbouring terms of a run, numbered from 0, that are spelt in one way. */
-abstract sealed class Piece permits NumberPiece, TextPiece {
+abstract sealed class Piece permits MixedPiece, NumberPiece, TextPiece {
+  /** The first field of a header. The ordinals are stored: only append. */
+  enum Kind {
+    NUMBER,
+    TEXT,
+    /** From level 2. */
+    MIXED
+  }
+
   final Blob blob;
   final int count;
 
@@ -15,8 +23,15 @@ abstract sealed class Piece permits NumberPiece, TextPiece {
   }
 
   static Piece of(Blob blob, Symbols symbols) {
-    Decoder header = blob.header();
-    return header.bool() ? new TextPiece(blob, header, symbols) : new NumberPiece(blob, header);
+    return of(blob, blob.header(), symbols);
+  }
+
+  static Piece of(Blob blob, Decoder header, Symbols symbols) {
+    return switch (header.oneOf(Kind.values())) {
+      case NUMBER -> new NumberPiece(blob, header);
+      case TEXT -> new TextPiece(blob, header, symbols);
+      case MIXED -> new MixedPiece(blob, header, symbols);
+    };
   }
 
   abstract void read(int index, Slice into);

@@ -14,6 +14,7 @@ import dev.hindsight.core.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Terms in the order of their bytes, numbered from 0. Immutable. */
@@ -160,8 +161,15 @@ public final class SortedRun {
     private final NumberPiece.Writer numbers = new NumberPiece.Writer();
     private final List<Blob> blobs;
 
-    /** Its pieces are added to a list. */
-    Writer(Symbols.Matcher matcher, Allocator allocator, List<Blob> blobs) {
+    private final boolean mixes;
+
+    /**
+     * Its pieces are added to a list.
+     *
+     * @param mixes whether it may write a {@link MixedPiece}
+     */
+    Writer(Symbols.Matcher matcher, Allocator allocator, List<Blob> blobs, boolean mixes) {
+      this.mixes = mixes;
       this.matcher = matcher;
       this.allocator = allocator;
       this.blobs = blobs;
@@ -180,7 +188,7 @@ public final class SortedRun {
         end = numbers.reach(terms, from);
         if (end - from >= NumberPiece.LEAST_TERMS) {
           writeText(text, from);
-          blobs.add(numbers.write(terms, from, end, out, allocator));
+          writeNumbers(from, end);
           text = end;
         }
       }
@@ -190,8 +198,32 @@ public final class SortedRun {
 
     private void writeText(int from, int to) {
       if (from < to) {
-        blobs.add(TextPiece.write(terms, from, to, matcher, out, allocator));
+        blobs.add(blobOf(header -> TextPiece.write(terms, from, to, matcher, out, header)));
       }
+    }
+
+    private void writeNumbers(int from, int to) {
+      Blob best = blobOf(header -> numbers.write(terms, from, to, out, header));
+      // Under two bits for each term, there is little to gain.
+      int[] places =
+          mixes && 4 * best.bytes() > to - from
+              ? MixedPiece.exceptionsIn(terms, from, to)
+              : new int[0];
+      if (places.length > 0) {
+        Blob mixed =
+            blobOf(header -> MixedPiece.write(terms, from, to, places, matcher, out, header));
+        // It is slower to read, so it must be much smaller.
+        boolean gains = 2 * mixed.bytes() < best.bytes();
+        allocator.free(gains ? best : mixed);
+        best = gains ? mixed : best;
+      }
+      blobs.add(best);
+    }
+
+    private Blob blobOf(Consumer<Encoder> piece) {
+      Encoder header = new Encoder();
+      piece.accept(header);
+      return out.finish(header, allocator);
     }
   }
 }

@@ -113,9 +113,9 @@ public final class TermMerge implements AutoCloseable {
     newTerms = new int[numbers.length];
   }
 
-  /** Makes a new dictionary of them. */
-  public Dictionary build(Allocator allocator) {
-    SortedRun run = write(_ -> 0, Symbols.train(sample()), allocator);
+  /** Makes a new dictionary of them. Only one that {@code mixes} needs level 2 to be read. */
+  public Dictionary build(Allocator allocator, boolean mixes) {
+    SortedRun run = write(_ -> 0, Symbols.train(sample()), allocator, mixes);
     Dictionary.requireIds(run.count);
     finish(1, Map.of());
     return new Dictionary(run, allocator);
@@ -135,7 +135,8 @@ public final class TermMerge implements AutoCloseable {
         write(
             term -> before.find(term.array(), term.offset(), term.length(), spare.get()),
             termCount() < SAMPLED_TERMS ? dictionary.symbols() : Symbols.train(sample()),
-            allocator);
+            allocator,
+            false);
     spare.remove();
     finish(dictionary.addRun(run), dictionary.addedToo(run, before));
   }
@@ -240,7 +241,7 @@ public final class TermMerge implements AutoCloseable {
         ordinal -> Arrays.compareUnsigned(fence(terms, ordinal), fence) >= 0);
   }
 
-  private static int firstWhere(int from, int end, IntPredicate holds) {
+  static int firstWhere(int from, int end, IntPredicate holds) {
     int low = from;
     int high = end;
     while (low < high) {
@@ -271,7 +272,8 @@ public final class TermMerge implements AutoCloseable {
     return bursts.stream().flatMap(List::stream).flatMap(List::stream).toList();
   }
 
-  private SortedRun write(ToIntFunction<Slice> known, Symbols symbols, Allocator allocator) {
+  private SortedRun write(
+      ToIntFunction<Slice> known, Symbols symbols, Allocator allocator, boolean mixes) {
     Symbols.Matcher matcher = symbols.matcher();
     List<List<Blob>> pieces =
         Stream.<List<Blob>>generate(ArrayList::new).limit(numbers.length).toList();
@@ -279,7 +281,8 @@ public final class TermMerge implements AutoCloseable {
       workers.forEach(
           numbers.length,
           range -> {
-            SortedRun.Writer writer = new SortedRun.Writer(matcher, allocator, pieces.get(range));
+            SortedRun.Writer writer =
+                new SortedRun.Writer(matcher, allocator, pieces.get(range), mixes);
             merge(range, known, writer::add);
             writer.flush();
           });

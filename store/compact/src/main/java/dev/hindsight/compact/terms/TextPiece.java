@@ -1,6 +1,5 @@
 package dev.hindsight.compact.terms;
 
-import dev.hindsight.compact.memory.Allocator;
 import dev.hindsight.compact.memory.BitBuffer;
 import dev.hindsight.compact.memory.Blob;
 import dev.hindsight.compact.memory.Memory;
@@ -110,13 +109,9 @@ final class TextPiece extends Piece {
     return block + ((WIDTHS_BITS + (long) BLOCK * width + end * symbols.codeBits) >>> 3);
   }
 
-  static Blob write(
-      TermBuffer terms,
-      int from,
-      int to,
-      Symbols.Matcher matcher,
-      BitBuffer out,
-      Allocator allocator) {
+  /** Writes some terms, and adds to the header. */
+  static void write(
+      TermBuffer terms, int from, int to, Symbols.Matcher matcher, BitBuffer out, Encoder header) {
     Symbols symbols = matcher.symbols();
     int common = Math.min(MOST_SHARED, terms.shared(from, to - 1));
     int[] positions = new int[Math.ceilDiv(to - from, BLOCK)];
@@ -154,7 +149,7 @@ final class TextPiece extends Piece {
     int directory = out.align(1);
     int width = Memory.widthOf(positions[positions.length - 1]);
     Arrays.stream(positions).forEach(position -> out.add(position, width));
-    Encoder header = new Encoder().bool(true).number(to - from).bytes(terms.prefix(from, common));
-    return out.finish(header.number(directory).number(width), allocator);
+    header.number(Kind.TEXT.ordinal()).number(to - from).bytes(terms.prefix(from, common));
+    header.number(directory).number(width);
   }
 }
