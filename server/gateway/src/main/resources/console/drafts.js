@@ -37,14 +37,16 @@ notifyOf(drafts, (id, { text, why, author }) => isOwnDraft({ author }) && [
 
 /**
  * Release 0.4.0 kept texts with no author. They go to the user of a tab that has shown them already,
- * or to anyone where the gateway needs no token. To all others they stay hidden.
+ * or to anyone where no tokens are in use. To all others they stay hidden.
  */
 async function adoptTextsWithNoAuthor() {
   const inTab = sessionStorage.getItem("query");
   const last = inTab ?? localStorage.getItem("query");
   const old = [...drafts.all()].filter(([, draft]) => draft.author == null);
   if (last == null && old.length === 0) return;
-  if (token() ? inTab == null : !(await json("caller").catch(() => null))) return;
+  const tokensOfOpenGateway = token() ? null : (await json("tokens").catch(() => null))?.tokens;
+  const isTheirs = inTab == null ? tokensOfOpenGateway?.length === 0 : token() || tokensOfOpenGateway;
+  if (!isTheirs) return;
   await learnUser();
   for (const [id, draft] of old) drafts.set(id, { ...draft, author: owner() });
   if (last) keepDraft(last, "This text was in the editor before the upgrade.");

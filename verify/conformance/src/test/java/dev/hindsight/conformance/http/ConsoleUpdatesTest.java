@@ -256,7 +256,8 @@ class ConsoleUpdatesTest extends InBrowser {
 
   @Test
   void textsThatWereKeptWithNoAuthorGoOnlyToTheTabThatHadThem() {
-    Client root = cluster.gateway("root-token", List.of(), List.of()).token("root-token");
+    Client root = cluster.gateway();
+    String gil = tokenOf(root, "gil", "read");
     browser.open(root.url());
     browser.script(
         """
@@ -265,10 +266,11 @@ class ConsoleUpdatesTest extends InBrowser {
         localStorage.setItem('draft 1', '{"text": "ASK {} # old draft", "why": ""}');
         """);
     browser.open(root.url());
-    for (String other : List.of("", tokenOf(root, "gil", "read"))) {
+    for (String other : List.of("", gil, "")) {
       signIn(other);
       assertFalse((browser.texts("main") + written()).contains("# old"));
     }
+    signIn(gil);
     browser.script("sessionStorage.setItem('query', 'ASK {} # old text')");
     browser.open(root.url());
     browser.awaitText("#notices", "old draft");
