@@ -15,7 +15,7 @@ A wrong guess: that setting the JDK's XML limits before the first answer would d
 
 Seven bugs came from letting the endpoint make the join. Endpoints differ on whether `007` is `7` and `"a"` is `"a"^^xsd:string`, on whose spelling comes back, and on unbound variables. Numbering the keys and probing the endpoint mended one case at a time.
 
-Now a request asks for **some of the body's own solutions, with at least all that match**, and the gateway joins. Too many rows do no harm, so nothing about the endpoint has to be known.
+Now a request asks for **some of the body's own solutions, with at least all that match**, and the gateway joins. Too many rows do no harm.
 
 | Part | When | Why it is safe |
 |---|---|---|
@@ -34,7 +34,7 @@ I tried the forms on Virtuoso 7.2.5 with 26 kinds of term, against its answer to
 | The same inside `COALESCE(..., true)`, on an optional variable | all |
 | `!BOUND(?o)`, or `STR(?o) IN`, or `?o IN` | the double, which it prints with six digits |
 
-A range for each of 190 doubles got status 500, so there is one range for all. A look-up of one tagged key beside a `UNION` found nothing, so a key that matches nothing is added.
+A range for each of 190 doubles got status 500, until they formed a balanced tree. Scanning for 400 doubles among 200,000 timed out at a second Hindsight, so one probe remains: only an endpoint that prints a third rounded has to scan. A look-up of one tagged key beside a `UNION` found nothing, so a key that matches nothing is added.
 
 With those, 610 joins (10 bodies, 61 sets of keys) each gave what one call gave.
 

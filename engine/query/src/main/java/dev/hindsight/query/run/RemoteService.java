@@ -62,6 +62,8 @@ final class RemoteService {
   /** Whether an answer may have been shorter than the next, which then had a limit of its own. */
   private boolean hasGrown;
 
+  private @Nullable Boolean rounds;
+
   RemoteService(
       QueryRun run,
       String address,
@@ -104,7 +106,10 @@ final class RemoteService {
 
   private End read(
       ServiceKeys asked, long limit, boolean countsFirst, Deadline deadline, Sink sink) {
-    String pattern = asked.variables().isEmpty() ? body : asked.narrow(body, parsed.get());
+    String pattern =
+        asked.variables().isEmpty()
+            ? body
+            : asked.narrow(body, parsed.get(), asked.hasFloatingPoint() && rounds(deadline));
     // Data that grows gives at least what was counted before, and an endpoint's own limit does not.
     long counted = countsFirst && !isRandom() ? count(pattern, limit, deadline) : Long.MAX_VALUE;
     // Growth can be told from a default limit only if the query has lifted that.
@@ -120,6 +125,20 @@ final class RemoteService {
     return rows > 0 && rows < limit && rows != counted
         ? endOf(pattern, rows, rows > counted, deadline)
         : End.WHOLE;
+  }
+
+  /** Whether the endpoint prints a double with fewer digits than it holds. It is asked once. */
+  private boolean rounds(Deadline deadline) {
+    if (rounds == null) {
+      Predicate<Term> isFull = third -> third.text().contains("3".repeat(14));
+      rounds =
+          ask(
+                  SELECT + "{ BIND(1e0 / 3e0 AS ?third) }",
+                  deadline,
+                  page -> page.getFirst().values().stream().noneMatch(isFull))
+              >= 0;
+    }
+    return rounds;
   }
 
   private int idOf(@Nullable Term term) {

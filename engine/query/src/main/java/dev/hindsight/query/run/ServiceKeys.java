@@ -7,12 +7,11 @@ import static java.util.stream.Collectors.joining;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.sparql.ServiceBody;
-import java.util.DoubleSummaryStatistics;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Pattern;
-import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -41,8 +40,16 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
   /** Some endpoints print only six digits of a floating-point number. */
   private static final double ROUNDING = 1e-5;
 
-  /** The group that asks for the solutions of {@code text} which these keys may match. */
-  String narrow(String text, ServiceBody body) {
+  boolean hasFloatingPoint() {
+    return rows.stream().flatMap(List::stream).anyMatch(ServiceKeys::isFloatingPoint);
+  }
+
+  /**
+   * The group that asks for the solutions of {@code text} which these keys may match.
+   *
+   * @param rounds whether the endpoint prints numbers with fewer digits than it holds
+   */
+  String narrow(String text, ServiceBody body, boolean rounds) {
     List<Integer> joined = columns().filter(at -> canBeJoined(at, body)).toList();
     List<Integer> filtered = columns().filter(at -> !joined.contains(at)).toList();
     List<String> tuples =
@@ -51,7 +58,8 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
             : rows.stream().map(row -> tuple(joined.stream().map(row::get))).distinct().toList();
     String lookUp =
         filtered.stream()
-            .filter(at -> canBeLookedUp(at, body) && terms(at).size() > tuples.size())
+            .filter(at -> body.lookUp(variables.get(at)) != null && isInIndex(at, rounds))
+            .filter(at -> terms(at).size() > tuples.size())
             .max(comparingInt(at -> terms(at).size()))
             .map(at -> lookUp(at, body))
             .orElse("");
@@ -60,7 +68,7 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
             joined.isEmpty() ? "" : values(joined, tuples.stream()),
             lookUp,
             text,
-            filtered.stream().map(this::filter).collect(joining()));
+            filtered.stream().map(at -> filter(at, rounds)).collect(joining()));
   }
 
   private Stream<Integer> columns() {
@@ -75,22 +83,20 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
     return body.takesArgument(variables.get(column))
         || (body.alwaysBinds(variables.get(column))
             && terms(column).stream()
-                .allMatch(term -> term.kind() == TermKind.IRI && isExact(term)));
+                .allMatch(term -> term.kind() == TermKind.IRI && !hasDotSegment(term)));
   }
 
-  private boolean canBeLookedUp(int column, ServiceBody body) {
-    return body.lookUp(variables.get(column)) != null
-        && terms(column).stream().allMatch(ServiceKeys::isExact);
+  /** Whether an endpoint that prints these terms also finds them in its index. */
+  private boolean isInIndex(int column, boolean rounds) {
+    return terms(column).stream()
+        .noneMatch(term -> hasDotSegment(term) || (rounds && isFloatingPoint(term)));
   }
 
-  /** Whether an endpoint that prints this term also finds it in its index. */
-  private static boolean isExact(Term term) {
-    return term.kind() == TermKind.IRI
-        ? !DOT_SEGMENT.matcher(term.text()).find()
-        : !mayBeRounded(term);
+  private static boolean hasDotSegment(Term term) {
+    return term.kind() == TermKind.IRI && DOT_SEGMENT.matcher(term.text()).find();
   }
 
-  private static boolean mayBeRounded(Term term) {
+  private static boolean isFloatingPoint(Term term) {
     return Stream.of("double", "float").anyMatch(it -> (TermKind.XSD + it).equals(term.datatype()))
         && NUMBER.matcher(term.text()).matches()
         && Double.isFinite(2 * Double.parseDouble(term.text()));
@@ -109,35 +115,32 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
   }
 
   /** COALESCE keeps an optimizer from writing the keys into the pattern, in place of its terms. */
-  private String filter(int column) {
+  private String filter(int column, boolean rounds) {
     String name = "?" + variables.get(column);
-    return " FILTER(COALESCE(!BOUND(%1$s) || STR(%1$s) IN (%2$s) || %1$s IN (%3$s)%4$s, false))"
-        .formatted(
-            name,
-            terms(column).stream()
-                .map(term -> Term.string(term.text()).toString())
-                .distinct()
-                .collect(joining(", ")),
-            spellings(column).collect(joining(", ")),
-            orNear(name, terms(column)));
+    Stream<String> texts = terms(column).stream().map(term -> Term.string(term.text()).toString());
+    List<String> tests = new ArrayList<>();
+    tests.add("!BOUND(" + name + ")");
+    tests.add(texts.distinct().collect(joining(", ", "STR(" + name + ") IN (", ")")));
+    tests.add(spellings(column).collect(joining(", ", name + " IN (", ")")));
+    terms(column).stream()
+        .filter(term -> rounds && isFloatingPoint(term))
+        .forEach(term -> tests.add(near(name, Double.parseDouble(term.text()))));
+    return " FILTER(COALESCE(" + anyOf(tests) + ", false))";
   }
 
-  /** One range for all floating-point keys, since endpoints limit an expression's depth. */
-  private static String orNear(String name, List<Term> keys) {
-    DoubleSummaryStatistics range =
-        keys.stream()
-            .filter(ServiceKeys::mayBeRounded)
-            .mapToDouble(term -> Double.parseDouble(term.text()))
-            .flatMap(value -> DoubleStream.of(value * (1 - ROUNDING), value * (1 + ROUNDING)))
-            .summaryStatistics();
-    return range.getCount() == 0
-        ? ""
-        : String.format(
-            Locale.ROOT,
-            " || (%1$s >= %2$.9e && %1$s <= %3$.9e)",
-            name,
-            range.getMin(),
-            range.getMax());
+  private static String near(String name, double value) {
+    double margin = Math.abs(value) * ROUNDING;
+    return String.format(
+        Locale.ROOT, "(%1$s >= %2$.9e && %1$s <= %3$.9e)", name, value - margin, value + margin);
+  }
+
+  /** A balanced tree, since endpoints limit an expression's depth. */
+  private static String anyOf(List<String> tests) {
+    int half = tests.size() / 2;
+    return half == 0
+        ? tests.getFirst()
+        : "(%s || %s)"
+            .formatted(anyOf(tests.subList(0, half)), anyOf(tests.subList(half, tests.size())));
   }
 
   private Stream<String> spellings(int column) {

@@ -342,9 +342,10 @@ class ServiceAsOneCallTest extends OnSmallCluster {
         rows(query.formatted(both, "{ ?s :dose ?o } UNION { ?s :name ?x }")));
   }
 
-  @Test
-  void anEndpointThatMatchesTermsIsAlwaysAskedToLookUpItsKeys() {
-    hold(each(500, ":s# :dose # ."));
+  @ParameterizedTest
+  @ValueSource(strings = {"#", "#.5e0"})
+  void anEndpointThatMatchesTermsIsAlwaysAskedToLookUpItsKeys(String key) {
+    hold(each(500, ":s# :dose " + key + " ."));
     moveTo(GraphMemFactory.createDefaultGraphSameTerm());
     List<String> asked = new CopyOnWriteArrayList<>();
     answers =
@@ -352,9 +353,11 @@ class ServiceAsOneCallTest extends OnSmallCluster {
           asked.add(text);
           return evaluate(text);
         };
-    String query = "SELECT ?s { VALUES ?o { " + each(450, "#") + " } SERVICE <E> { ?s :dose ?o } }";
+    String query = "SELECT ?s { VALUES ?o { " + each(450, key) + " } SERVICE <E> { ?s :dose ?o } }";
     assertEquals(450, rows(query).size());
-    assertTrue(asked.stream().allMatch(text -> text.contains("VALUES ( ?o")), asked::toString);
+    assertTrue(
+        asked.stream().allMatch(text -> text.contains("VALUES ( ?o") || !text.contains("dose")),
+        asked::toString);
   }
 
   @Test
@@ -513,7 +516,11 @@ class ServiceAsOneCallTest extends OnSmallCluster {
   void aNumberThatTheEndpointPrintsRoundedJoinsAsItIsPrinted() {
     hold(":a :mass 1.23456789e0 . :b :mass 1.23458e0 .");
     answers =
-        text -> new String(evaluate(text), UTF_8).replace("1.23456789", "1.23457").getBytes(UTF_8);
+        text ->
+            new String(evaluate(text), UTF_8)
+                .replace("1.23456789", "1.23457")
+                .replaceAll("3{7,}", "33333")
+                .getBytes(UTF_8);
     assertEquals(
         List.of("urn:a"),
         rows("SELECT ?s { VALUES ?o { 1.23457e0 } SERVICE <E> { ?s :mass ?o } }"));
