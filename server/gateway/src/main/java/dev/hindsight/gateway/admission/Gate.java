@@ -147,11 +147,10 @@ final class Gate {
 
   /**
    * The same for a newcomer that is too old for a quick refusal, so it may use all of its time. The
-   * queue is still bounded, and that of a new process, which cannot foresee its waits, by number.
+   * queue is still bounded.
    */
-  void judgeOld(Outlook outlook, long leftNanos, long now) {
-    if ((outlook.ahead >= TELLING && outlook.waitNanos > leftNanos)
-        || (outlook.ahead >= MANY && (outlook.waitNanos > LONGEST_NANOS || !isWarm(now)))) {
+  void judgeOld(Outlook outlook, long leftNanos) {
+    if ((outlook.ahead >= TELLING && outlook.waitNanos > leftNanos) || isTooLong(outlook)) {
       throw refusal;
     }
   }
@@ -172,8 +171,8 @@ final class Gate {
     idleNanos += (Math.min(nanos, LONGEST_IDLE_NANOS) - idleNanos) / IDLES_REMEMBERED;
   }
 
-  private boolean isWarm(long now) {
-    return demand != null && now - openedNanos > WARMING_NANOS;
+  private static boolean isTooLong(Outlook outlook) {
+    return outlook.ahead >= MANY && outlook.waitNanos > LONGEST_NANOS;
   }
 
   private long shortNanos() {
@@ -189,7 +188,7 @@ final class Gate {
       modestNanos = now;
     }
     demand.countOne(now);
-    boolean warm = isWarm(now);
+    boolean warm = now - openedNanos > WARMING_NANOS;
     boolean overloaded =
         stands(outlook, demand, now) && (warm || (now - modestNanos > WARMING_PATIENCE_NANOS));
     if (shedding ? now - countedSinceNanos > SHEDDING_NANOS : overloaded) {
@@ -200,7 +199,7 @@ final class Gate {
       shed = 0;
     }
     if (!shedding) {
-      return outlook.ahead >= MANY && outlook.waitNanos > LONGEST_NANOS;
+      return isTooLong(outlook);
     }
     boolean over = outlook.ahead >= (warm ? FEW : MANY) && outlook.waitNanos > shortNanos();
     arrived++;

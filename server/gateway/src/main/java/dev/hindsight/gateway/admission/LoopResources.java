@@ -80,7 +80,7 @@ final class LoopResources {
 
   /** The same for one that was read too late for a quick refusal. */
   void judgeOld(Share share, long leftNanos, long now) {
-    cpu.judgeOld(outlook(RunQueue.of(loop).light(), share, 0, now), leftNanos, now);
+    cpu.judgeOld(outlook(RunQueue.of(loop).light(), share, 0, now), leftNanos);
   }
 
   /** Refuses a request that is not light, and would wait too long behind others that are not. */

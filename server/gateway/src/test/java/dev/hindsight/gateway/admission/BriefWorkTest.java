@@ -352,15 +352,10 @@ class BriefWorkTest extends Simulation {
   @Test
   void requestsThatAreReadLateDoNotQueueWithoutBound() {
     Gate gate = new Gate("requests", Admission.WAIT_SHARE, true);
-    Gate.Outlook brisk = new Gate.Outlook(400, MILLI, 400, MILLI);
-    gate.judge(Gate.Outlook.ofDelay(0), false, timeoutNanos, now);
-    gate.judgeOld(new Gate.Outlook(50, 9 * SECOND, 50, 9 * SECOND), timeoutNanos, now);
-    assertThrows(Refusal.class, () -> gate.judgeOld(brisk, timeoutNanos, now));
-
-    now += 2 * Gate.WARMING_NANOS;
-    gate.judgeOld(brisk, timeoutNanos, now);
+    gate.judgeOld(new Gate.Outlook(400, MILLI, 400, MILLI), timeoutNanos);
+    gate.judgeOld(new Gate.Outlook(50, 9 * SECOND, 50, 9 * SECOND), timeoutNanos);
     Gate.Outlook slow = new Gate.Outlook(400, 9 * SECOND, 400, 9 * SECOND);
-    assertThrows(Refusal.class, () -> gate.judgeOld(slow, timeoutNanos, now));
+    assertThrows(Refusal.class, () -> gate.judgeOld(slow, timeoutNanos));
   }
 
   @Test
