@@ -108,6 +108,10 @@ final class KnownShapes {
     return kept.asMap().values();
   }
 
+  void clear() {
+    kept.invalidateAll();
+  }
+
   long size() {
     return kept.estimatedSize();
   }

@@ -148,6 +148,11 @@ public final class Learner implements QueryRunner, AutoCloseable {
     }
   }
 
+  /** Frees what it keeps of shapes. The decisions about their plans stay. */
+  public void dropShapes() {
+    shapes.clear();
+  }
+
   /** Counts a query that needed no run, so that its shape ranks by all that is asked of it. */
   public void countCached(Query query) {
     KnownShape shape = shapes.find(query.shape().id());

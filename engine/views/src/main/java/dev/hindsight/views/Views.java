@@ -100,6 +100,11 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
     era = new Era(new ChangeLog(to, shared.settings().limitBytes() / 8), new ConcurrentHashMap<>());
   }
 
+  /** Drops all views, and what it has noticed of shapes. */
+  public synchronized void dropShapes() {
+    jumped(requireNonNull(era).log.latest());
+  }
+
   @Override
   public void run(Query query, ResultSink sink) {
     Era now = era;

@@ -175,6 +175,15 @@ public final class Gateway implements AutoCloseable {
             workers);
     PastCatalogs past = new PastCatalogs();
     ledger.listen(past);
+    ledger.listen(
+        new CatalogTurnover(
+            Runtime.getRuntime().maxMemory() / 8,
+            workers,
+            () -> {
+              learner.dropShapes();
+              demands.dropShapes();
+              views.dropShapes();
+            }));
     Backend backend =
         new Backend(
             ledger,

@@ -6,9 +6,11 @@ import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
@@ -223,6 +225,13 @@ public final class Summary {
    */
   public boolean hasSameOrigin(Summary other) {
     return origin == other.origin;
+  }
+
+  /** The predicates whose entries it does not share with another. It takes a while. */
+  public Stream<Term> unsharedWith(Summary other) {
+    return entries.entrySet().stream()
+        .filter(each -> each.getValue() != other.entry(each.getKey()))
+        .map(Map.Entry::getKey);
   }
 
   private static long bytes(Term predicate, Namespaces subjects, Namespaces objects) {

@@ -64,6 +64,10 @@ public final class Demands {
     return demand;
   }
 
+  public void dropShapes() {
+    entries.invalidateAll();
+  }
+
   /** Whether queries are counted although the copy holds everything, since it soon may not. */
   public boolean isNearlyFull() {
     return nearlyFull;
