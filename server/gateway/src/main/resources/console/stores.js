@@ -19,7 +19,7 @@ function storeCard({ version, stores }) {
   const rows = stores.flatMap((store) =>
     store.shards.map((shard, index) => [
       ...(index === 0 ? [html("strong", {}, store.name), health(store), count(store.graphs.length)] : ["", "", ""]),
-      shard.shard,
+      shard.name,
       count(shard.lastCommit),
       shard.replicas.map(replica),
     ]),

@@ -1,7 +1,5 @@
 package dev.hindsight.wire;
 
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -167,8 +165,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     long deadlineNanos =
         System.nanoTime() + Math.clamp(timeoutMillis, 0, MAX_TIMEOUT_MILLIS) * 1_000_000;
     if (!withPeer(node, apart, peer -> peer.call(service, request, deadlineNanos, reply))) {
-      reply.completeExceptionally(
-          new HindsightException(ErrorCode.NODE_UNREACHABLE, self + " is stopping"));
+      reply.completeExceptionally(Services.stopping(self));
     }
     return reply;
   }

@@ -4,6 +4,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,10 +56,14 @@ final class Services {
     }
   }
 
-  private static Frame answer(int id, byte @Nullable [] reply, @Nullable Throwable failure) {
+  private Frame answer(int id, byte @Nullable [] reply, @Nullable Throwable failure) {
     if (failure != null) {
       HindsightException known = HindsightException.of(failure);
       if (known.code() == ErrorCode.INTERNAL) {
+        if (known.getCause() instanceof RejectedExecutionException) {
+          // Its threads end before the network does.
+          return Frame.failure(id, stopping(self));
+        }
         LOG.error("A request failed", known);
       }
       return Frame.failure(id, known);
@@ -67,6 +72,10 @@ final class Services {
     return body.length > Network.MAX_MESSAGE_BYTES
         ? Frame.failure(id, tooLarge(body))
         : new Frame(Frame.Kind.REPLY, 0, id, body);
+  }
+
+  static HindsightException stopping(String node) {
+    return new HindsightException(ErrorCode.NODE_UNREACHABLE, node + " is stopping");
   }
 
   static HindsightException tooLarge(byte[] message) {

@@ -94,9 +94,10 @@ public final class Layout {
     return shardsByStore.get(store);
   }
 
-  /** As operators know a live shard: its store, and its place there in the order of keys. */
+  /** As operators know it: its store and its place there, or its id once it is retired. */
   public String nameOf(Shard shard) {
-    return store(shard.store()).name() + "/" + numberOf(shard);
+    int number = numberOf(shard);
+    return number < 0 ? "id " + shard.id() : store(shard.store()).name() + "/" + number;
   }
 
   public int numberOf(Shard shard) {

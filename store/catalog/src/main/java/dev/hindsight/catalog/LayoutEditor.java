@@ -102,7 +102,7 @@ final class LayoutEditor {
   }
 
   private void addFollower(Shard shard, String node, int hostStore) {
-    require(!shard.nodes().contains(node), node + " already holds shard " + shard.id());
+    require(!shard.nodes().contains(node), node + " already holds shard id " + shard.id());
     follow(shard, new Follower(node, hostStore));
   }
 
@@ -113,7 +113,7 @@ final class LayoutEditor {
   }
 
   private void drop(Shard shard, String node) {
-    require(shard.nodes().contains(node), node + " does not hold shard " + shard.id());
+    require(shard.nodes().contains(node), node + " does not hold shard id " + shard.id());
     List<String> voters = shard.voters().stream().filter(voter -> !voter.equals(node)).toList();
     requireVoters(voters);
     shards.set(
@@ -163,7 +163,7 @@ final class LayoutEditor {
 
   private void split(Shard shard) {
     require(
-        shard.toKey() - shard.fromKey() >= 2, "shard " + shard.id() + " is too narrow to split");
+        shard.toKey() - shard.fromKey() >= 2, "shard id " + shard.id() + " is too narrow to split");
     long middle = (shard.fromKey() + shard.toKey()) / 2;
     addChild(shard, shard.fromKey(), middle);
     addChild(shard, middle, shard.toKey());
@@ -219,12 +219,12 @@ final class LayoutEditor {
   }
 
   private Shard shard(int id) {
-    require(id >= 0 && id < shards.size(), "there is no shard " + id);
+    require(id >= 0 && id < shards.size(), "there is no shard id " + id);
     return shards.get(id);
   }
 
   private Shard live(int id) {
-    require(!shard(id).retired(), "shard " + id + " has been split");
+    require(!shard(id).retired(), "shard id " + id + " has been split");
     return shard(id);
   }
 

@@ -108,7 +108,7 @@ final class DataFolders implements AutoCloseable {
       if (failure.code() != ErrorCode.CORRUPT) {
         throw failure;
       }
-      LOG.warn("shard {} will be repaired from its peers: {}", shard.id(), failure.getMessage());
+      LOG.warn("shard id {} will be repaired from its peers: {}", shard.id(), failure.getMessage());
       beginFilling();
       return open(number + 1);
     }
@@ -197,7 +197,7 @@ final class DataFolders implements AutoCloseable {
     ShardOffer whole = ShardOffer.decode(peers.ask(node, source, request));
     Loans.Offer offer = whole.loan();
     LOG.info(
-        "shard {} copies shard {} at version {} from {}",
+        "shard id {} copies shard id {} at version {} from {}",
         shard.id(),
         source,
         offer.version(),
@@ -284,7 +284,7 @@ final class DataFolders implements AutoCloseable {
       data.inRangeFrom = data.store.appliedVersion();
       Files.createFile(pathOf(data.number).resolve(IN_RANGE));
     } catch (IOException | HindsightException failure) {
-      LOG.info("shard {} will be rewritten later: {}", shard.id(), failure.getMessage());
+      LOG.info("shard id {} will be rewritten later: {}", shard.id(), failure.getMessage());
       data.wasPutOff = true;
       data.narrowAtMillis = Timers.SYSTEM.nowMillis() + NARROW_RETRY_MILLIS;
     }

@@ -201,7 +201,7 @@ final class HistoryBackfill {
       if (shortPasses.merge(source, 1, Integer::sum) < MOST_SHORT_PASSES) {
         return false;
       }
-      LOG.warn("shard {} goes on without the history that {} cannot read", shard, source.node());
+      LOG.warn("shard id {} goes on without the history that {} cannot read", shard, source.node());
     }
     shortPasses.remove(source);
     return true;
@@ -215,7 +215,7 @@ final class HistoryBackfill {
     try {
       return transfer.run();
     } catch (IOException | HindsightException failure) {
-      LOG.debug("shard {} gets no history from {}: {}", shard, source, failure.getMessage());
+      LOG.debug("shard id {} gets no history from {}: {}", shard, source, failure.getMessage());
       return false;
     }
   }

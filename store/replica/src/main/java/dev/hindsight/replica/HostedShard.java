@@ -139,7 +139,7 @@ final class HostedShard {
       }
       if (!stopping.isDone()) {
         trouble = "failed: " + cause.getMessage();
-        LOG.warn("shard {} starts again: {}", shard, cause.getMessage(), cause.getCause());
+        LOG.warn("shard id {} starts again: {}", shard, cause.getMessage(), cause.getCause());
       }
       boolean lasted = world.timers().nowMillis() - began > LAST_BACK_OFF_MILLIS;
       backOffMillis =
@@ -362,7 +362,7 @@ final class HostedShard {
     try {
       step.run();
     } catch (IOException | HindsightException failure) {
-      LOG.warn("shard {} could not tidy its folder: {}", shard, failure.getMessage());
+      LOG.warn("shard id {} could not tidy its folder: {}", shard, failure.getMessage());
     }
   }
 

@@ -326,7 +326,7 @@ final class Hosting implements AutoCloseable {
         || (covered && commit > catalog.lastCommit(id))) {
       unlessClosed(() -> folders.setAside(id));
     } else if (covered && Fiber.await(disposal.mayDelete())) {
-      LOG.info("deleting shard {}, which this node no longer holds", id);
+      LOG.info("deleting shard id {}, which this node no longer holds", id);
       unlessClosed(() -> folders.delete(id));
     }
   }

@@ -65,7 +65,7 @@ record RangeView(StoredView whole, Shard shard) implements StoredView {
   @Override
   public LentSegments lend(Path scratch) {
     throw new HindsightException(
-        ErrorCode.NOT_READY, "shard " + shard.id() + " is being rewritten after a split");
+        ErrorCode.NOT_READY, "shard id " + shard.id() + " is being rewritten after a split");
   }
 
   @Override

@@ -517,6 +517,6 @@ final class Replica {
   }
 
   private String describe() {
-    return "shard " + shard + " of store " + store + " on " + world.network().self();
+    return "shard id " + shard + " of store " + store + " on " + world.network().self();
   }
 }

@@ -215,7 +215,7 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
       if (applied > lastCommit && applied <= version) {
         throw new HindsightException(
             ErrorCode.NOT_READY,
-            "shard %d on %s has commit %d, which is not in the ledger's history"
+            "shard id %d on %s has commit %d, which is not in the ledger's history"
                 .formatted(shard, self, applied));
       }
       if (life.replica().hasApplied(lastCommit)) {
@@ -224,7 +224,8 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
       if (life.disk().awaitsLoad()) {
         // A majority prepared it before it committed, so another replica can answer now.
         throw new HindsightException(
-            ErrorCode.NOT_READY, "shard " + shard + " on " + self + " is still taking in a load");
+            ErrorCode.NOT_READY,
+            "shard id " + shard + " on " + self + " is still taking in a load");
       }
       return life.replica().awaitApplied(lastCommit).thenCompose(_ -> view(life, version));
     } catch (HindsightException refusal) {
@@ -263,7 +264,7 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
       HostedShard hosted = hosting.get(shard);
       throw new HindsightException(
           ErrorCode.NOT_READY,
-          "shard %d is not open on %s%s"
+          "shard id %d is not open on %s%s"
               .formatted(shard, self, hosted == null ? "" : " (" + hosted.status().state() + ")"));
     }
     return life;
@@ -363,7 +364,7 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
     if (label != FirstEra.UNKNOWN && label != keeper.ledgersFirstEra()) {
       throw new HindsightException(
           ErrorCode.NOT_READY,
-          "the folder of shard " + shard + " on " + self + " may be of another cluster");
+          "the folder of shard id " + shard + " on " + self + " may be of another cluster");
     }
     return folders.of(shard);
   }

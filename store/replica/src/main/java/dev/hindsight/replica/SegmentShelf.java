@@ -188,7 +188,7 @@ final class SegmentShelf {
       try {
         obtain(load, nodes);
       } catch (IOException | HindsightException failure) {
-        LOG.warn("shard {} lacks files of a running load: {}", shard, failure.getMessage());
+        LOG.warn("shard id {} lacks files of a running load: {}", shard, failure.getMessage());
       }
     }
   }

@@ -196,7 +196,7 @@ final class ShardCatchUp {
           advance(true);
         },
         failure -> {
-          LOG.debug("shard {} stays behind for now: {}", shardId, failure.getMessage());
+          LOG.debug("shard id {} stays behind for now: {}", shardId, failure.getMessage());
           diskBusy = false;
           resting = true;
           if (!stopped) {

@@ -157,7 +157,7 @@ final class ShardFolders {
   synchronized void setAsideIfForeign(int shard, long firstEra) throws IOException {
     if (isForeign(shard, firstEra)) {
       LOG.warn(
-          "The folder of shard {} is of another cluster, or from before a wipe. It is kept in {}",
+          "The folder of shard id {} is of another cluster, or from before a wipe. It is kept in {}",
           shard,
           moveInto(FOREIGN, shard));
     }
@@ -165,7 +165,7 @@ final class ShardFolders {
 
   void setAside(int shard) throws IOException {
     LOG.warn(
-        "A folder of shard {} that the ledger has gone on without is kept in {}",
+        "A folder of shard id {} that the ledger has gone on without is kept in {}",
         shard,
         moveInto(ASIDE, shard));
   }

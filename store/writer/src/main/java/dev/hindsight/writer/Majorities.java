@@ -194,12 +194,12 @@ final class Majorities {
   static HindsightException noMajority(Layout layout, Shard shard, HindsightException cause) {
     return new HindsightException(
         cause.code() == ErrorCode.OVERLOADED ? ErrorCode.OVERLOADED : ErrorCode.STORE_UNREACHABLE,
-        "store %s is unreachable: fewer than %d of the %d replicas of shard %d took the write (%s)"
+        "store %s is unreachable: fewer than %d of the %d replicas of shard %s took the write (%s)"
             .formatted(
                 layout.store(shard.store()).name(),
                 shard.majority(),
                 shard.voters().size(),
-                shard.id(),
+                layout.nameOf(shard),
                 cause.getMessage()));
   }
 }

@@ -305,6 +305,14 @@ public final class Readiness {
       }
       replicas.add(replica);
     }
-    return Json.object("shard", shard.id(), "lastCommit", last, "replicas", replicas);
+    return Json.object(
+        "shard",
+        shard.id(),
+        "name",
+        catalog.layout().nameOf(shard),
+        "lastCommit",
+        last,
+        "replicas",
+        replicas);
   }
 }

@@ -150,12 +150,12 @@ final class Intake {
   }
 
   static String unreachable(Layout layout, Shard shard) {
-    return "store %s is unreachable: fewer than %d of the %d replicas of shard %d take writes"
+    return "store %s is unreachable: fewer than %d of the %d replicas of shard %s take writes"
         .formatted(
             layout.store(shard.store()).name(),
             shard.majority(),
             shard.voters().size(),
-            shard.id());
+            layout.nameOf(shard));
   }
 
   void close(HindsightException cause) {

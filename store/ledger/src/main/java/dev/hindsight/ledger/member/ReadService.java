@@ -133,7 +133,7 @@ final class ReadService {
     long knownEpoch = in.signed();
     long waitMillis = in.number();
     if (shard >= machine.catalog().layout().shards().size()) {
-      throw new HindsightException(ErrorCode.NOT_READY, "the ledger knows no shard " + shard);
+      throw new HindsightException(ErrorCode.NOT_READY, "the ledger knows no shard id " + shard);
     }
     // A voter can do nothing with a commit until its store holds it, which takes a moment longer.
     Predicate<LedgerState> isUseful =

@@ -118,7 +118,7 @@ public final class LedgerState {
    */
   public ShardCommits commits(int shard, long afterVersion) {
     if (!books.shards.has(shard)) {
-      throw new HindsightException(ErrorCode.NOT_FOUND, "there is no shard " + shard);
+      throw new HindsightException(ErrorCode.NOT_FOUND, "there is no shard id " + shard);
     }
     ShardHistory history = books.shards.get(shard);
     return new ShardCommits(
@@ -194,7 +194,7 @@ public final class LedgerState {
   private Outcome incarnate(Command.Incarnate command) {
     if (!books.shards.has(command.shard())
         || !catalog().layout().shard(command.shard()).nodes().contains(command.node())) {
-      return Outcome.Refused.invalid(command.node() + " does not hold shard " + command.shard());
+      return Outcome.Refused.invalid(command.node() + " does not hold shard id " + command.shard());
     }
     int store = catalog().layout().shard(command.shard()).store();
     return catalog().outages().covers(store) && !books.isSalvaging(store)

@@ -318,7 +318,7 @@ final class WriteRules {
 
   private String describe(Shard shard) {
     return "shard "
-        + shard.id()
+        + books.catalog.layout().nameOf(shard)
         + " of store "
         + books.catalog.layout().store(shard.store()).name();
   }
