@@ -42,7 +42,7 @@ Each era's log is replayed from the cluster's first entry, beside the members, a
 | A node deleted a dropped store before its keeper had the drop | Reading | It waits for its keeper | `aStoreThatWasDroppedInALostBranch…` |
 | So did a node that had only a further shard of it | Seed 32559 | See [dropped stores](#dropped-stores) | `soDoesItsShard…` |
 | A store that a new cluster waived before it had ever run was fenced for its empty keepers | Seed 11169 | Its first keepers may be empty | `aStoreThatANewClusterWaived…` |
-| A log was damaged where it was set aside, so each salvage was followed by a new fence | Seeds 32121, 32224 | A salvage reports that, and also covers each fence's own entry | None yet |
+| A log was damaged where it was set aside, so each salvage was followed by a new fence | Seeds 32121, 32224 | A salvage reports that, and also covers each fence's own entry | `SalvageTest.aLogThatIsDamaged…` |
 
 Each scene failed before its fix. The first 1,600 storms met none of these bugs, each of which needs three or more faults in one order. Storms now also aim at interrupted starts and at old tails.
 

@@ -30,3 +30,28 @@ Status: fixed
 | `LedgerFaultsTest`: three members, five members, a member that missed a rebuild, a missed replica, an override, many names | The cases with those subjects in `raft/ColdStartsTest` |
 | `LedgerFaultsTest`: three in which readers or replicas disbelieve a ledger that has lost data, and one in which a lost majority waits | The ledger now takes its log back from the stores: `readersLoseNothingThatTheySawWhenEveryMembersDiskGoesBack`, `aMajorityThatIsWipedBesideARunningLeaderLosesNothing`, `theSameCopyPutBackTwiceGivesNoVersionTwice` |
 | `ChangesInAWaiverTest` | It again drains a healthy store's node, which a waiver now allows, and checks that a refused `add-store` leaves no node |
+
+## The second check
+
+A tester who wrote none of this compared each with 49d115d8, at b60bef43, by reading. `Clients` and `Costs` did not exist there, and were compared with the review's demands.
+
+| Check | Verdict | Since |
+|---|---|---|
+| Refused writes | As strict | |
+| `Costs` | **Not fully restored.** A fork, and a node's loss of data, still excused for the whole storm | The first ends once an era has known both histories, and the second once the node has caught up. After a forced start that may lack writes, no node counts as caught up |
+| `startExcused` | Looser, and rightly: the old test allowed no fence, which the manual requires. Its evidence is the product's own prose | |
+| `RandomFaultsTest` | As many storms, but **looser in how often events must occur** | The old rates are back for copies, unstaged commits, losses, starts, splits and dropped nodes. Deliveries are not counted, since every unstaged commit now is one. Bugs are still planted by a script that CI does not run |
+| `LoneWitnessTest` | As strict for acknowledged data, homes, revocations and the key. **Looser in two cases:** an acknowledged drop that only a waived store kept is undone with no fence, and a write that a query saw but nobody acknowledged may be absent | Unchanged. Both follow from never merging two histories, so the promise is weaker than in 0.3.0 |
+| `goOnWithout` | As strict | |
+| `CopyDifferentialTest` | As strict on answers. One kind of data may come from the stores for up to 99 tries, which the manual allows | |
+| `ManyRelaysTest` | Stricter at level 2; level 1 is only bounded | |
+
+It compared these, which were changed after 0.4.0, with 5d7bee32:
+
+| Test | Verdict | Since |
+|---|---|---|
+| `SalvageTest`, `DamagedArchivesTest` | Stricter | |
+| `ServiceAsOneCallTest`, `StandbyTest` | As strict | |
+| `SearchTest` | Looser: nothing said what 40 `?` do | They must match rightly |
+| `BackupKeysTest` | Looser: a second restore into an unchanged cluster went unchecked | It must succeed, and change nothing |
+| The simulation's `Branch` | Looser, narrowly and rightly: a keyed write that is really sent again, after all its stores were dropped, applies again | |

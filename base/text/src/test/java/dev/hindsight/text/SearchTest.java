@@ -157,6 +157,13 @@ class SearchTest {
   }
 
   @Test
+  void fortyWildcardsAreAnswered() {
+    String words = "*a" + "?".repeat(40);
+    assertTrue(score(words, "ba" + "c".repeat(40)) > 0);
+    assertEquals(score(words, "other"), score(words, "ba" + "c".repeat(39)));
+  }
+
+  @Test
   void whatWouldExplodeIsRefused() {
     for (String words :
         List.of("*a" + "?".repeat(300), "(".repeat(900), "a~ ".repeat(65), "a".repeat(3000))) {

@@ -1,6 +1,7 @@
 package dev.hindsight.simulation;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
@@ -265,6 +266,14 @@ final class Chronicle implements SimulatedRaft.Observer, SimulatedNode.Observer 
         .anyMatch(
             other ->
                 other.id() == shard.id() && (other.retired() || other.epoch() > shard.epoch()));
+  }
+
+  /** Whether an era, up to that of the first history, has known of both. */
+  boolean hadMet(History history, History other) {
+    return branches.entrySet().stream()
+        .filter(branch -> branch.getKey() <= history.era())
+        .map(branch -> branch.getValue().outline().ancestry())
+        .anyMatch(both -> both.covers(history.ancestry()) && both.covers(other.ancestry()));
   }
 
   boolean wasDropped(String store, Written written) {

@@ -200,7 +200,8 @@ final class Clients {
         whole
             ? catalog.version() >= earlier.version()
                 && history.includes(earlier.history().era(), earlier.version())
-            : costs.mayHaveForked() || history.ancestry().covers(earlier.history().ancestry());
+            : history.ancestry().covers(earlier.history().ancestry())
+                || (costs.mayHaveForked() && !chronicle.hadMet(history, earlier.history()));
     if (!follows) {
       chronicle.failed(
           "a read of version %d lacks version %d, which was seen"

@@ -49,6 +49,11 @@ final class Costs {
     }
   }
 
+  void nodeCaughtUp(String node) {
+    nodesThatLostData.remove(node);
+    nodesOnOldLogs.remove(node);
+  }
+
   void storeLostData() {
     storeLost = true;
   }

@@ -88,6 +88,11 @@ final class DiskLosses {
         });
   }
 
+  /** Ends the excuses that their losses gave. */
+  void noteCaughtUpNodes() {
+    failed.stream().filter(this::hasCaughtUp).forEach(cluster.costs::nodeCaughtUp);
+  }
+
   /** Nobody gives a node back what it had of another branch, or what it kept for a store before. */
   private boolean hasCaughtUp(String node) {
     Standing standing = cluster.node(node).notes().standing();

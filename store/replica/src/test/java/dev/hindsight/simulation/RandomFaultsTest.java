@@ -44,6 +44,18 @@ class RandomFaultsTest {
           "DropStore",
           "AddMirror");
 
+  /** How often these must happen in a storm, on average. For the others, once in 30 will do. */
+  private static final Map<String, Double> RATES =
+      Map.of(
+          "unstaged Commit", 5.0,
+          "copy of a shard", 0.25,
+          "lost disk of a node", 0.1,
+          "lost ledger", 0.2,
+          "cold start", 0.1,
+          "forced start", 0.1,
+          "SplitShard", 0.1,
+          "DropNode", 0.1);
+
   /**
    * @param story empty unless a promise was broken
    */
@@ -88,7 +100,8 @@ class RandomFaultsTest {
     Map<String, Integer> counts = weather(first, seeds, false);
     for (String event : EVENTS) {
       assertTrue(
-          counts.getOrDefault(event, 0) >= seeds / 30, "too little " + event + ": " + counts);
+          counts.getOrDefault(event, 0) >= (int) (seeds * RATES.getOrDefault(event, 1.0 / 30)),
+          "too little " + event + ": " + counts);
     }
     assertTrue(
         Math.min(counts.get("acknowledged"), counts.get("answered read")) > 20 * (seeds - 1),

@@ -111,6 +111,7 @@ final class Storm {
   List<String> run() {
     simulator.run(oneIn(8) ? random.nextInt(500) : 2_000);
     for (int step = 0; step < STEPS && cluster.chronicle.broken.isEmpty(); step++) {
+      losses.noteCaughtUpNodes();
       request();
       for (int burst = 0; busy && burst < 2; burst++) {
         String gateway = simulator.pick(GATEWAYS);

@@ -194,6 +194,8 @@ class BackupKeysTest {
       succeeds("restore", url, backup);
       write(fresh, 7, "a", "b");
       assertEquals(40, quads(fresh));
+      succeeds("restore", url, backup);
+      assertEquals(40, quads(fresh));
       write(fresh, 1000, "a");
       Shell.failsWith("not empty", "restore", url, backup);
     }

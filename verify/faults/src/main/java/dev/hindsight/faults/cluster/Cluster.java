@@ -198,12 +198,19 @@ public final class Cluster implements AutoCloseable {
       }
     }
     for (ProcessHandle victim : victims) {
-      File threads = new File("/proc/" + victim.pid() + "/task");
-      while (victim.isAlive()
-          && (victim.info().command().isPresent()
-              || Objects.requireNonNullElse(threads.list(), new String[0]).length > 1)) {
+      while (victim.isAlive() && (victim.info().command().isPresent() || isExiting(victim))) {
         Thread.sleep(10);
       }
+    }
+  }
+
+  /** Linux closes a process's files after it has lost its command, and before it is a zombie. */
+  private static boolean isExiting(ProcessHandle process) {
+    try {
+      String status = Files.readString(Path.of("/proc/" + process.pid() + "/status"));
+      return !status.contains("State:\tZ") || !status.contains("Threads:\t1\n");
+    } catch (IOException gone) {
+      return false;
     }
   }
 
