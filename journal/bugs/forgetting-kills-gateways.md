@@ -9,7 +9,8 @@ Status: fixed
 - **Siblings.** Holding an old catalog was cheap only while catalogs grew, since a later one had all its names.
   - Each remembered shape keeps the catalogs that it was planned with. One query of a new predicate after each load still killed the gateway, after 82 loads. `CatalogTurnover` now drops all shapes and views once forgotten predicates could take an eighth of the heap. They are then planned and filled again.
   - The ledger's window of recent writes took a MiB of forgotten names for one entry. It now leaves them out.
+  - Admission kept the last 256 commits whatever their size, with half a million predicates. It now keeps 8 MiB of names.
   - Cached results kept summaries for which they could never be used again. They are now dropped.
   - The views' log kept a summary with each clear. It now asks whether the store has forgotten anything since.
   - The catalog from before a split or a replaced store is now held softly. If the heap runs short, those versions get `VERSION_GONE`, as the manual allows.
-- **Tests.** `ForgottenPredicatesTest.forgettingOnePredicateCopiesNoneOfTheOthers`, `CatalogTurnoverTest`, `RecentWritesTest.forgottenPredicatesAreNotKept` and `ResultCacheTest.noResultKeepsForgottenPredicatesInMemory`.
+- **Tests.** `ForgottenPredicatesTest.forgettingOnePredicateCopiesNoneOfTheOthers`, `CatalogTurnoverTest`, `WriteGateTest.fewCommitsAreRememberedIfTheyHaveManyNames`, `RecentWritesTest.forgottenPredicatesAreNotKept` and `ResultCacheTest.noResultKeepsForgottenPredicatesInMemory`.

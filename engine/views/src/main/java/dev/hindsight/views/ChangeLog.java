@@ -4,7 +4,6 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.catalog.StoreOperation;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
@@ -86,11 +85,7 @@ final class ChangeLog {
     private long bytes() {
       return record == null
           ? 64
-          : 200
-              + (long) GROWTH * record.carried().length
-              + 200L * record.effects().size()
-              + 2 * record.operations().stream().mapToLong(StoreOperation::nameBytes).sum()
-              + 100L * record.graphs().size();
+          : 200 + (long) GROWTH * record.carried().length + record.nameBytesHeld();
     }
   }
 

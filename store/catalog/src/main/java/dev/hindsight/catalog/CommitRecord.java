@@ -50,6 +50,21 @@ public record CommitRecord(
     return new CommitRecord(id, shards, graphs, rest, effects, wholeStores, carried);
   }
 
+  /** About how much of the heap its graphs and predicates take. */
+  public long nameBytesHeld() {
+    long bytes = 0;
+    for (GraphHome home : graphs) {
+      bytes += 50 + Catalog.bytes(home.graph);
+    }
+    for (Effect effect : effects) {
+      bytes += 150 + Catalog.bytes(effect.predicate);
+    }
+    for (StoreOperation operation : operations) {
+      bytes += 2 * operation.nameBytes();
+    }
+    return bytes;
+  }
+
   public record GraphHome(Term graph, int store) {}
 
   /** One quad, by the {@code Term.hash} of its subject and object. */

@@ -44,7 +44,10 @@ public final class WriteGate {
 
   private static final int MOST_HEARD = 256;
 
-  private record Heard(CommitRecord record, long nanos) {}
+  /** A load's record can take megabytes. */
+  private static final long MOST_HEARD_BYTES = 8 << 20;
+
+  private record Heard(CommitRecord record, long nanos, long bytes) {}
 
   /** What an update may read, and the mask of the stores that its caller can see. */
   private record Reads(Set<Region> regions, long stores) {
@@ -64,6 +67,7 @@ public final class WriteGate {
   private final Map<Object, Long> queued = new ConcurrentHashMap<>();
 
   private final ArrayDeque<Heard> heard = new ArrayDeque<>();
+  private long heardBytes;
   private volatile long lostNanos;
   private volatile long busySinceNanos;
 
@@ -78,10 +82,11 @@ public final class WriteGate {
 
   /** Notes a commit by any gateway. Only the last few count, since slow ones are not many. */
   public void heard(CommitRecord record, long now) {
-    Heard commit = new Heard(record, now);
+    Heard commit = new Heard(record, now, record.nameBytesHeld());
     synchronized (heard) {
-      if (heard.size() == MOST_HEARD) {
-        heard.remove();
+      heardBytes += commit.bytes;
+      while (heard.size() == MOST_HEARD || (heardBytes > MOST_HEARD_BYTES && !heard.isEmpty())) {
+        heardBytes -= heard.remove().bytes;
       }
       heard.add(commit);
     }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.WriteId;
@@ -188,5 +189,22 @@ class WriteGateTest {
     assertTrue(admits(gate, READS, false, TIMEOUT));
     stores = 3;
     assertFalse(admits(gate, READS, false, TIMEOUT));
+  }
+
+  @Test
+  void fewCommitsAreRememberedIfTheyHaveManyNames() {
+    timeACommit(gate, 900);
+    gate.heard(INCREMENT, now);
+    assertFalse(admits(gate, READS, true, TIMEOUT));
+    CommitRecordBuilder wide = CommitRecord.builder();
+    for (int i = 0; i < 10_000; i++) {
+      wide.recount(0, Term.iri("urn:p" + i), 1);
+    }
+
+    for (int i = 0; i < 10; i++) {
+      gate.heard(wide.build(new WriteId(0, 0, i)), now);
+    }
+
+    assertTrue(admits(gate, READS, true, TIMEOUT));
   }
 }
