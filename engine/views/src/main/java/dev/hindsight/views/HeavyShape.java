@@ -41,7 +41,7 @@ final class HeavyShape {
     firstParameters = first.parameters();
     this.shared = shared;
     this.log = log;
-    guard = new ViewGuard(shared);
+    guard = new ViewGuard(shared.predictedMicros());
   }
 
   Shape shape() {
@@ -65,6 +65,7 @@ final class HeavyShape {
   }
 
   void ranHeavily(Query query, long nanos) {
+    guard.ranWithoutViews(query, nanos);
     heavyNanos.add(nanos);
     heavyRuns.incrementAndGet();
     hear(query);

@@ -7,7 +7,11 @@ import dev.hindsight.query.QueryRunner;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.plan.PlanComparison;
 import dev.hindsight.wire.Fiber;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,25 +27,41 @@ final class ViewGuard {
   /** A shape that is seldom asked is judged by the pairs that it has by then. */
   private static final long LONGEST_TRIAL_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-  /** The predictions of one query vary by about so much. */
+  /** The predictions and the times of one query vary by about so much. */
   private static final double MARGIN = 1.5;
+
+  private static final int MOST_DEAR = 1024;
 
   private record Answer(Query query, long nanos) {}
 
-  private final Shared shared;
-  private final Rest rest = new Rest();
+  private final ToDoubleFunction<Query> predictedMicros;
+
+  /** Hashes of constants that took longer than the views that lost, whatever was predicted. */
+  private final Set<Integer> dear = ConcurrentHashMap.newKeySet();
+
+  private volatile Rest rest = new Rest();
+  private volatile long leftOutNanos;
+  private long lostNanos;
   private volatile double leftOutMicros;
   private volatile long dueNanos = System.nanoTime();
   private volatile @Nullable Answer untried;
   private PlanComparison trial = PlanComparison.forRenewal();
   private double lostMicros;
 
-  ViewGuard(Shared shared) {
-    this.shared = shared;
+  ViewGuard(ToDoubleFunction<Query> predictedMicros) {
+    this.predictedMicros = predictedMicros;
   }
 
   boolean leavesOut(Query query) {
-    return !rest.isOver() && shared.predictedMicros().applyAsDouble(query) <= leftOutMicros;
+    return !rest.isOver()
+        && predictedMicros.applyAsDouble(query) <= leftOutMicros
+        && !dear.contains(Arrays.hashCode(query.parameters()));
+  }
+
+  void ranWithoutViews(Query query, long computingNanos) {
+    if (!rest.isOver() && computingNanos > MARGIN * leftOutNanos && dear.size() < MOST_DEAR) {
+      dear.add(Arrays.hashCode(query.parameters()));
+    }
   }
 
   boolean wantsAnswer() {
@@ -68,11 +88,16 @@ final class ViewGuard {
     PlanComparison.Verdict verdict = trial.verdict();
     if (verdict == PlanComparison.Verdict.FAILS) {
       leftOutMicros = MARGIN * lostMicros;
+      leftOutNanos = lostNanos;
+      dear.clear();
       rest.begin();
+    } else if (verdict == PlanComparison.Verdict.HOLDS && rest.isOver()) {
+      rest = new Rest();
     }
     if (verdict != PlanComparison.Verdict.UNDECIDED) {
       trial = PlanComparison.forRenewal();
       lostMicros = 0;
+      lostNanos = 0;
       dueNanos = System.nanoTime() + PAUSE_NANOS;
     }
     untried = null;
@@ -93,7 +118,8 @@ final class ViewGuard {
       trial.add(answer.nanos, nanos, true);
     }
     if (nanos < answer.nanos && finished) {
-      lostMicros = Math.max(lostMicros, shared.predictedMicros().applyAsDouble(answer.query));
+      lostMicros = Math.max(lostMicros, predictedMicros.applyAsDouble(answer.query));
+      lostNanos = Math.max(lostNanos, answer.nanos);
     }
   }
 }

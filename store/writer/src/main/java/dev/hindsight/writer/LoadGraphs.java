@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Routes the graphs of a load, in bounded memory. It keeps their names until the catalog has no
@@ -37,6 +38,7 @@ final class LoadGraphs {
   private Catalog seen;
 
   private Catalog catalog;
+  private @Nullable GraphHomes lastTried;
   private Homes homes;
   private long nameBytes;
   private boolean complete = true;
@@ -178,9 +180,18 @@ final class LoadGraphs {
     split.describe(
         (now, record) -> {
           planned.requireNoRival(seen.homes(), now.homes());
+          outrunRivals(now.homes());
           planned.addTo(record);
           renewClaims(now, record);
         });
+  }
+
+  /** A steady rival would have the ledger refuse every try, so the claims then go first. */
+  private void outrunRivals(GraphHomes now) {
+    if (lastTried != null && planned.rivals(lastTried, now).findAny().isPresent()) {
+      planned.requireNoRival(now, claims.claimNow(planned.all()).homes());
+    }
+    lastTried = now;
   }
 
   /** The load itself may empty their store. */

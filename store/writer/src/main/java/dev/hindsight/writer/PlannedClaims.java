@@ -12,7 +12,9 @@ import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The prefixes that a load will claim with its own commit, so that a load which fails claims none.
@@ -57,21 +59,27 @@ final class PlannedClaims {
 
   /** Fails if a forgotten graph may have got a home in another store between two catalogs. */
   void requireNoRival(GraphHomes earlier, GraphHomes later) {
-    if (forgotten.isEmpty() || earlier == later) {
-      return;
+    if (rivals(earlier, later).anyMatch(graph -> bitsOf(graph).allMatch(forgotten::get))) {
+      throw new HindsightException(
+          ErrorCode.CONFLICT,
+          "a graph of the load got its home in another store meanwhile; load again");
     }
-    later
-        .listed()
-        .forEach(
-            (graph, store) -> {
-              if (!store.equals(earlier.listed().get(graph))
-                  && bitsOf(graph).allMatch(forgotten::get)
-                  && claims.stream().anyMatch(claim -> claim.mayContest(graph, store))) {
-                throw new HindsightException(
-                    ErrorCode.CONFLICT,
-                    "a graph of the load got its home in another store meanwhile; load again");
-              }
-            });
+  }
+
+  /** The graphs that other stores may have got under these prefixes between two catalogs. */
+  Stream<Term> rivals(GraphHomes earlier, GraphHomes later) {
+    if (claims.isEmpty() || earlier == later) {
+      return Stream.empty();
+    }
+    return later.listed().entrySet().stream()
+        .filter(home -> !home.getValue().equals(earlier.listed().get(home.getKey())))
+        .filter(
+            home -> claims.stream().anyMatch(it -> it.mayContest(home.getKey(), home.getValue())))
+        .map(Map.Entry::getKey);
+  }
+
+  List<GraphHomes.Claim> all() {
+    return List.copyOf(claims);
   }
 
   private static IntStream bitsOf(Term graph) {

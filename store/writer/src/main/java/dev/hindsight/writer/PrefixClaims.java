@@ -53,14 +53,20 @@ final class PrefixClaims {
    * @param otherBytes what else the write adds to the catalog
    */
   synchronized Catalog makeRoom(Map<Term, Integer> graphs, long otherBytes) {
+    Catalog catalog = Fiber.await(committer.catalogs().snapshot());
     while (true) {
-      Catalog catalog = Fiber.await(committer.catalogs().snapshot());
       List<GraphHomes.Claim> claims = needed(catalog, graphs, otherBytes);
       if (claims.isEmpty()) {
         return catalog;
       }
-      Fiber.await(claim(claims, Write.EMPTY));
+      catalog = claimNow(claims);
     }
+  }
+
+  /** Commits some claims by themselves, and gives a catalog that has them. It blocks. */
+  Catalog claimNow(List<GraphHomes.Claim> claims) {
+    Fiber.await(claim(claims, Write.EMPTY));
+    return Fiber.await(committer.catalogs().snapshot());
   }
 
   /** The next claims toward room for the same, if a catalog lacks it. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.cli.Main;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -226,5 +227,25 @@ class WideDataTest extends OnSmallCluster {
     assertEquals("400 BAD_DATA", loadQuads(client, quads + "<urn:cut").problem());
     assertEquals("[[], []]", client.get("/stores").json().findValues("prefixes").toString());
     client.send("PUT", "/data?graph=urn:failed:7&store=a", "text/turtle", "[] a [] .").ok();
+  }
+
+  @Test
+  void aLoadThatClaimsAPrefixCommitsBesideASteadyRivalUnderIt(@TempDir Path folder)
+      throws Exception {
+    try (SmallCluster own = new SmallCluster(folder)) {
+      Client rival = own.gateway();
+      AtomicInteger made = new AtomicInteger();
+      Runnable makeGraph =
+          () ->
+              rival.send(
+                  "PUT",
+                  "/data?store=a&graph=urn:long:r" + made.incrementAndGet(),
+                  "text/turtle",
+                  "[] a [] .");
+      own.toLedger = network -> new BeforeCommits(network, makeGraph);
+      String quads =
+          lines(11_000, i -> "<urn:s> <urn:p> <urn:o> <urn:long:" + i + "x".repeat(4000) + ">");
+      loadQuads(own.gateway(), quads).ok();
+    }
   }
 }
