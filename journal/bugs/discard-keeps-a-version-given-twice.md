@@ -8,3 +8,4 @@ Status: fixed
 - **Fix.** `--discard` is refused if both branches gave out the version after their last common one. A load gives the store new shards, and [saves the other side](salvage-keeps-one-side.md).
 - **Cost.** A standby cannot load, so in this case it must be made again.
 - **Test.** `SalvageTest.aStoreCannotGoOnIfBothBranchesGaveOutTheSameVersions`, which failed before the fix.
+- **In the simulation.** Its operator went on discarding where the command now refuses, and storm 2300444 met this bug that way. It now refuses too, if a lost write to the store has a version that was given again.

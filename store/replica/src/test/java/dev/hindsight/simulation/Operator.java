@@ -158,8 +158,28 @@ final class Operator {
         .allMatch(
             node ->
                 node.host().isUp() && node.notes().ancestry().name() == catalog.history().name())) {
-      salvage(store, !discard || !catalog.layout().shardsOf(store.id()).stream().allMatch(canGoOn));
+      salvage(
+          store,
+          !discard
+              || hasGivenLostVersionsAgain(store, branch)
+              || !catalog.layout().shardsOf(store.id()).stream().allMatch(canGoOn));
     }
+  }
+
+  /** The command then refuses to discard, since a folder cannot tell which write it has. */
+  private boolean hasGivenLostVersionsAgain(Store store, Branch present) {
+    return cluster.nodes.values().stream()
+        .flatMap(node -> node.notes().fences().stream())
+        .filter(fence -> fence.store().equals(store.name()))
+        .flatMap(fence -> chronicle.branches.get(fence.lost().era()).executions.stream())
+        .filter(
+            lost ->
+                lost.stores().containsKey(store.name())
+                    && !present.outline().lineage().contains(lost.position()))
+        .anyMatch(
+            lost ->
+                lost.version() <= present.catalog().version()
+                    && !present.catalog().history().skipped(lost.version()));
   }
 
   List<Store> fenced() {
