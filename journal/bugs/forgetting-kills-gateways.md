@@ -12,5 +12,5 @@ Status: fixed
   - Admission kept the last 256 commits whatever their size, with half a million predicates. It now keeps 8 MiB of names.
   - Cached results kept summaries for which they could never be used again. They are now dropped.
   - The views' log kept a summary with each clear. It now asks whether the store has forgotten anything since.
-  - The catalog from before a split or a replaced store is now held softly. If the heap runs short, those versions get `VERSION_GONE`, as the manual allows.
+  - The catalog from before a split is now held softly. If the heap runs short, those versions get `VERSION_GONE`, as the manual allows.
 - **Tests.** `ForgottenPredicatesTest.forgettingOnePredicateCopiesNoneOfTheOthers`, `CatalogTurnoverTest`, `WriteGateTest.fewCommitsAreRememberedIfTheyHaveManyNames`, `RecentWritesTest.forgottenPredicatesAreNotKept` and `ResultCacheTest.noResultKeepsForgottenPredicatesInMemory`.

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -31,6 +32,7 @@ public final class Catalog {
   private final Longs lastCommits;
   private final GraphHomes homes;
   private final Announcements announced;
+  private final long unplaced;
   private final Summary summary;
   private final Statistics statistics;
   private final TreePMap<String, String> settings;
@@ -49,6 +51,7 @@ public final class Catalog {
     Longs lastCommits = Longs.ZEROS;
     GraphHomes homes = GraphHomes.EMPTY;
     Announcements announced = Announcements.NONE;
+    long unplaced;
     Summary summary = Summary.EMPTY;
     Statistics statistics = Statistics.EMPTY;
     TreePMap<String, String> settings = TreePMap.empty();
@@ -75,6 +78,7 @@ public final class Catalog {
     lastCommits = draft.lastCommits;
     homes = draft.homes;
     announced = draft.announced;
+    unplaced = draft.unplaced;
     summary = draft.summary;
     statistics = draft.statistics;
     settings = draft.settings;
@@ -94,6 +98,7 @@ public final class Catalog {
     draft.lastCommits = lastCommits;
     draft.homes = homes;
     draft.announced = announced;
+    draft.unplaced = unplaced;
     draft.summary = summary;
     draft.statistics = statistics;
     draft.settings = settings;
@@ -162,6 +167,18 @@ public final class Catalog {
     return homes.home(graph);
   }
 
+  /** The mask of the stores that may hold a graph's quads. */
+  public long holders(Term graph) {
+    int home = home(graph);
+    return (unplaced == 0 || GraphHomes.isOwn(graph) ? 0 : unplaced)
+        | (home == GraphHomes.NONE ? 0 : 1L << home);
+  }
+
+  /** The mask of the stores that may hold any graph. Only {@link #widenedFor} gives any. */
+  public long unplaced() {
+    return unplaced;
+  }
+
   /** The same object until a graph is listed, or a prefix claimed or given up. */
   public GraphHomes homes() {
     return homes;
@@ -201,16 +218,6 @@ public final class Catalog {
         .toList();
   }
 
-  /** Whether any store has been emptied so since a version. Graphs may then have other homes. */
-  public boolean wasEmptiedAfter(long earlier) {
-    return layout.stores().stream().anyMatch(store -> emptiedVersion(store.id()) > earlier);
-  }
-
-  /** The same since an earlier catalog. It is quick if this one was derived from that. */
-  public boolean wasEmptiedAfter(Catalog earlier) {
-    return emptyings != earlier.emptyings && wasEmptiedAfter(earlier.version);
-  }
-
   /** Whether release 0.2.0 emptied a store, which could leave it quads of graphs with no home. */
   public boolean mayHoldStrays(int store) {
     return emptiedVersion(store) > 0 && !emptyings.isTidy(store);
@@ -218,16 +225,21 @@ public final class Catalog {
 
   /** Those of some stores that have had predicates forgotten since a version. */
   public long narrowedAfter(long earlier, long stores) {
-    return Store.maskOf(
-        Store.idsIn(stores & layout.allStores())
-            .filter(store -> Long.parseLong(settings.getOrDefault(NARROWED + store, "0")) > earlier)
-            .boxed()
-            .toList());
+    return among(
+        stores, store -> Long.parseLong(settings.getOrDefault(NARROWED + store, "0")) > earlier);
   }
 
-  /** This version with a summary that also holds for some stores at an earlier one. */
+  private long among(long stores, IntPredicate test) {
+    return Store.maskOf(Store.idsIn(stores & layout.allStores()).filter(test).boxed().toList());
+  }
+
+  /** This version, but ruling out nothing that some stores may have held at an earlier one. */
   public Catalog widenedFor(long earlier, long stores) {
-    return edited(draft -> draft.summary = summary.opened(narrowedAfter(earlier, stores)));
+    return edited(
+        draft -> {
+          draft.summary = summary.opened(narrowedAfter(earlier, stores));
+          draft.unplaced = among(stores, store -> emptiedVersion(store) > earlier);
+        });
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.hindsight.catalog;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -116,8 +117,8 @@ class GraphHomesTest {
     Catalog emptied = after(claimed, CommitRecord.builder().empty(0).claim(claim("y:", 0)));
 
     assertEquals(List.of(-1, 0, 1), homes(emptied, "x:1", "y:1", "z:1"));
-    assertTrue(emptied.wasEmptiedAfter(claimed.version()));
-    assertFalse(emptied.wasEmptiedAfter(emptied.version()));
+    assertNotEquals(0, emptied.widenedFor(claimed.version(), -1).unplaced());
+    assertEquals(0, emptied.widenedFor(emptied.version(), -1).unplaced());
     assertFalse(claimed.hasWithdrawn(relying));
     assertTrue(emptied.hasWithdrawn(relying));
   }

@@ -248,11 +248,7 @@ public final class ShardRouter {
   static long homes(Catalog catalog, @Nullable List<Term> graphs) {
     return graphs == null
         ? -1L
-        : graphs.stream()
-            .mapToInt(catalog::home)
-            .filter(store -> store >= 0)
-            .mapToLong(store -> 1L << store)
-            .reduce(0, (a, b) -> a | b);
+        : graphs.stream().mapToLong(catalog::holders).reduce(0, (a, b) -> a | b);
   }
 
   private static @Nullable Term termOf(Terms terms, int id) {

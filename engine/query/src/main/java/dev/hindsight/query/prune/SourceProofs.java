@@ -64,7 +64,7 @@ public final class SourceProofs {
       return "holds no graph of the dataset";
     }
     Term graph = termOf(query, pattern.graph());
-    if (graph != null && query.catalog().home(graph) != store.id()) {
+    if (graph != null && (query.catalog().holders(graph) & store.mask()) == 0) {
       return "does not hold the graph";
     }
     Term predicate = pattern.fixedPredicate();

@@ -44,8 +44,8 @@ record GatewayLeaves(Catalog catalog) implements Leaves {
   }
 
   private static boolean areMany(Query query) {
-    return (query.dataset().namedGraphs() == null
-            && (query.catalog().homes().claimants() & query.stores()) != 0)
+    long unlisted = query.catalog().homes().claimants() | query.catalog().unplaced();
+    return (query.dataset().namedGraphs() == null && (unlisted & query.stores()) != 0)
         || candidates(query).limit(MOST_PROBED_GRAPHS + 1).count() > MOST_PROBED_GRAPHS;
   }
 

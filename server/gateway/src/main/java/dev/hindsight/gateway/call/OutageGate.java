@@ -74,8 +74,7 @@ public record OutageGate(QueryRunner next) implements QueryRunner {
     }
     long stores = 0;
     for (Term each : graphs) {
-      int home = query.catalog().home(each);
-      stores |= home < 0 ? unknown : 1L << home;
+      stores |= query.catalog().holders(each) | (query.catalog().home(each) < 0 ? unknown : 0);
     }
     return query.stores() & stores;
   }

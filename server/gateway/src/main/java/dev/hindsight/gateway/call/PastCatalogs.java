@@ -19,10 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives a catalog with which to read an earlier version. For any thread.
  *
- * <p>A later catalog will do, since its graphs keep their homes and its summary can be {@linkplain
- * Catalog#widenedFor widened}. So a gateway need not have heard of the version. The exceptions are
- * a split and the emptying of a store. The catalog from just before each of those is kept while the
- * heap has room, since it may hold many names that no later one shares.
+ * <p>A later catalog will do, once it is {@linkplain Catalog#widenedFor widened}. So a gateway need
+ * not have heard of the version. The exception is a split. The catalog from just before that is
+ * kept while the heap has room, since it may hold many names that no later one shares.
  */
 public final class PastCatalogs implements CommitListener {
   /** Longer than replicas keep a version that nobody reads. */
@@ -41,9 +40,7 @@ public final class PastCatalogs implements CommitListener {
   public void jumped(Catalog to) {
     Catalog before = heard;
     heard = to;
-    if (before != null
-        && (to.layout().shards().size() != before.layout().shards().size()
-            || to.wasEmptiedAfter(before))) {
+    if (before != null && to.layout().shards().size() != before.layout().shards().size()) {
       long version = before.version();
       SoftReference<Catalog> held = new SoftReference<>(before);
       kept.put(version, held);
@@ -87,10 +84,7 @@ public final class PastCatalogs implements CommitListener {
   }
 
   private static boolean describes(Catalog later, long version, long stores) {
-    return shardsOf(stores, later)
-        .allMatch(
-            shard ->
-                shard.bornVersion() <= version && later.emptiedVersion(shard.store()) <= version);
+    return shardsOf(stores, later).allMatch(shard -> shard.bornVersion() <= version);
   }
 
   private static Stream<Shard> shardsOf(long stores, Catalog catalog) {

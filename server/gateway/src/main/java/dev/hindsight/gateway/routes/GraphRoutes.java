@@ -245,10 +245,10 @@ final class GraphRoutes {
 
   /** A store's own graph always exists, and any other while it holds a triple. */
   private static boolean exists(Call call, Term graph) {
-    int home = call.readCatalog().home(graph);
-    return home >= 0
-        && (call.readStores() >>> home & 1) != 0
-        && (graph.equals(call.catalog().layout().store(home).graph())
+    Catalog catalog = call.readCatalog();
+    int home = catalog.home(graph);
+    return (catalog.holders(graph) & call.readStores()) != 0
+        && ((home >= 0 && graph.equals(call.catalog().layout().store(home).graph()))
             || new Lookups(call, null).hasTriples(graph));
   }
 

@@ -9,14 +9,12 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Outages;
 import dev.hindsight.catalog.Summary;
 import dev.hindsight.catalog.WriteId;
-import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.query.plan.NamespaceProof;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PastCatalogsTest {
   @Test
@@ -32,7 +30,6 @@ class PastCatalogsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = HindsightException.class)
   void anIdleGatewayReadsTheVersionBeforeAStoreWasEmptied() {
     Catalog heard =
         Catalog.of(Layout.EMPTY.with(new LayoutChange.AddStore("a", List.of(List.of("node")))));
@@ -44,6 +41,7 @@ class PastCatalogsTest {
     past.jumped(heard);
     past.jumped(now);
     assertEquals(2, past.at(2, now, -1).version());
+    assertEquals(1, past.at(2, now, -1).holders(Term.iri("urn:any")));
   }
 
   @Test

@@ -22,6 +22,7 @@ import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -269,6 +270,33 @@ class GraphHomesTest {
     client.send("POST", "/rollback?store=b&to=" + good).ok();
     assertEquals(List.of("urn:doc:1", "urn:recovered:b:urn%3Adoc%3A1"), graphs());
     assertEquals(List.of(1L, 1L), List.of(quadsOf(client, "b"), quadsOf(client, "lab")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEarlierVersionHasAGraphThatHasSinceLostItsHome(boolean takenByAnother) {
+    claim();
+    String then = "version=" + version(insert(client, "", "urn:doc:1"));
+    List<String> reads =
+        Stream.concat(
+                Stream.of("/data?graph=urn:doc:1&", "/data?"),
+                Stream.of(
+                        "SELECT * { GRAPH ?g {} }",
+                        "SELECT * { GRAPH <urn:doc:1> { ?s ?p ?o } }",
+                        "SELECT * { VALUES ?g { <urn:doc:1> } GRAPH ?g { ?s ?p ?o } }",
+                        "SELECT * FROM <urn:doc:1> { ?s ?p ?o }")
+                    .map(
+                        query ->
+                            "/sparql?cache=off&query=" + URLEncoder.encode(query, UTF_8) + "&"))
+            .toList();
+    List<String> answers = reads.stream().map(path -> client.get(path + then).ok().body()).toList();
+
+    replaceB("<urn:other> <urn:p> <urn:o> .");
+    if (takenByAnother) {
+      client.update("INSERT DATA { GRAPH <urn:doc:1> { <urn:later> <urn:p> 1 } }").ok();
+    }
+
+    assertEquals(answers, reads.stream().map(path -> client.get(path + then).ok().body()).toList());
   }
 
   @Test
