@@ -44,6 +44,15 @@ final class SavedVersion implements AutoCloseable {
   SavedVersion(Chain chain, long through, Instant latest) throws IOException {
     this.chain = chain;
     data = Backup.checkedData(chain.folder());
+    try {
+      manifest = readChanges(through, latest);
+    } catch (IOException | RuntimeException failure) {
+      rows.close();
+      throw failure;
+    }
+  }
+
+  private Backup readChanges(long through, Instant latest) throws IOException {
     ManifestEditor editor = new ManifestEditor(chain.base());
     long version =
         new ChainReader(chain)
@@ -72,7 +81,7 @@ final class SavedVersion implements AutoCloseable {
                     }
                   }
                 });
-    manifest = version == chain.base().version() ? chain.base() : editor.at(version);
+    return version == chain.base().version() ? chain.base() : editor.at(version);
   }
 
   /** Writes that were old when they were saved all have the last time of their second. */
