@@ -112,11 +112,15 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Member generations](member-generations.md) | A replaced member is no part of any majority, even if it still runs. |
 | [The identity of folders](identity-of-folders.md) | A folder belongs to the cluster whose first era it names. |
 | [A restart with a dead keeper](restart-with-a-dead-keeper.md) | It must wait, until that node is started, if need be empty. |
+| [A lease for reads](read-lease.md) | A member answers only while half of the stores say that no later ledger has them. |
+| [High-water marks](high-water-marks.md) | Gateways remember how far the ledger got, and a cold start asks them. |
+| [Deletes that found nothing](unplaced-deletes.md) | The ledger keeps their digests, so that an undo does not revive what they named. |
 
 ## Load, clients and failures
 
 | Entry | Decided |
 |---|---|
+| [Refusing a request that was let in](late-refusals.md) | Every wait counts, and a request that cannot end in time gets 429. |
 | [Overload that waits in the client](full-pools.md) | A short queue is shed too if its clients have no connection to spare. |
 | [When to shed](shedding.md) | A queue is shed only if it does not drain, and waiting for a snapshot is no backlog. |
 | [One scheduler](scheduler.md) | Each resource has one fair queue of permits, and a query sinks by the CPU that it has used. |

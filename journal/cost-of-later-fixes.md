@@ -12,6 +12,10 @@ A series is three alternating runs on an otherwise idle virtual machine of 32 co
 | f10416bf | 52,300, 56,700, 57,000 | 13, 12, 12 | 0.283, 0.265, 0.260 | 50, 46, 46 | 1.02, 1.06, 1.17 |
 | 5d7bee32 again | 48,500, 55,600, 57,500 | 15, 13, 12 | 0.313, 0.265, 0.258 | 56, 47, 44 | 1.04, 1.41, 1.30 |
 | 50fe0eb5 | 48,400, 56,100, 55,100 | 15, 13, 12 | 0.296, 0.268, 0.273 | 51, 46, 47 | 1.08, 1.11, 1.04 |
+| 5d7bee32, a third time | 45,900, 53,100, 53,100 | 17, 13, 13 | 0.326, 0.286, 0.282 | 57, 47, 47 | 1.08, 1.30, 1.27 |
+| With the read lease and the views' guard | 53,100, 54,300, 53,500 | 13, 13, 13 | 0.282, 0.280, 0.288 | 49, 48, 48 | 1.11, 1.04, 1.00 |
+| 5d7bee32, `--workload dashboards --cache` | 41,800, 43,200, 39,900 | 19, 16, 18 | 0.436, 0.442, 0.501 | 51, 51, 53 | 1.16, 1.33, 1.35 |
+| The same with the guard | 42,100, 37,400, 44,600 | 17, 23, 17 | 0.445, 0.513, 0.412 | 54, 52, 52 | 1.06, 1.19, 1.13 |
 
 Queries and small writes are within the release's range. **The load, which lasts two seconds, is a fifth slower.** That was not traced. Loads now sync more files, and replicas compare each with their data.
 
@@ -22,6 +26,7 @@ Queries and small writes are within the release's range. **The load, which lasts
 - Each keeper reads back up to 4 MiB of its log a second. Each `backup` reads its newest chain whole.
 - `drain` and `remove-node` wait for history to be handed over. A standby answers 503 while it is refilled.
 - A forced start is refused, and a cold start waits, in more cases.
+- A local cluster needs no [read lease](read-lease.md), so these runs do not show its messages. On real machines it adds 11 s to a cold start.
 - With ten or more gateways, each tries more plans itself.
 
 ## Single runs on busy cores

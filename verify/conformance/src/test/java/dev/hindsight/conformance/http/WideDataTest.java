@@ -8,11 +8,13 @@ import dev.hindsight.cli.Main;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Data with very many graphs or predicates. */
 class WideDataTest extends OnSmallCluster {
@@ -233,19 +235,36 @@ class WideDataTest extends OnSmallCluster {
   void aLoadThatClaimsAPrefixCommitsBesideASteadyRivalUnderIt(@TempDir Path folder)
       throws Exception {
     try (SmallCluster own = new SmallCluster(folder)) {
-      Client rival = own.gateway();
-      AtomicInteger made = new AtomicInteger();
-      Runnable makeGraph =
-          () ->
-              rival.send(
-                  "PUT",
-                  "/data?store=a&graph=urn:long:r" + made.incrementAndGet(),
-                  "text/turtle",
-                  "[] a [] .");
-      own.toLedger = network -> new BeforeCommits(network, makeGraph);
-      String quads =
-          lines(11_000, i -> "<urn:s> <urn:p> <urn:o> <urn:long:" + i + "x".repeat(4000) + ">");
-      loadQuads(own.gateway(), quads).ok();
+      loadBesideARival(own, _ -> {}).ok();
     }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void andKeepsNoPrefixIfItThenFails(@TempDir Path folder) throws Exception {
+    try (SmallCluster own = new SmallCluster(folder)) {
+      Client.Reply reply =
+          loadBesideARival(
+              own, rival -> rival.with("Idempotency-Key", "k").update("INSERT DATA {}"));
+      assertTrue(
+          reply.status() == 200 || own.ledger().snapshot().join().homes().claims().isEmpty());
+    }
+  }
+
+  /** The rival makes a graph before each commit of the load, until it has lost the prefix. */
+  private static Client.Reply loadBesideARival(SmallCluster own, Consumer<Client> onceItHasLost) {
+    Client rival = own.gateway();
+    AtomicInteger made = new AtomicInteger();
+    Runnable makeGraph =
+        () -> {
+          String graph = "/data?store=a&graph=urn:long:r" + made.incrementAndGet();
+          if (rival.send("PUT", graph, "text/turtle", "[] a [] .").status() == 409) {
+            onceItHasLost.accept(rival);
+          }
+        };
+    own.toLedger = network -> new BeforeCommits(network, makeGraph);
+    String quads =
+        lines(11_000, i -> "<urn:s> <urn:p> <urn:o> <urn:long:" + i + "x".repeat(4000) + ">");
+    return loadQuads(own.gateway().with("Idempotency-Key", "k"), quads);
   }
 }
