@@ -12,6 +12,6 @@ All were found by runs of the benchmark or of overload checks. None has been run
 | Four gateways refused 78% of a closed loop on 256 connections, and three queries failed. | The refusals match `BriefWorkTest.manyClientsThatEachAwaitTheirAnswerAreNotRefused`. The failures are unexplained. |
 | Some heavy queries that were let in timed out: 5 for 129 answered. | Those of `LongWorkTest`. |
 | A saturated cluster had no serving copy after 140 s. | The build got too little CPU. Only timing shows it. |
-| A patch waited 20 s beside stalled readers of a nearly full copy. | The pauses of `RewriteThrottle`. No test was written. |
+| A patch waited 20 s beside stalled readers of a nearly full copy. | The pauses of `RewriteThrottle`, which are [now shorter](copy-passes-its-slack.md). It was not run again. |
 
 Two more are deliberate bounds. While a client's queries are shed, its writes beyond 20 a second get a quick 429 in the same proportion (`SeatTest`). An unread answer breaks off once its client's share of the disk is full.
