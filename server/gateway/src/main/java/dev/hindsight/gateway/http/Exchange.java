@@ -94,8 +94,7 @@ public final class Exchange {
   }
 
   private boolean parks(Object client) {
-    if (memory.isAnswering()) {
-      return connection.parkIfStalled(client, scratch, this::lingerUnlessBrisk);
+    if (memory.isAnswering() || !loop().inEventLoop()) { return connection.parkIfStalled(client, scratch, this::lingerUnlessBrisk);
     }
     boolean parks = !mayRefuse();
     if (parks) {
