@@ -94,7 +94,8 @@ public final class Exchange {
   }
 
   private boolean parks(Object client) {
-    if (memory.isAnswering() || !loop().inEventLoop()) { return connection.parkIfStalled(client, scratch, this::lingerUnlessBrisk);
+    if (memory.isAnswering() || !loop().inEventLoop()) {
+      return connection.parkIfStalled(client, scratch, this::lingerUnlessBrisk);
     }
     boolean parks = !mayRefuse();
     if (parks) {

@@ -270,10 +270,17 @@ class QueriesTest extends OnSmallCluster {
   void aWideQueryIsAnsweredUpToItsLimit() {
     String group = " VALUES ?x { 1 }".repeat(1500);
     assertEquals(List.of("1"), client.rows("SELECT ?x {" + group + "}"));
-    String groups = "ASK { {}" + (" UNION {" + group + "}").repeat(8) + "}";
-    assertEquals(
-        "400 LIMIT_EXCEEDED",
-        client.send("POST", "/sparql", "application/sparql-query", groups).problem());
+    assertEquals("200 ", askUnionOf(8, 1500));
+    assertEquals("400 LIMIT_EXCEEDED", askUnionOf(1, 4097));
+    assertEquals("400 LIMIT_EXCEEDED", askUnionOf(66, 1000));
+  }
+
+  private String askUnionOf(int groups, int patterns) {
+    String group = " UNION {" + " VALUES ?x { 1 }".repeat(patterns) + "}";
+    return client
+        .send(
+            "POST", "/sparql", "application/sparql-query", "ASK { {}" + group.repeat(groups) + "}")
+        .problem();
   }
 
   @Test
