@@ -36,12 +36,14 @@ record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> 
     return Transfers.remote(() -> Backup.listing(client));
   }
 
-  /** Replicas give rows in different orders, so nothing of a broken export can be used again. */
+  /**
+   * The caller finishes it by {@link Backup#write}. Replicas give rows in different orders, so
+   * nothing of a broken export can be used again.
+   */
   Backup takeInto(Path folder) throws IOException {
     Path data = Folders.create(folder).resolve(Backup.DATA);
-    Backup backup;
     try {
-      backup = save(data);
+      return save(data);
     } catch (IOException | RuntimeException failure) {
       Files.deleteIfExists(data);
       if (failure instanceof HindsightException known && known.code() == ErrorCode.VERSION_GONE) {
@@ -50,8 +52,6 @@ record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> 
       }
       throw failure;
     }
-    backup.write(folder);
-    return backup;
   }
 
   private Backup save(Path data) throws IOException {

@@ -192,8 +192,11 @@ final class Saver implements AutoCloseable {
 
   private void takeBase(Map<Long, Long> eras) throws IOException {
     Path place = folder.nextPlace();
-    folder.note(Origin.of(client));
+    Origin origin = Origin.of(client);
     Backup base = new BaseBackup(client.givingUpAfter(LONG_SILENCE), store, eras).takeInto(place);
+    // No finished base may lack the stores that must not be copied.
+    folder.note(origin);
+    base.write(place);
     close();
 
     System.out.printf(

@@ -5,9 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -15,7 +13,7 @@ import java.util.stream.Collectors;
  */
 final class LaterWrites {
   /** A header that says that a write has taken a store back, or has replayed its writes. */
-  private record Repair(String store, long version, ChangeLine header) {
+  record Repair(String store, long version, ChangeLine header) {
     boolean isReplay() {
       return header.kind() == ChangeLine.Kind.REPLAYED;
     }
@@ -105,17 +103,16 @@ final class LaterWrites {
   }
 
   private boolean isReplayedAfter(Repair revert) {
-    return replays().tailMap(revert.version).values().stream()
-        .anyMatch(span -> span.after() == revert.header.version() + 1);
+    return replays().stream()
+        .anyMatch(
+            replay ->
+                replay.version > revert.version
+                    && replay.replayed().after() == revert.header.version() + 1);
   }
 
-  /** By the version of each replay, the writes that it has made again. */
-  NavigableMap<Long, VersionSpan> replays() {
-    NavigableMap<Long, VersionSpan> found = new TreeMap<>();
-    repairs.stream()
-        .filter(Repair::isReplay)
-        .forEach(each -> found.put(each.version, each.replayed()));
-    return found;
+  /** One for each store of each replay. */
+  List<Repair> replays() {
+    return repairs.stream().filter(Repair::isReplay).toList();
   }
 
   /** The graphs that some writes have cleared, or the stores that they have emptied. */

@@ -15,13 +15,13 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,43 +150,42 @@ final class RepairPatch {
                 .toList());
     Map<Long, RepairPatch> undone = new HashMap<>(others);
     undone.put(bad, this);
-    NavigableMap<Long, IORunnable> substitutes = new TreeMap<>();
-    others.forEach(
-        (version, other) ->
-            substitutes.put(version, () -> other.deleteMissed(other.later::intended)));
     // The replay of an earlier repair has made such a write again, so it is worked out anew.
-    later
-        .replays()
-        .forEach(
-            (version, span) -> {
-              if (undone.keySet().stream().anyMatch(span::has)) {
-                substitutes.put(
-                    version,
-                    () ->
-                        new RepairPatch(client, store, span.after(), span.through(), out)
-                            .replayWithout(undone));
-              }
-            });
+    Map<Long, List<LaterWrites.Repair>> outdated =
+        later.replays().stream()
+            .filter(replay -> undone.keySet().stream().anyMatch(replay.replayed()::has))
+            .collect(Collectors.groupingBy(LaterWrites.Repair::version));
+    NavigableSet<Long> skipped = new TreeSet<>(others.keySet());
+    skipped.addAll(outdated.keySet());
     long reached = bad;
-    for (Map.Entry<Long, IORunnable> next :
-        substitutes.subMap(bad, false, later.all.through(), true).entrySet()) {
-      copy(new VersionSpan(reached, next.getKey() - 1));
-      if (storesOfBad().stream()
-          .anyMatch(each -> VersionSpan.anyHas(later.applied(each), next.getKey()))) {
-        next.getValue().run();
+    for (long version : skipped.subSet(bad, false, later.all.through(), true)) {
+      copy(new VersionSpan(reached, version - 1));
+      reached = version;
+      if (!VersionSpan.anyHas(applied(), version)) {
+        continue;
       }
-      reached = next.getKey();
+      RepairPatch other = others.get(version);
+      if (other != null) {
+        other.deleteMissed(other.later::intended);
+      }
+      for (LaterWrites.Repair replay : outdated.getOrDefault(version, List.of())) {
+        VersionSpan span = replay.replayed();
+        RepairPatch earlier =
+            new RepairPatch(client, replay.store(), span.after(), span.through(), out);
+        earlier.replayWithout(undone);
+        lastUnrecorded = Math.max(lastUnrecorded, earlier.lastUnrecorded);
+      }
     }
     copy(new VersionSpan(reached, later.all.through()));
   }
 
   private void copy(VersionSpan writes) throws IOException {
-    // Of several stores' rows some undone ones may stand, and then need their rollback's too.
-    readStanding(
-        store,
-        writes,
-        store == null ? List.of(writes) : later.applied(store),
-        line -> out.accept(line.text()));
+    readStanding(store, writes, applied(), line -> out.accept(line.text()));
+  }
+
+  /** Of several stores' rows some undone ones may stand, and then need their rollback's too. */
+  private List<VersionSpan> applied() {
+    return store == null ? List.of(later.all) : later.applied(store);
   }
 
   private void deleteMissed(Function<String, List<VersionSpan>> writesOf) throws IOException {

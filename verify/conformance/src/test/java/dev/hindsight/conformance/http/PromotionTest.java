@@ -7,11 +7,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Standby;
+import dev.hindsight.conformance.Runbook;
 import dev.hindsight.conformance.Shell;
 import dev.hindsight.core.Term;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -38,7 +40,12 @@ class PromotionTest extends OnTwoClusters {
                   number < 2000 && write(primary, number).status() == 200;
                   number++) {}
             });
-    assertEquals(0, run(other, "promote"));
+    new Runbook(
+            "lost-site.md",
+            other.url(),
+            folder,
+            Map.of("$STANDBY", other.url(), "offsite", "saved"))
+        .run("What to do");
     writer.join();
     assertEquals("409 STANDBY", write(primary, -1).problem());
     write(other, 0).ok();

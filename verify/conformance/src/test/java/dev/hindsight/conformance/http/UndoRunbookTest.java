@@ -3,13 +3,12 @@ package dev.hindsight.conformance.http;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.conformance.Runbook;
 import dev.hindsight.conformance.Shell;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
@@ -53,32 +52,12 @@ class UndoRunbookTest extends OnTwoClusters {
   }
 
   private void runSection(String heading, String store, long bad) throws IOException {
-    String section =
-        Files.readString(Path.of("../../docs/runbooks/undo-delete.md"))
-            .split("### " + heading, -1)[1]
-            .split("\n#", -1)[0];
-    for (String line :
-        section.lines().filter(each -> each.matches("(\\$ )?hindsight .*")).toList()) {
-      String[] parts =
-          line.replaceFirst(".*?hindsight ", "")
-              .replace("$((BAD - 1))", Long.toString(bad - 1))
-              .replace("$BAD", Long.toString(bad))
-              .replace("drugs", store)
-              .split(" > ", -1);
-      Shell shell =
-          Shell.run(
-              Stream.concat(
-                      Stream.of(parts[0].split(" "))
-                          .map(
-                              word ->
-                                  word.matches("saved|.*\\.rdfp") ? folder.resolve(word) : word),
-                      Stream.of("--url", primary.url()))
-                  .toArray());
-      assertEquals(0, shell.status(), shell::error);
-      if (parts.length > 1) {
-        Files.writeString(folder.resolve(parts[1]), shell.out());
-      }
-    }
+    new Runbook(
+            "undo-delete.md",
+            primary.url(),
+            folder,
+            Map.of("$((BAD - 1))", bad - 1, "$BAD", bad, "drugs", store))
+        .run(heading);
   }
 
   /** The other cluster gets every write but the bad one. */
