@@ -1,5 +1,9 @@
 package dev.hindsight.gateway.admission;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Callable;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Refusal;
@@ -43,6 +47,37 @@ class HeavyBurstTest {
     assertTrue(isLetInBeside(60));
   }
 
+  /** As on a new gateway under full load. None has ended, so they seem to cost nothing. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aFloodOfUnknownCostIsNotLetInWithoutBound() {
+    Share unknown = new Share(new Client("b"));
+    Callable<Boolean> flood =
+        () -> {
+          long now = System.nanoTime();
+          for (int query = 0; query < 390; query++) {
+            var _ =
+                Fiber.start(
+                    loops.next(),
+                    () -> {
+                      Fiber.join(unknown);
+                      return Fiber.await(Fiber.soon(new CompletableFuture<Boolean>()));
+                    });
+          }
+          return isLetIn(unknown, TimeUnit.HOURS.toNanos(1), now);
+        };
+    assertFalse(loops.submit(flood).syncUninterruptibly().getNow());
+  }
+
+  private boolean isLetIn(Share of, long timeoutNanos, long now) {
+    try {
+      resources.judge(of, 0, false, timeoutNanos, now);
+      return true;
+    } catch (Refusal _) {
+      return false;
+    }
+  }
+
   @BeforeEach
   void runOneHeavyQuery() {
     Fiber.start(
@@ -82,10 +117,7 @@ class HeavyBurstTest {
                 Fiber.pass();
               }
               try {
-                resources.judge(share, 0, false, TIMEOUT_NANOS, System.nanoTime());
-                return true;
-              } catch (Refusal _) {
-                return false;
+                return isLetIn(share, TIMEOUT_NANOS, System.nanoTime());
               } finally {
                 judged.set(true);
               }

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.call;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -87,6 +88,26 @@ class CallTest extends OnOneCall {
     steps = call -> call.catalog().version();
     ledgerMillis = TimeUnit.MINUTES.toMillis(5);
     assertEquals(503, statusWithin("3"));
+  }
+
+  /** As on a starved cluster. It is weighed only after its snapshot, when it is too old. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aHeavyQueryIsJudgedWhileYoungThoughItsSnapshotIsSlow() throws Exception {
+    predictedMicros = HEAVY_MICROS;
+    ledgerMillis = 1000;
+    fill(heavy());
+    CompletableFuture<Boolean> young = new CompletableFuture<>();
+    steps =
+        call -> {
+          try {
+            return admit(call);
+          } finally {
+            young.complete(call.ageNanos() < TimeUnit.SECONDS.toNanos(1));
+          }
+        };
+    statusWithin("3");
+    assertTrue(young.join());
   }
 
   @Test
