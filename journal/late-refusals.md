@@ -30,3 +30,4 @@ The quick judgement is unchanged. After it, a request is refused only if it cann
 - That the loop's share of a core is the speed of heavy queries. With two loops on one replica, 70 of 225 were refused late. Their measured pace now counts too.
 - That the pace since the start is telling. In simulation a pause of 3 s then refused three of six queries that had the time, so the longest step is left out.
 - That all of a client's later queries can be given up at the same age. Of 32 that turned out heavy together, none was answered. The further back one is, the sooner it now goes.
+- That only a run which reaches its deadline shows a shape to be slow. Runs are now given up before that, so the last fifth of the time counts too.

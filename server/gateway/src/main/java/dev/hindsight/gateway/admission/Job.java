@@ -289,7 +289,10 @@ public abstract class Job implements Congestion, AutoCloseable {
   public final void ran(boolean finished) {
     Timing own = timing;
     if (own != null) {
-      own.meter.end(own.usedNanos(), finished, !finished && leftNanos() < RunQueue.LONG_NANOS);
+      // One that was held up is given up before its time is quite over.
+      boolean outOfTime =
+          !finished && leftNanos() < Math.max(RunQueue.LONG_NANOS, allowedNanos / 5);
+      own.meter.end(own.usedNanos(), finished, outOfTime);
       timing = own.outer;
     }
     if (timing == null && heavy != null) {

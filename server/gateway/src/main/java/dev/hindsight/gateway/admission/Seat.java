@@ -6,11 +6,11 @@ import java.util.concurrent.TimeUnit;
 /**
  * One client on one event loop. Its queries and its writes take their turns apart, so neither waits
  * behind the other. But a write costs other threads and nodes far more than it costs the loop. So
- * while its queries are shed, the same share of its writes is, beyond a few a second.
+ * while its queries are shed, the same share of its writes is, down to a hundred a second.
  */
 final class Seat {
   private static final long SHEDDING_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-  private static final double FREE_WRITES_PER_NANO = 20 / 1e9;
+  private static final double FREE_WRITES_PER_NANO = 100 / 1e9;
   private static final double MOST_SAVED_WRITES = 20;
 
   /** The share of its queries that is let in follows about so many. */
@@ -47,7 +47,7 @@ final class Seat {
     if (now - refusedNanos >= SHEDDING_NANOS) {
       return true;
     }
-    double earned = admitted + FREE_WRITES_PER_NANO * (double) (now - wroteNanos);
+    double earned = Math.max(admitted, FREE_WRITES_PER_NANO * (double) (now - wroteNanos));
     savedWrites = Math.min(MOST_SAVED_WRITES, savedWrites + earned);
     wroteNanos = now;
     boolean may = savedWrites >= 1;

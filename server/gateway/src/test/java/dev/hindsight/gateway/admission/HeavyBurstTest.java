@@ -1,9 +1,6 @@
 package dev.hindsight.gateway.admission;
 
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Callable;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Refusal;
@@ -12,6 +9,8 @@ import dev.hindsight.wire.Loops;
 import dev.hindsight.wire.RunQueue;
 import dev.hindsight.wire.Share;
 import io.netty.channel.EventLoopGroup;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A light query arrives at a loop whose new heavy queries have not yet computed enough to count as

@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.call;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -33,6 +32,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call's way through admission. */
 class CallTest extends OnOneCall {
@@ -348,6 +348,22 @@ class CallTest extends OnOneCall {
     runSlowly(3);
 
     assertEquals("1", ask(call -> heavyRunningAfter(150, call)));
+  }
+
+  @Test
+  void soDoesOneWhoseRunsAreGivenUpJustBeforeTheirDeadlines() throws Exception {
+    steps =
+        call -> {
+          admit(call).congestion().worked(TimeUnit.MILLISECONDS.toNanos(20));
+          return call.job().waitForOthers(() -> call.exchange().await(new CompletableFuture<>()));
+        };
+    for (int run = 0; run < 3; run++) {
+      statusWithin("1.2");
+    }
+
+    assertEquals(
+        "true",
+        ask(call -> IntStream.range(0, 20).anyMatch(_ -> admit(call) != null && Fiber.isLong())));
   }
 
   @Test
