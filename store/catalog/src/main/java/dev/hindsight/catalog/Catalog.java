@@ -233,8 +233,12 @@ public final class Catalog {
     return Store.maskOf(Store.idsIn(stores & layout.allStores()).filter(test).boxed().toList());
   }
 
-  /** This version, but ruling out nothing that some stores may have held at an earlier one. */
-  public Catalog widenedFor(long earlier, long stores) {
+  /**
+   * This version, but ruling out nothing that any store may have held at an earlier one. That
+   * includes stores which the reader may not see, since their rows must be filtered from a copy.
+   */
+  public Catalog widenedFor(long earlier) {
+    long stores = layout.allStores();
     return edited(
         draft -> {
           draft.summary = summary.opened(narrowedAfter(earlier, stores));

@@ -117,8 +117,8 @@ class GraphHomesTest {
     Catalog emptied = after(claimed, CommitRecord.builder().empty(0).claim(claim("y:", 0)));
 
     assertEquals(List.of(-1, 0, 1), homes(emptied, "x:1", "y:1", "z:1"));
-    assertNotEquals(0, emptied.widenedFor(claimed.version(), -1).unplaced());
-    assertEquals(0, emptied.widenedFor(emptied.version(), -1).unplaced());
+    assertNotEquals(0, emptied.widenedFor(claimed.version()).unplaced());
+    assertEquals(0, emptied.widenedFor(emptied.version()).unplaced());
     assertFalse(claimed.hasWithdrawn(relying));
     assertTrue(emptied.hasWithdrawn(relying));
   }

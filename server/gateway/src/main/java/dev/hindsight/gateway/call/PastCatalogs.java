@@ -51,7 +51,7 @@ public final class PastCatalogs implements CommitListener {
   /**
    * Replicas say whether they still have the version. Its settings are not to decide rights.
    *
-   * @param stores the mask of those that will be read. It may be wrong about any other
+   * @param stores the mask of those that will be read. It may be wrong about any other's shards
    */
   public Catalog at(long version, Catalog now, long stores) {
     if (version == ReadScope.NEWEST) {
@@ -78,7 +78,7 @@ public final class PastCatalogs implements CommitListener {
         .filter(later -> describes(later, version, stores))
         .findFirst()
         .orElseThrow(() -> gone(version))
-        .widenedFor(version, stores)
+        .widenedFor(version)
         .with(now.outages())
         .skippedTo(version, Map.of());
   }

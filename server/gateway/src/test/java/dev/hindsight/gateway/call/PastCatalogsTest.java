@@ -15,6 +15,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PastCatalogsTest {
   @Test
@@ -44,15 +46,17 @@ class PastCatalogsTest {
     assertEquals(1, past.at(2, now, -1).holders(Term.iri("urn:any")));
   }
 
-  @Test
-  void aGatewayThatNeverHeardOfAForgottenPredicateStillLooksForIt() {
+  /** A hidden store counts too, since its rows are filtered from a copy only if it may have any. */
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 0})
+  void aGatewayThatNeverHeardOfAForgottenPredicateStillLooksForIt(long readable) {
     Term name = Term.iri("urn:forgotten");
     Catalog now =
         Catalog.of(Layout.EMPTY.with(new LayoutChange.AddStore("a", List.of(List.of("node")))))
             .skippedTo(2, Map.of(0, 2L))
             .apply(CommitRecord.builder().forget(0, List.of(name)).build(new WriteId(2, 1, 1)));
 
-    Summary then = new PastCatalogs().at(1, now, -1).summary();
+    Summary then = new PastCatalogs().at(1, now, readable).summary();
 
     assertEquals(0, now.summary().stores(name));
     assertEquals(1, then.stores(name));
