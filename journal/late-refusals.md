@@ -12,6 +12,18 @@ The quick judgement is unchanged. After it, a request is refused only if it cann
 - **One test** (`Gate.isHopeless`) serves all queues and heavy runs. It trusts an estimate more as the request ages, since an early slowdown often passes.
 - **The clock alone is the last judgement,** at seven eighths of the `timeout`. That 429 is hardly quicker than the 504 was, only true. So the fault checker still fails every 429 that takes over a second.
 
+## Figures
+
+One gateway of two loops and one replica, on five shared cores, with answers checked. One run each.
+
+| Answered, and timed out | Before | After | Refused after a wait |
+|---|---|---|---:|
+| 22 queries of a new shape at once, each 1.4 s, with `timeout=6` | 0, 3 | 2, 0 | 4 |
+| 100 such queries of 2 s, which are predicted to be light | 0, 28 | 0, 0 | 23 |
+| Heavy queries at four times what the replica can do | 31, 73 | 45, 0 | At least 27 |
+
+So a large burst that gives no warning still has none answered.
+
 ## What it costs
 
 - A 429 can now come after more than a second. A client's later heavy queries may be given up on a guess, though they would just have ended.
