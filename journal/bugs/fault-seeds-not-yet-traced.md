@@ -1,9 +1,35 @@
-# Fault runs that failed, with no cause proven
+# Fault runs that miss their limits on full cores
 
 Status: open
 
-- **Found by** the fault checker.
-- **How it showed.** `faults --seed 3 --duration 110s --nodes 5 --gateways 5 --faults kill,pause` broke availability in every recorded run on four cores: timeouts in the first 25 s, and 503 for writes. Seeds 1, 2 and 7102 had late panels, 31 a late scan, 31 and 45001 a late 429, and 8814 a late load.
-- **Likely causes.** [The cold start](cold-start-gives-timeouts.md) for seed 3's timeouts, and [waits for fills](fill-waiters-time-out.md) for the panels. The 503s were put down to starved replicas that are taken for dead.
-- **What was tried.** In the simulation, one of three replicas was paused and messages to another were delayed. With 1 s, all six writes were acknowledged. With 3 s, two of six were refused, but only after waiting 3 s. So that does not show the quick 503s. The seeds have not been run again.
-- **Test.** None of its own. The likely causes have theirs.
+- **Found by** the fault checker. No answer was wrong and no write lost, in any of these runs or their repeats.
+- **Tests,** expected to fail: those of [late refusals on a starved cluster](starved-cluster-refuses-late.md).
+
+## Seed 3
+
+`faults --seed 3 --duration 110s --nodes 5 --gateways 5 --faults kill,pause --settle 0`, on four cores of a shared machine:
+
+| Commit | Queries with 504 | Failed writes | 429s after over a second |
+|---|---:|---:|---:|
+| f139f43d | 75 | 4 | 4 |
+| f139f43d | 61 | 74 | 1 |
+| 96b7fb52 | 1 | 1 | 33 |
+
+The cores are full for the whole run, not only at its start. By the kernel's counts an event loop waited five seconds for each that it ran, and the JIT's compilers took 70% as much CPU as the loops. A query that needed 19 ms of CPU could take 10 s. That showed three bugs:
+
+1. [Busy voters were taken for dead](busy-voters-taken-for-dead.md). Fixed: the last run had no such 503. Its one failed write ran out of time.
+2. [A starved loop let in too much](cold-start-gives-timeouts.md), and [panels waited for a fill](fill-waiters-time-out.md) until their deadline. Those now get 429.
+3. [That 429 can come late](starved-cluster-refuses-late.md). This is open, so the seed still fails.
+
+## The others
+
+The journal has no whole command line for most of them, so those repeats follow its description.
+
+| Seed | Had | Repeat | Cause |
+|---|---|---|---|
+| 31 | A late scan, and a late 429 | On 1b8f210d, two panels of the load's first seconds got 504 | As for seed 3. The scan itself did not come again |
+| 7102 | Late panels | On 96b7fb52, none; but four panels and two others got a late 429 | Bugs 2 and 3 |
+| 1 | Late panels while the first copies were built | Held on 1b8f210d, which explains nothing | Bug 2, by its description |
+| 45001 | A late 429 after a cold start | Not run: it needs six cores | Bug 3, by its description |
+| 8814 | A load past its deadline amid splits | Held on 6352ac01, with `--features splits` | **Not traced,** and it has no test |
+| 2 | Late panels in the first 45 s, and a busy `umount` | @SEED2@ | Bug 2, by its description. The checker took a killed node for gone before Linux had closed its files; it now waits until that is a zombie |
