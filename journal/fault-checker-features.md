@@ -31,4 +31,4 @@ On three packed nodes and four cores, none had a wrong answer. One went from 0.4
 
 That run showed a mistake of the checker's: `promote` names the version of the last write, and a later split has a higher one. Such a version is now held only against writes.
 
-Eleven bugs of `verify/planted-bugs` test the features and excuses, in two runs.
+Eleven bugs of `verify/planted-bugs` test the features and excuses, in two runs. All were caught, and so were the four that the storms must catch.

@@ -55,3 +55,11 @@ It compared these, which were changed after 0.4.0, with 5d7bee32:
 | `SearchTest` | Looser: nothing said what 40 `?` do | They must match rightly |
 | `BackupKeysTest` | Looser: a second restore into an unchanged cluster went unchecked | It must succeed, and change nothing |
 | The simulation's `Branch` | Looser, narrowly and rightly: a keyed write that is really sent again, after all its stores were dropped, applies again | |
+
+And the cases that had lost their names, with 49d115d8:
+
+| Test | Verdict | Since |
+|---|---|---|
+| `ReplicasTest` | As strict on busy replicas and on refusing. Looser: nothing asserted that congestion ends | `OverloadedStoreTest` does |
+| `LaggardsTest` | As strict for what is left | |
+| `LedgerFaultsTest` | As strict or stricter, but **slightly looser in these:** `damaged/` must go in the end, not by the time of readiness; an override of a working ledger does nothing instead of failing; two rows about rebuilds went; and a reader that has seen more than a ledger is no longer tried on real members | Unchanged |

@@ -112,8 +112,15 @@ class OverloadedStoreTest {
   }
 
   @Test
-  void aReplicaThatIsFarBehindRefusesMoreOfTheSame() {
+  void aReplicaThatIsFarBehindRefusesMoreOfTheSameUntilItHasCaughtUp() {
     assertRefusesOnceBehind(8, _ -> 0, () -> {});
+
+    Deadline due = Deadline.afterMillis(60_000);
+    ErrorCode last;
+    do {
+      last = failureOf("s", 0, Deadline.afterMillis(2000)).join().orElseThrow();
+    } while (last == ErrorCode.OVERLOADED && due.remainingMillis() > 0);
+    assertEquals(ErrorCode.DEADLINE, last);
   }
 
   @Test
